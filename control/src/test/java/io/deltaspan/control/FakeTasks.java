@@ -21,6 +21,8 @@ record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
   /** Runs in each task. It may throw, or block until the task is cancelled. */
   interface Hook {
     void interceptTask(StepAssignment assignment, int nodeIndex, int task, TaskContext context);
+
+    default void interceptClose(StageNode node) {}
   }
 
   static final String USER = "tasks";
@@ -54,6 +56,11 @@ record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
       public void runTask(int taskIndex, TaskContext context) {
         hook.get().interceptTask(assignment, TestCluster.getIndex(address), taskIndex, context);
         context.writePart(taskIndex, encodeNumber(1L << taskIndex));
+      }
+
+      @Override
+      public void close() {
+        hook.get().interceptClose(node);
       }
 
       @Override

@@ -10,6 +10,8 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
 import java.nio.file.Path;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -96,6 +99,43 @@ class TaskStageTest {
     released.set(true);
     waitUntil("the late task ends", hasEnded::get);
     assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
+  void releasesAStageThatExhaustsTheHeapWithoutTheLeader() {
+    int exhausted = selectFollower();
+    CompletableFuture<StageNode> closedNode = new CompletableFuture<>();
+    AtomicInteger exhaustedId = new AtomicInteger(-1);
+    cluster.setTaskHook(
+        new FakeTasks.Hook() {
+          @Override
+          public void interceptTask(
+              StepAssignment assignment, int node, int task, TaskContext context) {
+            if (node == exhausted) {
+              cluster.isolateNode(node);
+              exhaustedId.set(
+                  assignment
+                      .getParticipant(cluster.getNode(node).endpoint().getAddress())
+                      .node()
+                      .id());
+              throw new OutOfMemoryError();
+            }
+            awaitCondition(context, released::get);
+          }
+
+          @Override
+          public void interceptClose(StageNode node) {
+            if (node.getNodeId() == exhaustedId.get()) {
+              closedNode.complete(node);
+            }
+          }
+        });
+    submitJob();
+    waitUntil("the tasks are closed", closedNode::isDone);
+    assertThat(closedNode.join().submitWork(0, () -> 1))
+        .failsWithin(Duration.ofSeconds(30))
+        .withThrowableThat()
+        .withMessageContaining("the stage has ended");
   }
 
   @Test

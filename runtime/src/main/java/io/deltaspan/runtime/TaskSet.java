@@ -61,7 +61,7 @@ public interface TaskSet {
     return 0;
   }
 
-  /** Releases everything when the stage ends on this node. */
+  /** Releases everything when the stage ends or exhausts the heap on this node. Idempotent. */
   default void close() {}
 
   void runTask(int taskIndex, TaskContext context);

@@ -46,7 +46,10 @@ public final class ValueFetcher {
       CompletableFuture.delayedExecutor(
           POLL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
-  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Each waiting response is a copy, and from 512 KiB it takes whole regions of a small heap. */
+  private static final int CHUNK_BYTES = 1 << 18;
+
   private static final byte[] PENDING = new byte[0];
 
   /** The values of a stage. */

@@ -64,6 +64,16 @@ class AcceptedJobsTest {
     }
   }
 
+  /** The contraction of a raster records several arcs per edge, and leaves large cores. */
+  @Test
+  void completesTheReindexOfARasterInASmallHeap() {
+    try (TestCluster cluster = startNode("least-raster-memory", "2g", "raster", 19)) {
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=112m", "--threads-per-node=2");
+      cluster.run("snapshot", "reindex", "g").requireSuccess();
+    }
+  }
+
   /** Each cell has a ghost for most of its edges. */
   @Test
   void completesASearchAndItsVerificationInTheLeastHeap() {
@@ -98,7 +108,6 @@ class AcceptedJobsTest {
 
   /** The search compares its size with the budget, and the JVM of this node has room to spare. */
   @Test
-  @ExpectedFailure("the accepted search")
   void refusesOrCompletesASearchOnLargeIntegerWeights() {
     try (TestCluster cluster =
         new TestCluster(

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One generation of a task stage on one node. Its state changes only on the node's event thread.
- * After a failure it runs no more tasks, so that its peers take them over, but still serves shared
- * values and confirms its parts.
+ * After a failure it runs no more tasks, so that its peers take them over, but still confirms its
+ * parts and, unless its heap was exhausted, serves shared values.
  */
 final class RunningStage {
   private static final Logger LOG = LoggerFactory.getLogger(RunningStage.class);
@@ -209,8 +209,13 @@ final class RunningStage {
     eventThread.execute(
         () -> {
           stopTasks(new DeltaspanException(ErrorCode.UNAVAILABLE, "the stage has ended"));
-          taskSet.close();
+          releaseValues();
         });
+  }
+
+  private void releaseValues() {
+    node.close();
+    taskSet.close();
   }
 
   private void finishTask(int taskIndex) {
@@ -237,6 +242,11 @@ final class RunningStage {
         announceVersion();
       }
     } catch (RuntimeException | Error error) {
+      // With a full heap, the node may not be able to receive the end of the stage.
+      if (DeltaspanException.isOutOfMemory(error)
+          || DeltaspanException.isOutOfMemory(DeltaspanException.from(error).getCause())) {
+        releaseValues();
+      }
       DeltaspanException cause = DeltaspanException.from(error);
       LOG.warn("stage {} failed: {}", artifactId, cause.getMessage(), cause.getCause());
       stopTasks(cause);

@@ -48,6 +48,7 @@ final class StagePeers implements StageNode {
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder bytesSent = new LongAdder();
   private final LongAdder messageCount = new LongAdder();
+  private volatile boolean closed;
 
   StagePeers(
       NodeServices services,
@@ -106,7 +107,19 @@ final class StagePeers implements StageNode {
 
   @Override
   public <T> CompletableFuture<T> submitWork(long memoryBytes, Supplier<T> function) {
-    return queue.submitUrgentTask(computeReservation(memoryBytes), () -> callTimed(function));
+    return queue.submitUrgentTask(
+        computeReservation(memoryBytes),
+        () -> {
+          if (closed) {
+            throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the stage has ended");
+          }
+          return callTimed(function);
+        });
+  }
+
+  /** Fails the work that has not started, whose results would take the next attempt's memory. */
+  void close() {
+    closed = true;
   }
 
   <T> CompletableFuture<T> submitTask(long memoryBytes, Supplier<T> function) {

@@ -2,16 +2,19 @@ package io.deltaspan.server.job;
 
 import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.query.WavePlan;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.SearchPlan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
@@ -46,11 +49,6 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
 
   /** The run streams the index, and narrows its waves until their rows fit. */
   private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
-
-  /** Per word, in a cell: its part, the decoded program and the rows of a sweep. */
-  private static final long SWEEP_MEMORY_PER_VERTEX = 100;
-
-  private static final long SWEEP_MEMORY_PER_EDGE = 35;
 
   // Bytes per source and vertex, from the shapes of docs/sizing.md.
   private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.007;
@@ -116,21 +114,28 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
   /** Returns the size of all cells' search graphs, and of one source's distances and columns. */
   private static long estimateSearchBytes(SnapshotLayout layout) {
     long wordCount = countWords(layout);
-    // A weight below 2^31 shares one word with its target. Integers are assumed to be that small.
+    // A weight below 2^31 shares one word with its target.
     long arcBytes =
         Long.BYTES * wordCount
             + (layout.weightFormat().equals(WeightFormat.INTEGER) ? 0 : Integer.BYTES);
     long slotBytes = wordCount * SEARCH_MEMORY_PER_SLOT_WORD;
     return 2 * layout.edgeCount() * arcBytes
+        + estimateWideCellBytes(layout)
         + layout.vertexCount() * (Integer.BYTES + slotBytes)
         + countCopies(layout) * (Long.BYTES + slotBytes)
         + 2 * wordCount * Long.BYTES * layout.boundaryVertexCount();
   }
 
+  /** Returns what the arcs of the wide cells take beyond two words per edge. */
+  private static long estimateWideCellBytes(SnapshotLayout layout) {
+    WideCells cells = Objects.requireNonNullElse(layout.wideCells(), WideCells.NONE);
+    return Math.max(
+        0, (Long.BYTES + Integer.BYTES) * cells.arcCount() - 2 * Long.BYTES * cells.edgeCount());
+  }
+
   private static long estimateSweepBytes(SnapshotLayout layout) {
-    return countWords(layout)
-        * (SWEEP_MEMORY_PER_VERTEX * findMax(layout.cellVertexCounts())
-            + SWEEP_MEMORY_PER_EDGE * findMax(layout.cellEdgeCounts()));
+    return WavePlan.estimateSweepBytes(
+        layout, findMax(layout.cellVertexCounts()), findMax(layout.cellEdgeCounts()));
   }
 
   private static long estimateDecodingBytes(SnapshotLayout layout) {

@@ -109,7 +109,9 @@ public final class NodeStepDriver implements StepDriver {
   @Override
   public boolean canHalveStage(JobRecord job, int halvingCount) {
     return switch (job.request().kind()) {
-      case SSSP -> SsspProgram.createBackoff(job, halvingCount).canHalveWidth();
+      case SSSP ->
+          SsspProgram.canHalveWave(
+              SsspProgram.createBackoff(job, halvingCount), job.request().usesIndex());
       case INDEX, MST, VERIFY -> halvingCount < MAX_BUDGET_HALVING_COUNT;
       case LOAD -> false;
     };

@@ -10,6 +10,7 @@ import io.deltaspan.engine.deltastepping.WaveOutput;
 import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.deltastepping.WaveRunner;
 import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
+import io.deltaspan.engine.hierarchy.query.WavePlan;
 import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
@@ -71,6 +72,11 @@ final class SsspProgram implements StepProgram {
 
   static MemoryBackoff createBackoff(JobRecord job, int halvingCount) {
     return new MemoryBackoff(SsspSpec.Search.decode(job).sourceAddresses().length, halvingCount);
+  }
+
+  /** With the index, even a wave of one source is smaller once it replicates no top graph. */
+  static boolean canHalveWave(MemoryBackoff backoff, boolean usesIndex) {
+    return backoff.canHalveWidth() || (usesIndex && WavePlan.canHalveMergeShare(backoff));
   }
 
   static long[] listRemainingSources(JobRecord job) {

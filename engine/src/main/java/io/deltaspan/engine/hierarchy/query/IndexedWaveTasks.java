@@ -159,7 +159,9 @@ public final class IndexedWaveTasks implements TaskSet {
 
   @Override
   public void close() {
-    dataflow.getFetcher().close();
+    dataflow.close();
+    inputs.close();
+    encoders.close();
   }
 
   @Override

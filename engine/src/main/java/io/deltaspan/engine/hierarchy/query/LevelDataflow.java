@@ -114,6 +114,17 @@ final class LevelDataflow implements ValueFetcher.Values {
     return fetcher;
   }
 
+  /** Stops the requests and frees the values. Allocates nothing, since the heap may be full. */
+  void close() {
+    fetcher.close();
+    blocks.close();
+    searches.close();
+    cellSearches.close();
+    stripes.close();
+    groups.close();
+    topGraph.close();
+  }
+
   long countSweptArcs() {
     return sweptArcCount.sum();
   }

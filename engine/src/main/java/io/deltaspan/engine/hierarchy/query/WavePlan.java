@@ -62,10 +62,21 @@ public record WavePlan(
   /** Retries keep replicating a top graph whose merge takes at most this share. */
   private static final double MIN_MERGE_SHARE = MAX_MERGE_SHARE / 4;
 
-  /** The decoded program and the rows of a sweep, per word. */
-  private static final int SWEEP_BYTES_PER_VERTEX = 150;
+  /** Per word, in a cell: its part, the decoded program and the rows of a sweep. */
+  private static final int SWEEP_BYTES_PER_VERTEX = 100;
 
-  /** The sources' rows and searches may take this fraction of the memory; sweeps take the rest. */
+  private static final int SWEEP_BYTES_PER_EDGE = 35;
+
+  /** The node that sweeps a cell fetches its rows, and two more compute them if one is late. */
+  private static final int CELL_ROW_COPY_COUNT = 3;
+
+  /** The cores of cells have at least this many arcs per vertex. */
+  private static final int MIN_CORE_DEGREE = 8;
+
+  /** Sweeps may take this fraction of the memory. */
+  private static final int SWEEP_MEMORY_DIVISOR = 3;
+
+  /** So may the sources' rows and searches. A small heap loses the rest to fragmentation. */
   private static final int SOURCE_MEMORY_DIVISOR = 3;
 
   /** An upward search reaches this many times the root of a cell's vertices or a group's arcs. */
@@ -96,13 +107,20 @@ public record WavePlan(
             * LevelDataflow.SEARCH_BYTES_PER_WORD;
     double mergeShare =
         (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes;
-    double maxMergeShare =
-        Math.max(MIN_MERGE_SHARE, Math.scalb(MAX_MERGE_SHARE, -backoff.halvingCount()));
     return !CoreWaveRunner.isFasterThanReplication(layout, summary)
         && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
         && top.remainingBytes() <= maxBytes
-        && mergeShare <= maxMergeShare
+        && mergeShare <= computeMaxMergeShare(backoff)
         && mergeShare + (double) searchBytes / (double) workerMemoryBytes <= 1;
+  }
+
+  /** Returns whether a further halving lowers the share of a replicated top graph. */
+  public static boolean canHalveMergeShare(MemoryBackoff backoff) {
+    return computeMaxMergeShare(backoff) > MIN_MERGE_SHARE;
+  }
+
+  private static double computeMaxMergeShare(MemoryBackoff backoff) {
+    return Math.max(MIN_MERGE_SHARE, Math.scalb(MAX_MERGE_SHARE, -backoff.halvingCount()));
   }
 
   /**
@@ -141,28 +159,30 @@ public record WavePlan(
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
     boolean batchesSearches =
-        estimateSweepBytes(layout, layout.vertexCount()) > workerCount * workerMemoryBytes / 2;
+        estimateSweepBytes(layout, layout.vertexCount(), layout.edgeCount())
+            > workerCount * workerMemoryBytes / 2;
     return new WavePlan(
         Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, batchesSearches);
   }
 
   /**
-   * Returns the reservation for work that allocates {@code bytes}. Sweeps may take half of a node's
-   * memory, since the rows are not reserved. Work that exceeds half of a worker's memory therefore
-   * reserves twice its size, and fewer threads run at once.
+   * Returns the reservation for work that allocates {@code bytes}. The rows are not reserved, so
+   * work that exceeds the sweeps' share of a worker's memory reserves a multiple of its size, and
+   * fewer threads run at once.
    */
   long computeReservation(long bytes) {
-    return bytes <= workerMemoryBytes / 2 ? bytes : 2 * bytes;
+    return bytes <= workerMemoryBytes / SWEEP_MEMORY_DIVISOR ? bytes : SWEEP_MEMORY_DIVISOR * bytes;
   }
 
   /** Returns the reservation for decoding the program of {@code cell} and searching it. */
   long computeCellReservation(SnapshotLayout layout, int cell) {
-    return computeReservation(estimateSweepBytes(layout, layout.cellVertexCounts()[cell]));
+    return computeReservation(
+        estimateSweepBytes(layout, layout.cellVertexCounts()[cell], layout.cellEdgeCounts()[cell]));
   }
 
-  private static long estimateSweepBytes(SnapshotLayout layout, long vertexCount) {
-    return SWEEP_BYTES_PER_VERTEX
-        * vertexCount
+  /** Returns the memory for decoding and sweeping cells of this size. */
+  public static long estimateSweepBytes(SnapshotLayout layout, long vertexCount, long edgeCount) {
+    return (SWEEP_BYTES_PER_VERTEX * vertexCount + SWEEP_BYTES_PER_EDGE * edgeCount)
         * layout.weightFormat().toDistanceLayout().getWordCount();
   }
 
@@ -184,8 +204,12 @@ public record WavePlan(
     }
     // The searches of one cell's sources are all on one node.
     double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
+    long copyBytes =
+        CELL_ROW_COPY_COUNT * estimateCoreVertexCount(layout, first) * getRowBytes(wordCount);
     long memoryWidth =
-        memoryBytes / SOURCE_MEMORY_DIVISOR / estimateSourceBytes(layout, summary, skew);
+        memoryBytes
+            / SOURCE_MEMORY_DIVISOR
+            / (estimateSourceBytes(layout, summary, skew) + copyBytes);
     double largestShare =
         first.groupArcCounts().length == 0
             ? 1.0 / first.groups().countGroups()
@@ -210,9 +234,11 @@ public record WavePlan(
             + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();
     double searchBytes =
         UPWARD_BYTES_PER_WORD * wordCount * estimateUpwardVertexCount(layout, summary, skew);
-    return Math.max(
-        1,
-        rowCount * (wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount) + (long) searchBytes);
+    return Math.max(1, rowCount * getRowBytes(wordCount) + (long) searchBytes);
+  }
+
+  private static int getRowBytes(int wordCount) {
+    return wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount;
   }
 
   /** Returns the largest share of the next wave's sources that start in one cell. */
@@ -246,10 +272,16 @@ public record WavePlan(
     return count;
   }
 
-  /** The index does not record it. Pruning makes it much smaller than the snapshot's boundary. */
+  /**
+   * The index does not record it. Pruning makes it much smaller than the snapshot's boundary. One
+   * or two groups leave few vertices, so a group's arcs count too.
+   */
   private static long estimateCoreVertexCount(SnapshotLayout layout, IndexLevel first) {
+    long maxGroupArcCount = Arrays.stream(first.groupArcCounts()).max().orElse(0);
     return Math.max(
         first.remainingVertexCount(),
-        Math.min(layout.boundaryVertexCount(), 8 * first.remainingVertexCount()));
+        Math.min(
+            layout.boundaryVertexCount(),
+            Math.max(8 * first.remainingVertexCount(), maxGroupArcCount / MIN_CORE_DEGREE)));
   }
 }

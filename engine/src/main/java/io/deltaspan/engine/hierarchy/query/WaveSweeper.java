@@ -33,14 +33,17 @@ final class WaveSweeper {
   private final DistanceLayout layout;
   private final CellSweeper sweeper;
   private final DistanceRows coreRows;
-  private final DistanceRows targetRows;
+  private final DistanceRows emptyRows;
   private final RowCodec codec = new RowCodec();
+
+  /** Soft on its own, since the sweep of a cell has reserved no memory for it. */
+  private SoftReference<DistanceRows> groupRows = new SoftReference<>(null);
 
   private WaveSweeper(DistanceLayout layout) {
     this.layout = layout;
     sweeper = new CellSweeper(layout);
     coreRows = new DistanceRows(layout);
-    targetRows = new DistanceRows(layout);
+    emptyRows = new DistanceRows(layout);
   }
 
   /** Returns the calling thread's instance. */
@@ -81,6 +84,11 @@ final class WaveSweeper {
     inputLoader.accept(coreRows);
     // A row for each position, and then for each mirror.
     int[] positions = IntStream.range(0, program.getPositionCount()).toArray();
+    DistanceRows targetRows = groupRows.get();
+    if (targetRows == null) {
+      targetRows = new DistanceRows(layout);
+      groupRows = new SoftReference<>(targetRows);
+    }
     targetRows.resize(positions.length + program.inputCount() - program.ownedCoreCount(), width);
     targetRows.copyLastRows(coreRows, program.ownedCoreCount());
     List<SweepSummary> summaries =
@@ -163,7 +171,7 @@ final class WaveSweeper {
           BLOCK_WIDTH,
           coreRows);
       summaries.addAll(
-          sweeper.sweepRows(sweep, coreRows, seeds.subList(first, end), new int[0], targetRows));
+          sweeper.sweepRows(sweep, coreRows, seeds.subList(first, end), new int[0], emptyRows));
       for (; index < repeatedSources.length && repeatedSources[index] < end; index++) {
         repeatedRows.setColumn(index, coreRows.copyColumn(repeatedSources[index] - first));
       }
@@ -175,7 +183,7 @@ final class WaveSweeper {
               repeatedRows,
               Arrays.stream(repeatedSources).mapToObj(searches::get).toList(),
               new int[0],
-              targetRows);
+              emptyRows);
       for (int index = 0; index < repeatedSources.length; index++) {
         summaries.set(repeatedSources[index], repeated.get(index));
       }

@@ -1,0 +1,80 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.deltastepping.MemoryBackoff;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.testing.MemoryArtifact;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The sizes are about those of the generator's {@code float} at scale 21, on five small nodes. */
+class WavePlanTest {
+  private static final int CELL_COUNT = 30;
+  private static final int WORKER_COUNT = 10;
+  private static final long WORKER_BYTES = 80 << 20;
+
+  private static WavePlan createPlan() {
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            false,
+            new WeightFormat(true, 0, new WordScale(2, -80)),
+            2_100_000,
+            8_370_000,
+            8,
+            27_000,
+            30_000,
+            1,
+            IntStream.range(0, CELL_COUNT).map(_ -> 70_000).toArray(),
+            IntStream.range(0, CELL_COUNT).map(_ -> 280_000).toArray());
+    MemoryArtifact index = new MemoryArtifact();
+    index.writePart(
+        CELL_COUNT,
+        IndexSummary.encode(
+            List.of(
+                new IndexLevel(
+                    new CellGroups(new int[] {0, 15, 30}),
+                    31,
+                    new long[] {217_154, 221_476},
+                    2702,
+                    32_152,
+                    673_720),
+                new IndexLevel(
+                    new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, 1348))));
+    long[] sources =
+        IntStream.range(0, 500)
+            .mapToLong(source -> VertexAddress.pack(source % CELL_COUNT, source))
+            .toArray();
+    return WavePlan.create(
+        layout,
+        IndexSummary.load(index, CELL_COUNT),
+        sources,
+        WORKER_COUNT,
+        WORKER_BYTES,
+        MemoryBackoff.NONE);
+  }
+
+  @Test
+  void leavesRoomForFourCopiesOfTheCellsRows() {
+    long rowBytesPerSource = 32_000L * 2 * Long.BYTES;
+    assertThat(4 * rowBytesPerSource * createPlan().sourceAddresses().length)
+        .isLessThanOrEqualTo(WORKER_COUNT * WORKER_BYTES / 3);
+  }
+
+  @Test
+  void limitsConcurrentSweepsToAThirdOfTheMemory() {
+    long sweepBytes = WORKER_BYTES / 2;
+    long concurrentCount =
+        Math.min(
+            WORKER_COUNT,
+            WORKER_COUNT * WORKER_BYTES / createPlan().computeReservation(sweepBytes));
+    assertThat(concurrentCount * sweepBytes).isLessThanOrEqualTo(WORKER_COUNT * WORKER_BYTES / 3);
+  }
+}
