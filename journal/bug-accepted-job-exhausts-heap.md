@@ -13,7 +13,7 @@
 | Plain search of `random-21` | 2 × 2 | Failed in 235 MiB | Needs 342 MiB, and completes |
 | `verify` of its distances | 2 × 2 | Exhausted 265 MiB, with only the first cause fixed | Needs 362 MiB, and completes |
 | `verify` of its tree | 2 × 2 | A node exited in 329 MiB | Needs 482 MiB, and completes |
-| Reindex of `raster-21` | 1 × 2 | Exhausted 152 MiB | The same |
+| Reindex of `raster-21` | 1 × 2 | Exhausted 152 MiB | Completes there |
 
 Trees completed on seven shapes, and the load and index of `float-20` in 384 MiB with 4 and with 32 threads.
 
@@ -36,5 +36,11 @@ data structures. After an exhausted heap, further attempts have fewer workers, a
 **Cost.** Some jobs that completed near the old limit are refused, or run on fewer workers. A load of full-precision weights makes more cells if a worker has less than 264 bytes of budget per edge of a cell.
 A request in the log may have the field `worker_bytes`.
 
-**Open.** The layout records neither the largest weight nor the size of the cells' cores. Integer weights above 2³¹ take 12 bytes per arc instead of 8, which
-`AcceptedJobsTest.refusesOrCompletesASearchOnLargeIntegerWeights` shows; assuming 12 for all would raise the estimate for roads by a third. The cores of `raster-21` did not fit even with one worker and an eighth of its budget.
+**Large integer weights.** A cell with a weight of 2³¹ or more takes 12 bytes per arc instead of 8. Assuming 12 for all would raise the estimate for roads by a third, so a load and a derivation
+record the size of such cells in the layout, as `wide_cells`. The tests are `AcceptedJobsTest.refusesOrCompletesASearchOnLargeIntegerWeights` and `SnapshotDeriverTest.recordsTheCellsWithWideWeightsThroughDerivations`.
+
+**Rasters.** The build now needs less, and its estimate is the same. A cell's contraction held its recorded arcs with spare capacity, a copy of them and the remaining graph at once, and the compilation of
+its sweep made another copy. The groups' stage held each core three times. The arcs are now recorded in blocks and compiled directly, and the graph and the cores are freed after their last use.
+The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose case ended the node before.
+
+**Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again.

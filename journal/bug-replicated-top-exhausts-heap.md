@@ -26,6 +26,10 @@
 
 **Cost.** A top graph between a ninth and a third of a node's budget is now searched by distributed Δ-stepping, which can take several times as long.
 
-**Open.** A job's halving count is only in the leader's memory, so a new leader repeats the attempts that exhausted a heap:
-`LeaderViewTest.keepsTheMemoryBackoffOfAJobUnderANewLeader`. Keeping it needs a new field in the log, which was not tried.
-The third is fitted to one shape, and a job with one source is never halved, so it keeps replicating until it fails with `INSUFFICIENT_CAPACITY`.
+**A new leader** repeated the attempts that had exhausted a heap, since the halving count was only in the leader's memory. Each further wave also returned to all workers.
+The next attempt now commits the count and the workers' memory as `record_backoff`, and the job's later stages start from them, with the whole budget.
+The test is `LeaderViewTest.keepsTheMemoryBackoffOfAJobUnderANewLeader`.
+
+**A job with one source** was never halved, so it kept replicating the top graph until it failed. With the index, a job is now halved at least twice, which lowers the top graph's share: `SsspProgramTest`.
+
+**Limit.** The third is fitted to one shape.

@@ -24,8 +24,6 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Test | Note |
 |---|---|---|
-| [Memory estimates that are too low](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.refusesOrCompletesASearchOnLargeIntegerWeights` | Only the search, not the index of a raster |
-| [A new leader forgets a job's halvings](bug-replicated-top-exhausts-heap.md) | `LeaderViewTest.keepsTheMemoryBackoffOfAJobUnderANewLeader` | A planted `OutOfMemoryError` |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [A zeroed sector passes as a torn write](bug-torn-log-write.md) | `TornWriteTest.zeroedCommitThatNoLogRecordsIsNotForgotten` | The same sector on all five voters |
@@ -47,4 +45,5 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | The behavior is in the released program alone |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | The same |
+| [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | Only the released programs store such a snapshot |
 | [A pending change of voters, and a connection that closed](bug-rare-consensus-failures.md) | Each was seen once, and not reproduced |
