@@ -41,6 +41,8 @@ record the size of such cells in the layout, as `wide_cells`. The tests are `Acc
 
 **Rasters.** The build now needs less, and its estimate is the same. A cell's contraction held its recorded arcs with spare capacity, a copy of them and the remaining graph at once, and the compilation of
 its sweep made another copy. The groups' stage held each core three times. The arcs are now recorded in blocks and compiled directly, and the graph and the cores are freed after their last use.
-The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose case ended the node before.
+The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose case exhausted the heap twice before.
 
 **Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again.
+The reindex of `raster-19` in three cells, on one node of two threads and 112 MiB, still ended the node in one of two runs; before, it did in both.
+The cause was not isolated. The heap beyond the budget is only 22 MiB there.

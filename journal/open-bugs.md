@@ -46,4 +46,5 @@ In most of these, an ordinary file has the same form as the misread one.
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | The behavior is in the released program alone |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | The same |
 | [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | Only the released programs store such a snapshot |
+| [A raster's reindex in 112 MiB](bug-accepted-job-exhausts-heap.md) | It failed in one of two runs |
 | [A pending change of voters, and a connection that closed](bug-rare-consensus-failures.md) | Each was seen once, and not reproduced |

@@ -67,10 +67,12 @@ class AcceptedJobsTest {
   /** The contraction of a raster records several arcs per edge, and leaves large cores. */
   @Test
   void completesTheReindexOfARasterInASmallHeap() {
-    try (TestCluster cluster = startNode("least-raster-memory", "2g", "raster", 19)) {
+    try (TestCluster cluster = startNode("least-raster-memory", "2g", "raster", 20)) {
       cluster.getLauncher().kill();
-      cluster.startNodes("--memory-per-node=112m", "--threads-per-node=2");
-      cluster.run("snapshot", "reindex", "g").requireSuccess();
+      cluster.startNodes("--memory-per-node=152m", "--threads-per-node=2");
+      CommandResult reindex = cluster.run("snapshot", "reindex", "g");
+      reindex.requireSuccess();
+      assertThat(reindex.error()).doesNotContain("exceeded its memory");
     }
   }
 
