@@ -9,6 +9,6 @@
 
 **Fix.** For an original log whose lineage has a rebuild, the check ignores remembered voters that include the node, since those predate the rebuild. `LogRebuilder` asks a sole voter whether the check stops it, and then rebuilds with a suspended catalog.
 
-**Tests.** `LogRebuilderTest.rebuiltVoterRecoversBeforeItHasAddedOthers`, `VoterDiskFaultTest.refusedSoleVoterCanBeRebuilt`.
+**Tests.** `LogRebuilderTest.interruptedRebuildCanBeRepeated`, `VoterDiskFaultTest.refusedSoleVoterCanBeRebuilt`.
 
-**Cost.** One more RPC method. Without a majority of its seeds, or at a new address, such a voter needs a second rebuild.
+**Cost.** One more RPC method. Since the fix of the [abandoned rebuild](bug-abandoned-rebuild-takes-over.md), such a voter needs a second rebuild unless its fault tolerance is 0.

@@ -13,8 +13,20 @@ record, and `RecoveryRules` refuses until some log reaches it. After a pure powe
 
 **Test.** `TornWriteTest`.
 
-**Cost.** A zeroed sector beyond the mark is indistinguishable from a torn write if no log records a commit at or after it, as an invalid end already was.
-This is open: `TornWriteTest.zeroedCommitThatNoLogRecordsIsNotForgotten`.
-
 **Rejected.** Calling a gap damage whenever its commit follows: a lagging follower receives an entry and its commit in one write, so with two empty disks the
-cluster would not recover. A mark that is synced before each acknowledgement would be exact, and would add a second sync to each commit.
+cluster would not recover.
+
+## A zeroed sector passed as a torn write
+
+**Symptom.** A zeroed sector or an invalid end beyond the commit mark hid an acknowledged entry, if no log recorded its commit. The recovery forgot it.
+
+**Cause.** The segment has the same bytes in both cases, so only a second write, after the sync, can tell them apart.
+
+**Fix.** A member has a `sync-mark`, which a follower syncs before it acknowledges entries, and a leader before it responds. A log that ends before it is damaged.
+The mark is lowered before a new leader's entries or a snapshot replace acknowledged entries. It is ignored in a copy, whose files may be of different moments.
+A failed write of the mark leaves the earlier value, and does not fail the entry.
+
+**Tests.** `zeroedCommitThatNoLogRecordsIsNotForgotten` and `logWhoseAcknowledgedEntriesALeaderReplacedIsNotDamaged` in `TornWriteTest`.
+The tests that turn synced entries into a torn write reset both marks.
+
+**Cost.** A commit waits for three syncs in a row instead of one. A new log has one more file.

@@ -26,8 +26,7 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|---|
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
-| [A zeroed sector passes as a torn write](bug-torn-log-write.md) | `TornWriteTest.zeroedCommitThatNoLogRecordsIsNotForgotten` | The same sector on all five voters |
-| [An abandoned rebuild leads alone](bug-abandoned-rebuild-takes-over.md) | `LogRebuilderTest.abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne` | |
+| [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |

@@ -3,24 +3,42 @@ package io.deltaspan.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The index of a committed entry that a member's log has held. A log that ends before it is
- * damaged, although its end may look like a partial write. Any earlier value is correct too, so the
- * file is overwritten without a sync, and a missing or invalid one counts as 0. Thread-safe.
+ * The index of an entry that a member's log must hold. A log that ends before it is damaged,
+ * although its end may look like a partial write. Any earlier value is correct too, so a missing or
+ * invalid file counts as 0. Thread-safe.
  */
 final class CommitMark {
+  static final String SYNC_MARK_FILE = "sync-mark";
+
   private static final Logger LOG = LoggerFactory.getLogger(CommitMark.class);
 
   private final Path file;
+  private final OpenOption[] writeOptions;
   private long writtenIndex;
 
+  /** The mark of a committed entry, which is overwritten without a sync. */
   CommitMark(MemberDirectory directory) {
-    file = directory.path().resolve("commit-mark");
+    this(directory.path().resolve("commit-mark"), StandardOpenOption.WRITE);
+  }
+
+  private CommitMark(Path file, OpenOption... writeOptions) {
+    this.file = file;
+    this.writeOptions = writeOptions;
+  }
+
+  /** Returns the mark of the last acknowledged entry, which may be committed. Writes are synced. */
+  static CommitMark createSyncMark(MemberDirectory directory) {
+    return new CommitMark(
+        directory.path().resolve(SYNC_MARK_FILE),
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DSYNC);
   }
 
   /** Takes the inode and the block, so that later writes succeed on a full disk. */
@@ -29,11 +47,21 @@ final class CommitMark {
   }
 
   synchronized void advanceIndex(long index) {
+    if (index > writtenIndex) {
+      writeIndex(index);
+    }
+  }
+
+  synchronized void lowerIndex(long index) {
+    if (index < writtenIndex) {
+      writeIndex(index);
+    }
+  }
+
+  private void writeIndex(long index) {
     try {
-      if (index > writtenIndex) {
-        Files.write(file, encodeIndex(index), StandardOpenOption.WRITE);
-        writtenIndex = index;
-      }
+      Files.write(file, encodeIndex(index), writeOptions);
+      writtenIndex = index;
     } catch (IOException failure) {
       LOG.debug("cannot write {}", file, failure);
     }

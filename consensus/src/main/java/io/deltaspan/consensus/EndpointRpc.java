@@ -11,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -39,6 +41,8 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +76,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   private static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
-  private static final int APPEND_ENTRIES = 2;
+  static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
   private static final int START_ELECTION = 4;
 
@@ -182,19 +186,43 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       if (append == null || append.getEntriesCount() > 0) {
         settings.spaceProvider().accept(message.payload().length);
       }
-      MessageLite reply =
-          append != null
-              ? target.appendEntries(append)
-              : target.installSnapshot(InstallSnapshotRequestProto.parseFrom(message.payload()));
-      storageSync.syncSegmentNames();
-      if (message.kind() == INSTALL_SNAPSHOT) {
-        storageSync.syncSnapshotNames();
+      if (append != null) {
+        return handleAppend(target, append).toByteArray();
       }
+      // A snapshot replaces all entries, also later ones that were never committed.
+      storageSync.unmarkEntriesAfter(0);
+      MessageLite reply =
+          target.installSnapshot(InstallSnapshotRequestProto.parseFrom(message.payload()));
+      storageSync.syncSegmentNames();
+      storageSync.syncSnapshotNames();
       return reply.toByteArray();
     } finally {
       recordLeaderContact();
       appendLock.unlock();
     }
+  }
+
+  private AppendEntriesReplyProto handleAppend(RaftServer target, AppendEntriesRequestProto request)
+      throws IOException {
+    RaftServer.Division division = target.getDivision(RatisTypes.GROUP_ID);
+    RaftLog log = division.getRaftLog();
+    List<LogEntryProto> entries = request.getEntriesList();
+    if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      for (LogEntryProto entry : entries) {
+        TermIndex stored = log.getTermIndex(entry.getIndex());
+        if (stored != null && stored.getTerm() != entry.getTerm()) {
+          // Ratis truncates the log at the first conflict.
+          storageSync.unmarkEntriesAfter(entry.getIndex() - 1);
+          break;
+        }
+      }
+    }
+    AppendEntriesReplyProto reply = target.appendEntries(request);
+    boolean isAppended =
+        reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS && !entries.isEmpty();
+    storageSync.markEntries(
+        isAppended ? Math.min(entries.getLast().getIndex(), log.getFlushIndex()) : 0);
+    return reply;
   }
 
   @Override

@@ -52,9 +52,10 @@ final class LogRebuilder {
                 .values());
     planRebuild(reports);
     LogSummary best = findBestLog(reports);
-    long generation =
-        Math.max(RecoveryRules.chooseGeneration(reports), best.last().generation())
-            + Lineage.REBUILD_GAP;
+    long knownGeneration =
+        Math.max(RecoveryRules.chooseGeneration(reports), best.last().generation());
+    // Only the clock orders this rebuild after an earlier one that none of the holders knows.
+    long generation = Math.max(knownGeneration + Lineage.REBUILD_GAP, System.currentTimeMillis());
     List<VoterReport> sealed =
         client.sealNodes(List.of(holders), best.lineage().clusterId(), generation);
     Rebuild plan = planRebuild(sealed);
@@ -68,7 +69,7 @@ final class LogRebuilder {
         new Generation(lineage, List.of(Member.createAt(endpoint.getAddress()))),
         List.of(endpoint.getAddress()),
         source,
-        !plan.complete());
+        plan.complete() ? _ -> {} : ReplicatedState::recordPossibleLoss);
     return plan;
   }
 
@@ -115,28 +116,20 @@ final class LogRebuilder {
             .orElseThrow();
     boolean complete =
         !isSoleVoterRefused
-            && includesEveryCommit(reports, best.configuration())
+            && includesEveryCommit(logs, best.configuration())
             && RecoveryRules.listLogsWithLaterCommits(best, logs.stream()).isEmpty()
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());
   }
 
-  /** A copy at the log's own address was restored, while one at another address was moved. */
-  private static boolean includesEveryCommit(
-      List<VoterReport> reports, Configuration configuration) {
-    List<LogSummary> intactLogs =
-        RecoveryRules.streamAllLogs(reports).filter(log -> !log.damaged()).toList();
-    List<LogSummary> restoredLogs =
-        RecoveryRules.streamLogs(reports).filter(LogSummary::copied).toList();
-    return configuration
-            .streamAllMembers()
-            .allMatch(intactLogs.stream().map(LogSummary::member).toList()::contains)
-        || configuration.hasQuorum(
-            intactLogs.stream()
-                .filter(log -> !restoredLogs.contains(log))
-                .map(LogSummary::member)
-                .toList());
+  /** A copy does not count at any address, since it may be a backup from before a commit. */
+  private static boolean includesEveryCommit(List<LogSummary> logs, Configuration configuration) {
+    return configuration.hasQuorum(
+        logs.stream()
+            .filter(log -> !log.damaged() && !log.copied())
+            .map(LogSummary::member)
+            .toList());
   }
 
   private static LogSummary findBestLog(List<VoterReport> reports) {

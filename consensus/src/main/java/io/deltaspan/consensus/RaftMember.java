@@ -74,6 +74,7 @@ final class RaftMember {
             directory,
             state,
             storageSync,
+            this::getStoredCommitIndex,
             listener,
             rpc::close,
             () -> getClient().failPendingWrites(),
@@ -134,6 +135,8 @@ final class RaftMember {
     }
     DurableFiles.syncDirectory(directory.getGroupDirectory());
     new CommitMark(directory).createFile();
+    CommitMark.createSyncMark(directory).createFile();
+    DurableFiles.syncDirectory(directory.path());
   }
 
   MemberDirectory getDirectory() {
@@ -177,6 +180,10 @@ final class RaftMember {
       commitMark.advanceIndex(position.index());
     }
     return isStored;
+  }
+
+  private long getStoredCommitIndex() {
+    return scrubber.getStoredCommitIndex();
   }
 
   long getTerm() {

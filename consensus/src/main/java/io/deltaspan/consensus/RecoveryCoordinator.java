@@ -69,7 +69,7 @@ final class RecoveryCoordinator {
             settings.getLeaderTimeout());
       }
     }
-    switch (RecoveryRules.decideRecovery(reports)) {
+    switch (RecoveryRules.proposeRecovery(reports, local.address())) {
       case FollowLeader _ -> resetDelay("");
       case Refuse refusal -> resetDelay(refusal.reason());
       case Recover recovery -> {
@@ -121,12 +121,13 @@ final class RecoveryCoordinator {
     if (decision instanceof Recover recovery) {
       Optional<LogSummary> source = findLocalSource(recovery, sealed);
       if (source.isPresent()) {
-        installGeneration(source.get(), generation, sealed);
+        installGeneration(source.get(), generation, sealed, recovery.reliesOnCopies());
       }
     }
   }
 
-  private void installGeneration(LogSummary source, long generation, List<VoterReport> sealed)
+  private void installGeneration(
+      LogSummary source, long generation, List<VoterReport> sealed, boolean reliesOnCopies)
       throws IOException {
     List<String> targets =
         sealed.stream()
@@ -138,7 +139,10 @@ final class RecoveryCoordinator {
     failed = true;
     try {
       client.installGeneration(
-          new Generation(lineage, source.configuration().members()), targets, source, false);
+          new Generation(lineage, source.configuration().members()),
+          targets,
+          source,
+          reliesOnCopies ? ReplicatedState::recordRecoveryFromCopies : _ -> {});
       failed = false;
     } finally {
       resetDelay("");

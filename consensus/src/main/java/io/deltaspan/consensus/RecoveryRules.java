@@ -46,8 +46,14 @@ final class RecoveryRules {
    * @param absentCount the voters that did not respond
    * @param complete whether five or more voters responded, each with a log of its member id
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
+   * @param reliesOnCopies whether the original logs alone are no majority
    */
-  record Recover(LogSummary source, int absentCount, boolean complete, boolean quorumRunning)
+  record Recover(
+      LogSummary source,
+      int absentCount,
+      boolean complete,
+      boolean quorumRunning,
+      boolean reliesOnCopies)
       implements Decision {
     /** Returns whether {@link #checkSoleVoter} must also allow the holder of the source. */
     boolean hasSoleVoter() {
@@ -116,8 +122,8 @@ final class RecoveryRules {
                                 log.last().isAfter(best.last())
                                     || log.committed().isAfter(best.last())))
             .count();
-    if (responses.size() + witnessCount < voters.size()
-        && 2 * originalHolders.size() <= voters.size()) {
+    boolean reliesOnCopies = 2 * originalHolders.size() <= voters.size();
+    if (responses.size() + witnessCount < voters.size() && reliesOnCopies) {
       return new Refuse(
           ("the logs of %s are copies and may lack commits, so recovery needs all of the voters %s,"
                   + " or the original logs of %d")
@@ -135,7 +141,35 @@ final class RecoveryRules {
         best,
         voters.size() - responses.size(),
         holders.size() == voters.size() && voters.size() >= FULL_VOTER_COUNT,
-        configuration.hasQuorum(running));
+        configuration.hasQuorum(running),
+        reliesOnCopies);
+  }
+
+  /**
+   * Decides before the seal. A node that cannot be sealed cannot start a generation, so if it has
+   * the best log, the others recover as if it were absent, unless it records a commit that they
+   * lack.
+   */
+  static Decision proposeRecovery(Collection<VoterReport> reports, String localAddress) {
+    Decision decision = decideRecovery(reports);
+    List<VoterReport> unwritable = reports.stream().filter(VoterReport::sealFailed).toList();
+    if (!(decision instanceof Recover recovery)
+        || streamLogs(unwritable).noneMatch(recovery.source()::equals)) {
+      return decision;
+    }
+    List<VoterReport> writable = reports.stream().filter(report -> !report.sealFailed()).toList();
+    if (decideRecovery(writable, unwritable) instanceof Recover fallback
+        && listLogsWithLaterCommits(fallback.source(), streamLogs(unwritable)).isEmpty()) {
+      return fallback;
+    }
+    // The holders of the best log retry, since only a seal shows that a disk accepts writes again.
+    LogSummary best = recovery.source();
+    return streamLogs(reports)
+            .anyMatch(
+                log ->
+                    log.member().address().equals(localAddress) && log.last().equals(best.last()))
+        ? decision
+        : new Refuse(best.member().address() + " cannot write its log, which the recovery needs");
   }
 
   /**
@@ -176,26 +210,37 @@ final class RecoveryRules {
           "the first voter waits until %d of the nodes %s or others respond, and only %s do"
               .formatted(neededCount, seeds, responses.keySet()));
     }
-    boolean isRebuilt =
-        findBestLog(local.logs().stream())
-            .filter(log -> !log.copied() && log.lineage().hasRebuildAfter(0))
-            .isPresent();
+    Optional<LogSummary> rebuiltLog =
+        findBestLog(local.logs().stream()).filter(log -> log.lineage().hasRebuildAfter(0));
+    boolean isRebuilt = rebuiltLog.filter(log -> !log.copied()).isPresent();
     // If most of those voters respond, their logs decide.
-    return responses.values().stream()
-        .filter(report -> !report.address().equals(local.address()))
-        .filter(report -> !report.listKnownVoters().isEmpty())
-        // Voters that include this node predate its rebuild, or its log would have them too.
-        .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
-        .filter(
-            report ->
-                local.logs().isEmpty()
-                    || 2 * report.listKnownVoters().stream().filter(responses::containsKey).count()
-                        <= report.listKnownVoters().size())
-        .findFirst()
-        .map(
-            report ->
-                "%s belongs to a cluster with the voters %s, so this node forms no other"
-                    .formatted(report.address(), report.listKnownVoters()));
+    Optional<String> objection =
+        responses.values().stream()
+            .filter(report -> !report.address().equals(local.address()))
+            .filter(report -> !report.listKnownVoters().isEmpty())
+            // Voters that include this node predate its rebuild, or its log would have them too.
+            .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
+            .filter(
+                report ->
+                    local.logs().isEmpty()
+                        || 2
+                                * report.listKnownVoters().stream()
+                                    .filter(responses::containsKey)
+                                    .count()
+                            <= report.listKnownVoters().size())
+            .findFirst()
+            .map(
+                report ->
+                    "%s belongs to a cluster with the voters %s, so this node forms no other"
+                        .formatted(report.address(), report.listKnownVoters()));
+    if (objection.isEmpty() && faultTolerance > 0 && rebuiltLog.isPresent()) {
+      // A later rebuild needs none of the nodes that respond, so they cannot rule it out.
+      return Optional.of(
+          ("%s was rebuilt with fault tolerance %d and stopped before it had added a voter; start"
+                  + " the nodes of any later rebuild, or run 'deltaspan cluster rebuild' again")
+              .formatted(local.address(), faultTolerance));
+    }
+    return objection;
   }
 
   /** Returns a generation above every promise and every log in {@code reports}. */

@@ -38,7 +38,7 @@ public interface ReplicatedLog extends AutoCloseable {
    *
    * @param sourceAddress the node with the best log, which becomes the first voter
    * @param logAddresses all nodes that were found with a log
-   * @param complete whether these are a majority of the voters, so that no commit is lost
+   * @param complete whether a majority of the voters has intact original logs, so no commit is lost
    * @param generation that of the best log's last entry
    */
   record Rebuild(

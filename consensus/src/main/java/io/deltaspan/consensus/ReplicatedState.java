@@ -26,4 +26,10 @@ public interface ReplicatedState {
    * runs on one node only, so it need not be deterministic.
    */
   default void recordPossibleLoss() {}
+
+  /**
+   * Called like {@link #recordPossibleLoss}, when a recovery without an operator has relied on
+   * copies of logs. They may be current, or backups that lack commits.
+   */
+  default void recordRecoveryFromCopies() {}
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -35,6 +36,7 @@ final class StateAdapter extends BaseStateMachine {
   private final MemberDirectory directory;
   private final ReplicatedState state;
   private final StorageSync storageSync;
+  private final LongSupplier storedCommitIndex;
   private final LeadershipListener listener;
   private final Runnable logFailureHandler;
   private final Runnable stepDownHandler;
@@ -51,6 +53,7 @@ final class StateAdapter extends BaseStateMachine {
       MemberDirectory directory,
       ReplicatedState state,
       StorageSync storageSync,
+      LongSupplier storedCommitIndex,
       LeadershipListener listener,
       Runnable logFailureHandler,
       Runnable stepDownHandler,
@@ -61,6 +64,7 @@ final class StateAdapter extends BaseStateMachine {
     this.directory = directory;
     this.state = state;
     this.storageSync = storageSync;
+    this.storedCommitIndex = storedCommitIndex;
     this.listener = listener;
   }
 
@@ -126,7 +130,7 @@ final class StateAdapter extends BaseStateMachine {
     bytesSinceSnapshot.addAndGet(entry.getSerializedSize());
     try {
       // The leader's own copy counts towards the majority that the response acknowledges.
-      storageSync.syncSegmentNames();
+      storageSync.markEntries(storedCommitIndex.getAsLong());
     } catch (IOException failure) {
       // An exception would close the log, whose cache may hold the only copy of later entries.
       logFailureHandler.run();

@@ -8,15 +8,35 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 
-/** Syncs the directories and files that Ratis creates or renames without syncing them. */
+/**
+ * Syncs the directories and files that Ratis creates or renames without syncing them, and keeps the
+ * sync mark, which tells the loss of an acknowledged entry from a torn write.
+ */
 final class StorageSync {
   private final MemberDirectory directory;
   private final StallDetector stalls;
+  private final CommitMark syncMark;
   private List<Path> syncedSegmentNames = List.of();
 
   StorageSync(MemberDirectory directory, StallDetector stalls) {
     this.stalls = stalls;
     this.directory = directory;
+    syncMark = CommitMark.createSyncMark(directory);
+  }
+
+  /** Precedes the acknowledgement of the flushed entries up to {@code index}. */
+  void markEntries(long index) throws IOException {
+    syncSegmentNames();
+    try (var _ = stalls.startOperation()) {
+      syncMark.advanceIndex(index);
+    }
+  }
+
+  /** Precedes the removal of the entries after {@code index}. */
+  void unmarkEntriesAfter(long index) {
+    try (var _ = stalls.startOperation()) {
+      syncMark.lowerIndex(index);
+    }
   }
 
   /** Syncs the segment directory if its listing changed. It precedes every acknowledgement. */

@@ -36,7 +36,9 @@ final class StoredLog {
       throws IOException {
     this.directory = directory;
     this.state = state;
-    requiredIndex = new CommitMark(directory).readIndex();
+    // A copy of a running voter's files may have a sync mark that is newer than its segments.
+    long syncedIndex = directory.isCopy() ? 0 : CommitMark.createSyncMark(directory).readIndex();
+    requiredIndex = Math.max(new CommitMark(directory).readIndex(), syncedIndex);
     PageCache.evictFile(snapshot.file());
     configuration =
         CheckedFile.readFile(

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,10 +99,13 @@ final class VoterClient {
 
   /** Starts {@code generation} on {@code targets} from the local log {@code source}. */
   void installGeneration(
-      Generation generation, List<String> targets, LogSummary source, boolean incomplete)
+      Generation generation,
+      List<String> targets,
+      LogSummary source,
+      Consumer<ReplicatedState> stateUpdate)
       throws IOException {
     StateOutput output = new StateOutput(generation, targets);
-    host.replayLog(source, generation.lineage().computeGeneration(), incomplete, output);
+    host.replayLog(source, generation.lineage().computeGeneration(), stateUpdate, output);
     output.sendChunk(true);
   }
 

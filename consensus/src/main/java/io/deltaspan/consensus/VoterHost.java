@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ final class VoterHost {
   private @Nullable Installation installation;
   private @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
+  private boolean sealFailed;
   private boolean hasObsoleteLogs;
   private boolean closed;
 
@@ -102,7 +104,8 @@ final class VoterHost {
           replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
           running.map(RaftMember::getStatus).orElse(null),
           List.copyOf(contactAddresses),
-          seeds.knownVoters().get());
+          seeds.knownVoters().get(),
+          sealFailed);
     }
   }
 
@@ -140,7 +143,9 @@ final class VoterHost {
     stopMember();
     discardInstallation();
     provideSpace();
+    sealFailed = true;
     store.promiseGeneration(request.generation());
+    sealFailed = false;
     sealedGeneration = request.generation();
     return true;
   }
@@ -199,9 +204,13 @@ final class VoterHost {
    * Applies all entries of the stopped log {@code source}, and writes the state to {@code output}.
    * This can take long, so surveys continue meanwhile, and no member starts.
    *
-   * @param incomplete whether the log may lack commits
+   * @param stateUpdate changes the state before it is written
    */
-  void replayLog(LogSummary source, long generation, boolean incomplete, OutputStream output)
+  void replayLog(
+      LogSummary source,
+      long generation,
+      Consumer<ReplicatedState> stateUpdate,
+      OutputStream output)
       throws IOException {
     MemberDirectory directory = startReplay(source, generation);
     boolean replayed = false;
@@ -210,9 +219,7 @@ final class VoterHost {
       if (!replayed) {
         throw new IOException("the log in " + directory.path() + " has changed");
       }
-      if (incomplete) {
-        state.recordPossibleLoss();
-      }
+      stateUpdate.accept(state);
       state.saveSnapshot(output);
     } finally {
       synchronized (this) {
@@ -354,6 +361,7 @@ final class VoterHost {
       RaftMember started =
           new RaftMember(directory, initialMembers, endpoint, state, listener, settings, stalls);
       member = started;
+      sealFailed = false;
       hasObsoleteLogs = true;
       LOG.info(
           "started {} in generation {}",

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param server the node's running Raft server
  * @param contactAddresses nodes that recently treated this node as a voter
  * @param knownVoters the voters that a leader last named to it; null from an earlier release
+ * @param sealFailed whether it could not write its latest promise, and has run no server since
  */
 record VoterReport(
     String address,
@@ -24,7 +25,8 @@ record VoterReport(
     boolean replaying,
     @Nullable ServerStatus server,
     List<String> contactAddresses,
-    @Nullable List<String> knownVoters) {
+    @Nullable List<String> knownVoters,
+    boolean sealFailed) {
   List<String> listKnownVoters() {
     return knownVoters == null ? List.of() : knownVoters;
   }

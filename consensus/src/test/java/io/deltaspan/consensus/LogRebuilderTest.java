@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -55,7 +54,7 @@ final class LogRebuilderTest extends FormedClusterTest {
   }
 
   @Test
-  void rebuiltVoterRecoversBeforeItHasAddedOthers() {
+  void interruptedRebuildCanBeRepeated() {
     cluster.awaitEqualStates(0);
     cluster.killNodes(VOTERS);
     cluster.knownVoters.put(5, getAddresses(VOTERS));
@@ -66,8 +65,24 @@ final class LogRebuilderTest extends FormedClusterTest {
       cluster.commitCommands(1);
       cluster.killNodes(0);
       cluster.startNodes(0);
+      cluster.assertRefusal(0, "stopped before it had added a voter");
+      awaitRebuild(0, false);
     }
     cluster.changeVoters(0, 5, 6);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void rebuiltVoterWithoutFaultToleranceRestartsByItself() throws IOException {
+    cluster.changeVoters(0);
+    cluster.close();
+    Files.move(cluster.getDirectory(0), cluster.getDirectory(10));
+    cluster.faultTolerance = 0;
+    cluster.startNodes(10);
+    assertThat(awaitRebuild(10, false).complete()).isTrue();
+    cluster.commitCommands(1);
+    cluster.killNodes(10);
+    cluster.startNodes(10);
     cluster.assertNoCommandLost();
   }
 
@@ -91,7 +106,6 @@ final class LogRebuilderTest extends FormedClusterTest {
   }
 
   @Test
-  @ExpectedFailure("the command at index")
   void abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne() {
     cluster.awaitEqualStates(0, 1);
     cluster.close();
@@ -108,9 +122,51 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.knownVoters.put(5, getAddresses(VOTERS));
     cluster.setSeeds(0, 1, 5);
     cluster.startNodes(0, 5);
-    if (cluster.electsLeader()) {
-      cluster.assertNoCommandLost();
+    cluster.assertRefusal(0, "stopped before it had added a voter");
+  }
+
+  @Test
+  void laterRebuildOutranksAnAbandonedOneWithALongerLog() {
+    cluster.awaitEqualStates(0, 1);
+    cluster.close();
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    for (int count = 0; count < 30; count++) {
+      cluster.awaitLeader().log().submitCommand(new byte[Long.BYTES]).join();
     }
+    cluster.killNodes(0);
+
+    cluster.startNodes(1, 5, 6);
+    awaitRebuild(1, false);
+    cluster.changeVoters(1, 5, 6);
+    cluster.commitCommands(1);
+    cluster.close();
+
+    cluster.setSeeds(0, 1, 5);
+    cluster.startNodes(0, 1);
+    assertThat(awaitRebuild(0, true).sourceAddress()).isEqualTo(TestCluster.getAddress(1));
+    cluster.startNodes(5, 6);
+    cluster.assertNoCommandLost();
+    waitUntil("node 0 releases its logs", () -> cluster.surveyNode(0).logs().isEmpty());
+    assertThat(listRetainedLogs(0)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void backupsAtNewAddressesMayLackCommits(int backupCount) throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    for (int index = 0; index < backupCount; index++) {
+      cluster.restoreDisk(10 + index, cluster.backUpDisk(index));
+    }
+    cluster.commitCommands(1);
+    cluster.close();
+    cluster.setSeeds(14);
+    cluster.startNodes(10, 11, 12, 13, 14);
+    waitUntil(
+        "all logs are found", () -> awaitRebuild(13, true).logAddresses().size() == backupCount);
+
+    assertThat(awaitRebuild(13, false).complete()).isFalse();
+    assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isTrue();
   }
 
   private void awaitRefusal(String expected) {
@@ -149,7 +205,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.awaitEqualStates(VOTERS);
     cluster.close();
     for (int index = 0; index < survivorCount; index++) {
-      cluster.restoreDisk(10 + index, cluster.backUpDisk(index));
+      Files.move(cluster.getDirectory(index), cluster.getDirectory(10 + index));
     }
     cluster.setSeeds(14);
     cluster.startNodes(10, 11, 12, 13, 14);

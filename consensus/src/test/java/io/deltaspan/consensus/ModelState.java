@@ -139,7 +139,8 @@ final class ModelState {
         false,
         null,
         List.of(),
-        List.of());
+        List.of(),
+        false);
   }
 
   List<VoterReport> createReports(int mask) {

@@ -104,6 +104,7 @@ final class TestCluster implements AutoCloseable {
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
   final Map<Integer, List<String>> knownVoters = new ConcurrentHashMap<>();
   volatile Duration restoreDelay = Duration.ZERO;
+  volatile int faultTolerance = 2;
 
   private final Path root;
 
@@ -196,7 +197,10 @@ final class TestCluster implements AutoCloseable {
           RatisLog.start(
               getDirectory(index),
               endpoint,
-              new Seeds(() -> seedAddresses, () -> knownVoters.getOrDefault(index, List.of()), 2),
+              new Seeds(
+                  () -> seedAddresses,
+                  () -> knownVoters.getOrDefault(index, List.of()),
+                  faultTolerance),
               state,
               listener,
               settings.scaleTimeouts(endpoint::getTimeoutScale));
@@ -257,10 +261,19 @@ final class TestCluster implements AutoCloseable {
   void rollBackVolume(int index, Path backup) throws IOException {
     restoreDisk(index, backup);
     for (Path file : listFiles(index)) {
-      if (file.endsWith(MemberDirectory.CREATION_TIME_FILE)) {
+      // Unlike a volume snapshot, the backup is not atomic, so its sync mark may be too new.
+      if (file.endsWith(MemberDirectory.CREATION_TIME_FILE)
+          || file.endsWith(CommitMark.SYNC_MARK_FILE)) {
         Files.delete(file);
       }
     }
+  }
+
+  /** Replaces a stopped node's promise with a directory, so that every seal of it fails. */
+  Path blockPromise(int index) throws IOException {
+    Path promise = getDirectory(index).resolve("promise");
+    Files.delete(promise);
+    return Files.createDirectory(promise);
   }
 
   void wipeDisk(int index) throws IOException {
@@ -306,6 +319,16 @@ final class TestCluster implements AutoCloseable {
           return hasLeader.get() || System.nanoTime() - deadlineNanos > 0;
         });
     return hasLeader.get();
+  }
+
+  /** Asserts that the node refuses to recover with {@code expectedText}, and that no node leads. */
+  void assertRefusal(int index, String expectedText) {
+    waitUntil(
+        "the voter refuses with: " + expectedText,
+        () ->
+            findLeader().isPresent()
+                || getNode(index).log().getRefusalReason().contains(expectedText));
+    assertThat(findLeader()).as("the leader").isEmpty();
   }
 
   void changeVoters(int... indexes) {

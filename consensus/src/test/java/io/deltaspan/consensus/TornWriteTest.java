@@ -4,24 +4,30 @@ import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss persists any subset of the sectors of a write that was not synced. */
 final class TornWriteTest {
@@ -110,10 +116,10 @@ final class TornWriteTest {
     assertThat(cluster.getNode(0).log().rebuildLog(true).complete()).isFalse();
   }
 
-  /** The power fails before the marks, or any log, have recorded the last commit. */
-  @Test
-  @ExpectedFailure("the command at index")
-  void zeroedCommitThatNoLogRecordsIsNotForgotten() throws IOException {
+  /** The power fails before the commit marks, or any log, have recorded the last commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void zeroedCommitThatNoLogRecordsIsNotForgotten(int laterEntryCount) throws IOException {
     for (int index : VOTERS) {
       StoppedLog log = new StoppedLog(index);
       new CommitMark(log.directory).createFile();
@@ -121,21 +127,90 @@ final class TornWriteTest {
         log.entries.removeLast();
       }
       int commandSector = (log.encodeEntries().length - Integer.BYTES) / SECTOR_BYTES;
-      log.appendCommands(8);
+      log.appendCommands(laterEntryCount);
       log.syncedBytes = 0;
       log.writeSegment(commandSector);
     }
     cluster.startNodes(VOTERS);
-    if (cluster.electsLeader()) {
-      cluster.assertNoCommandLost();
-    }
+    cluster.assertRefusal(0, "are damaged");
   }
 
-  /** Also resets the marks, whose writes a power loss can undo. */
+  @Test
+  void recoversWithoutAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
+    StoppedLog log = new StoppedLog(2);
+    log.appendCommands(8);
+    Files.write(log.segment, log.encodeEntries());
+    cluster.blockPromise(2);
+    cluster.startNodes(2, 0, 1, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void logWhoseAcknowledgedEntriesALeaderReplacedIsNotDamaged() throws IOException {
+    cluster.startNodes(VOTERS);
+    cluster.awaitVoters(VOTERS);
+    cluster.killNodes(0, 2, 3, 4);
+    waitUntil("node 1 has no leader", () -> !cluster.surveyNode(1).server().leaderActive());
+    LogSummary base = cluster.surveyNode(1).logs().getFirst();
+    sendEntries(base, base.last().term() + 100, 40);
+    sendEntries(base, base.last().term() + 200, 1);
+    cluster.killNodes(1);
+
+    LogSummary log = new StoppedLog(1).readSummary();
+    assertThat(log.last().index()).isEqualTo(base.last().index() + 1);
+    assertThat(log.damaged()).isFalse();
+  }
+
+  /** As the leader of {@code term}, makes node 1 store entries directly after {@code base}. */
+  private void sendEntries(LogSummary base, long term, int entryCount) throws IOException {
+    LogPosition last = base.last();
+    Member leader = base.configuration().findMember(TestCluster.getAddress(0)).orElseThrow();
+    AppendEntriesRequestProto.Builder request =
+        AppendEntriesRequestProto.newBuilder().setLeaderTerm(term);
+    request.getPreviousLogBuilder().setTerm(last.term()).setIndex(last.index());
+    request
+        .getServerRequestBuilder()
+        .setRequestorId(ByteString.copyFromUtf8(leader.id()))
+        .setReplyId(ByteString.copyFromUtf8(base.member().id()))
+        .getRaftGroupIdBuilder()
+        .setId(RatisTypes.GROUP_ID.toByteString());
+    for (int offset = 1; offset <= entryCount; offset++) {
+      request.addEntries(createEntry(term, last.index() + offset));
+    }
+    RaftMessage message =
+        new RaftMessage(
+            leader.address(),
+            last.generation(),
+            base.member().id(),
+            EndpointRpc.APPEND_ENTRIES,
+            request.build().toByteArray());
+    byte[] reply =
+        cluster
+            .getNode(1)
+            .endpoint()
+            .call(base.member().address(), VoterMethods.RAFT, message, Duration.ofMinutes(1))
+            .join();
+    assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
+        .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+  }
+
+  private static LogEntryProto createEntry(long term, long index) {
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setLogData(ByteString.copyFromUtf8("x".repeat(300))))
+        .build();
+  }
+
+  /** Also resets the marks, as if the voters had never acknowledged the entries. */
   private void zeroSyncedSector(int... indexes) throws IOException {
     for (int index : indexes) {
       StoppedLog log = new StoppedLog(index);
       new CommitMark(log.directory).createFile();
+      CommitMark.createSyncMark(log.directory).createFile();
       log.syncedBytes = 0;
       log.writeSegment(log.countSectors() / 2);
     }
@@ -163,14 +238,7 @@ final class TornWriteTest {
 
     void appendCommands(int commandCount) {
       for (int count = 0; count < commandCount; count++) {
-        entries.add(
-            LogEntryProto.newBuilder()
-                .setTerm(entries.getLast().getTerm())
-                .setIndex(entries.getLast().getIndex() + 1)
-                .setStateMachineLogEntry(
-                    StateMachineLogEntryProto.newBuilder()
-                        .setLogData(ByteString.copyFromUtf8("x".repeat(300))))
-                .build());
+        entries.add(createEntry(entries.getLast().getTerm(), entries.getLast().getIndex() + 1));
       }
     }
 
@@ -180,10 +248,11 @@ final class TornWriteTest {
 
     /** Writes all entries, except for the bytes of {@code lostSector} that were not synced. */
     void writeSegment(int lostSector) throws IOException {
-      byte[] bytes = encodeEntries();
+      byte[] entryBytes = encodeEntries();
+      byte[] bytes = Arrays.copyOf(entryBytes, entryBytes.length + 4096);
       int start = lostSector * SECTOR_BYTES;
       Arrays.fill(bytes, Math.max(start, syncedBytes), start + SECTOR_BYTES, (byte) 0);
-      Files.write(segment, Arrays.copyOf(bytes, bytes.length + 4096));
+      Files.write(segment, bytes);
     }
 
     LogSummary readSummary() throws IOException {

@@ -191,6 +191,22 @@ final class VoterDiskFaultTest {
   }
 
   @Test
+  void waitsForAnUnwritableVoterThatAloneHasACommit() throws IOException {
+    formCluster();
+    List<Path> backups = List.of(cluster.backUpDisk(2), cluster.backUpDisk(3));
+    cluster.killNodes(0, 1);
+    cluster.commitCommands(5);
+    cluster.killNodes(VOTERS);
+    cluster.rollBackVolume(2, backups.get(0));
+    cluster.rollBackVolume(3, backups.get(1));
+    Path promise = cluster.blockPromise(4);
+    cluster.startNodes(4, 0, 1, 2, 3);
+    cluster.assertRefusal(0, "host4:7000 cannot write");
+    Files.delete(promise);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   @ExpectedFailure("a leader of four exact copies")
   void exactCopiesRecoverWhileOneVoterIsAbsent() throws IOException {
     formCluster();

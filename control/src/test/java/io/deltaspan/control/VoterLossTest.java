@@ -15,9 +15,11 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +123,50 @@ class VoterLossTest {
       control.createToken("bo", "new", Role.ANALYST, true, null);
       assertThat(control.listTokens()).extracting(TokenRecord::hash).containsExactly("new");
     }
+  }
+
+  @Test
+  void repeatsNoJobIdAfterAllLogsWereRestored() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+      List<String> jobIds = new ArrayList<>();
+      Runnable submission =
+          () ->
+              jobIds.add(
+                  cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1)).jobId());
+      restoreLogsAfter(cluster, submission);
+      submission.run();
+      assertThat(jobIds).hasSize(2).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the revoked token")
+  void refusesARevokedTokenAfterAllLogsWereRestored() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
+      restoreLogsAfter(cluster, () -> cluster.getControlPlane().revokeToken("ana", null));
+      assertThat(cluster.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
+    }
+  }
+
+  /** Backs up the logs of all voters, runs {@code lostChange}, and restarts from the backups. */
+  private void restoreLogsAfter(TestCluster cluster, Runnable lostChange) throws IOException {
+    IntStream.range(0, 3).forEach(cluster::killNode);
+    for (int index = 0; index < 3; index++) {
+      copyTree(cluster.getDirectory(index).resolve("raft"), directory.resolve("backup" + index));
+    }
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.waitUntilHealthy();
+    lostChange.run();
+    for (int index = 0; index < 3; index++) {
+      cluster.killNode(index);
+      Path log = cluster.getDirectory(index).resolve("raft");
+      Files.move(log, directory.resolve("lost" + index));
+      Files.move(directory.resolve("backup" + index), log);
+    }
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.waitUntilHealthy();
   }
 
   @Test

@@ -179,6 +179,11 @@ public final class Catalog implements ReplicatedState {
     tokens.revokeAllTokens();
   }
 
+  @Override
+  public synchronized void recordRecoveryFromCopies() {
+    jobs.skipLostNumbers(System.currentTimeMillis());
+  }
+
   public synchronized ClusterSettings getSettings() {
     return nodes.getSettings();
   }
