@@ -168,6 +168,7 @@ class ParquetInputTest extends LoadFixture {
 
   /** Without page checksums a changed value cannot be detected, but a changed row count can. */
   @Test
+  @Timeout(300) // Every trial syncs its upload.
   void readsMutatedFilesWholeOrRefusesThem() {
     SplittableRandom random = new SplittableRandom(1);
     List<String> names =

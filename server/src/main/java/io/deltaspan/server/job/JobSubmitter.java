@@ -53,6 +53,7 @@ public record JobSubmitter(
     ImportDirectories imports) {
   private static final Pattern SNAPSHOT_NAME =
       Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._-]{0,127}");
+  private static final int MAX_REINDEX_ATTEMPTS = 32;
 
   /** With the index, this many sources share one sweep and cost little more than one. */
   private static final int MAX_INTERACTIVE_SOURCES = 16;
@@ -180,13 +181,7 @@ public record JobSubmitter(
       Caller caller, ReindexRequest request, Consumer<SnapshotRecord> ownerCheck) {
     Submission submission = createSubmission(caller, JobKind.INDEX, request);
     return findEarlierBuild(submission, request)
-        .orElseGet(
-            () -> {
-              SnapshotRecord snapshot =
-                  control.getSnapshot(request.snapshot()).requireId(request.snapshotId());
-              ownerCheck.accept(snapshot);
-              return startOrJoinBuild(submission, snapshot);
-            });
+        .orElseGet(() -> startOrJoinBuild(submission, request, ownerCheck));
   }
 
   /** The digests of version 2 omit a reindex's priority, so that of their job is compared. */
@@ -208,29 +203,30 @@ public record JobSubmitter(
     }
   }
 
-  private JobRecord startOrJoinBuild(Submission submission, SnapshotRecord snapshot) {
-    String buildId = snapshot.indexJobId();
-    if (buildId == null || control.getJobStatus(buildId).state().isTerminal()) {
+  /** Starts over if a build was submitted or deleted after the snapshot was read. */
+  private JobRecord startOrJoinBuild(
+      Submission submission, ReindexRequest request, Consumer<SnapshotRecord> ownerCheck) {
+    Caller caller = submission.caller();
+    for (int attempt = 1; ; attempt++) {
+      SnapshotRecord snapshot =
+          control.getSnapshot(request.snapshot()).requireId(request.snapshotId());
+      ownerCheck.accept(snapshot);
+      String buildId = snapshot.indexJobId();
       try {
-        return control.submitJob(prepareReindex(submission, snapshot));
+        return buildId == null || control.getJobStatus(buildId).state().isTerminal()
+            ? control.submitJob(prepareReindex(submission, snapshot))
+            : control.joinBuild(
+                caller.user(), caller.idempotencyKey(), submission.requestDigest(), buildId);
       } catch (DeltaspanException failure) {
-        if (failure.getCode() != ErrorCode.CONFLICT) {
-          throw failure;
-        }
-        // A concurrent request, or the leader's retry, may have submitted a build since the check.
-        buildId =
-            control
-                .getSnapshot(snapshot.name())
-                .requireId(snapshot.load().artifactId())
-                .indexJobId();
-        if (buildId == null || buildId.equals(snapshot.indexJobId())) {
+        boolean isRace =
+            failure.getCode() == ErrorCode.CONFLICT || failure.getCode() == ErrorCode.NOT_FOUND;
+        if (!isRace || attempt == MAX_REINDEX_ATTEMPTS) {
           throw failure;
         }
       }
+      request =
+          new ReindexRequest(request.snapshot(), snapshot.load().artifactId(), request.priority());
     }
-    Caller caller = submission.caller();
-    return control.joinBuild(
-        caller.user(), caller.idempotencyKey(), submission.requestDigest(), buildId);
   }
 
   private JobRecord submitOnce(
