@@ -3,7 +3,7 @@
 - **Found by** the independent tester of the clients.
 - **Symptom.** An update below `# Bridge repairs` was refused, because the load had ignored a column `bridge`. A regression of 8ef6fe33.
 - **Cause.** Any comment with one word per field was a header if its first word named an ignored column.
-- **Fix.** Words between spaces count only if the rows have that separator too, if one names the weight, or if the first has the column's exact spelling. Without the last condition, the rows below `# osmid new` would change other edges. A label such as `name:` starts no header.
+- **Fix.** Words between spaces count only if the rows have that separator too, if one names the weight, or if the first names the column and is not merely capitalized as in a sentence. Without the last condition, the rows below `# osmid new` would change other edges. A label such as `name:` starts no header.
 - **Test.** `ChangeSchemaTest.skipsACommentAboveAnUpdate`.
-- **Cost.** `# OSMID new` above rows with commas is skipped as prose if the column was `osmid`.
+- **Cost.** `# Osmid new` above rows with commas is skipped as prose if the column was `osmid`.
 - **Open.** `# Bridge` above removed edges, `# bridge repairs`, and `# Bridge repairs` above rows with spaces have the form of `# osmid` and `# osmid new`, and stay refused. A snapshot does not record which ignored columns held integers, and a base with edge ids may have a second key. `ChangeSchemaTest.skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn` is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** The request starts over, on the same snapshot id, as it now also does if a build was submitted meanwhile. It still fails if its own build is deleted before the response.
 
-**Test.** `JobCatalogTest.reindexesWhileEarlierBuildsAreDeleted`.
+**What failed.** A system test with varying delays passed without the fix, so the test scripts the catalog's answers.
+
+**Test.** `JobSubmitterTest`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import ThreadingHTTPServer
 
@@ -24,6 +25,10 @@ class Stalled(bytes):
     """The start of a response whose connection stays open."""
 
 
+class Throttled(bytes):
+    """A response that is sent at 100 bytes per second."""
+
+
 class StallingHandler(ScriptedHandler):
     """Stalls after a response that is None or ``Stalled``. Probes get the server's ``health``."""
 
@@ -36,8 +41,21 @@ class StallingHandler(ScriptedHandler):
         elif isinstance(self.server.responses[0], Stalled | None):
             self.wfile.write(self.server.responses.pop(0) or b"")
             self.server.closing.wait()
+        elif isinstance(self.server.responses[0], Throttled):
+            self.send_throttled(self.server.responses.pop(0))
         else:
             super().do_GET()
+
+    def send_throttled(self, response):
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        head, separator, body = response.partition(b"\r\n\r\n")
+        self.wfile.write(head + separator)
+        try:
+            for byte in body:
+                time.sleep(0.01)
+                self.wfile.write(bytes([byte]))
+        except ConnectionError:
+            self.server.disconnected.set()
 
 
 @pytest.fixture
@@ -47,6 +65,7 @@ def server():
         server.request_ids = []
         server.health = {"request_active": False}
         server.closing = threading.Event()
+        server.disconnected = threading.Event()
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         yield server
         server.closing.set()
@@ -101,6 +120,20 @@ def test_does_not_duplicate_active_request(server, monkeypatch):
     client = create_client(server, None, format_response(200, JOB))
     with pytest.raises(deltaspan.WaitTimeoutError):
         client.wait_for_job("j1", timeout=1)
+
+
+def test_does_not_duplicate_slowly_arriving_response(server):
+    responses = Throttled(format_response(200, "x" * 400)), format_response(200, "duplicate")
+    request = transport.create_post("/v1/jobs/j1/export-piece", {})
+    assert create_client(server, *responses)._transport.send_request(request).count(b"x") == 400
+
+
+def test_stops_reading_abandoned_response(server, monkeypatch):
+    monkeypatch.setattr(session, "_POLL_GRACE_SECONDS", 0)
+    client = create_client(server, Throttled(format_response(200, "x" * 2000)))
+    with pytest.raises(deltaspan.WaitTimeoutError):
+        client.wait_for_job("j1", timeout=1)
+    assert server.disconnected.wait(10)
 
 
 def test_resumes_stalled_stream(server, monkeypatch):

@@ -192,8 +192,9 @@ def test_graph_does_not_hide_the_direction_of_a_table(client, snapshot_name):
 def test_refuses_range_index_of_arrow_table(client, snapshot_name, label):
     frame = create_frame([7, 3]).drop(columns=label, errors="ignore")
     table = pa.table(frame.set_axis(pd.RangeIndex(10, 12, name=label))).sort_by("weight")
-    with pytest.raises(deltaspan.InvalidInputError, match=f"'{label}'.*preserve_index=True"):
-        client.load_snapshot(snapshot_name, table, directed=True)
+    for edges in (table, ds.dataset(table), ds.dataset(table).scanner()):
+        with pytest.raises(deltaspan.InvalidInputError, match=f"'{label}'.*preserve_index=True"):
+            client.load_snapshot(snapshot_name, edges, directed=True)
 
 
 def test_loads_arrow_table_with_unambiguous_index(client, snapshot_name):

@@ -95,6 +95,7 @@ class StallDetector:
 
     def __init__(self, timeout: float | None = None) -> None:
         self._timeout = timeout or _TRANSFER_STALL_TIMEOUT_SECONDS
+        self.is_abandoned = False
         self.record_activity()
 
     def record_activity(self) -> None:
@@ -156,8 +157,13 @@ class NodeConnector:
             )
 
         futures = [_start_thread(send_request)]
-        while not (first := self._await_first(futures, address, request, probe_timeout, detector)):
-            futures.append(_start_thread(send_request))
+        try:
+            while not (
+                first := self._await_first(futures, address, request, probe_timeout, detector)
+            ):
+                futures.append(_start_thread(send_request))
+        finally:
+            detector.is_abandoned = True
         for future in futures:
             if future is not first:
                 future.add_done_callback(_close_response)
@@ -248,7 +254,11 @@ def _read_body(
     response: urllib3.BaseHTTPResponse, size_bytes: float, detector: StallDetector
 ) -> bytes:
     body = io.BytesIO()
-    while body.tell() < size_bytes and (content := response.read(_READ_SIZE_BYTES)):
+    # read() would wait for a full buffer, which takes longer than a stall on a slow link.
+    while body.tell() < size_bytes and (content := response.read1(_READ_SIZE_BYTES)):
+        if detector.is_abandoned:
+            response.close()
+            raise HTTPError("the attempt was abandoned")
         body.write(content)
         detector.record_activity()
     return body.getvalue()

@@ -115,7 +115,8 @@ def _open_batches(
         table = _create_table(_list_frame_columns(name, table), causes)
     elif _is_dataset(table):
         scanner = table.scanner() if hasattr(table, "scanner") else table
-        return _create_reader(scanner.projected_schema, _scan_files(table, scanner, parts))
+        reader = _create_reader(scanner.projected_schema, _scan_files(table, scanner, parts))
+        return _mask_range_index(reader, causes)
     return _mask_range_index(pa.RecordBatchReader.from_stream(table), causes)
 
 

@@ -20,8 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -132,24 +130,6 @@ class JobCatalogTest {
             .gather(Gatherers.mapConcurrent(32, each -> client.submitReindex(each, null)))
             .toList();
     assertThat(builds).hasSize(32).extracting(Job::kind).containsOnly("index");
-  }
-
-  /** The delay varies, so that some deletions commit between two reads of the submission. */
-  @Test
-  void reindexesWhileEarlierBuildsAreDeleted() {
-    String name = cluster.loadText("0,1,2\n", "--directed", "--wait-for-index");
-    Job build = client.submitReindex(name, null);
-    for (int round = 0; round < 200; round++) {
-      long startNanos = System.nanoTime();
-      String earlierId = client.cancelJob(build.jobId()).jobId();
-      long commitNanos = System.nanoTime() - startNanos;
-      CompletableFuture<Void> deletion =
-          CompletableFuture.runAsync(() -> client.deleteJob(earlierId), Thread::startVirtualThread);
-      LockSupport.parkNanos(commitNanos * (round % 20) / 20);
-      build = client.submitReindex(name, null);
-      deletion.join();
-      assertThat(build.jobId()).isNotEqualTo(earlierId);
-    }
   }
 
   /** Builds take turns, so the long loads around this one keep its index build in the queue. */

@@ -297,10 +297,18 @@ class ScriptTest {
     installNode("reinstalled", join + " " + join, "").requireSuccess();
     assertThat(settings).content().contains(jdkSetting, join + "," + join.split(" ", -1)[1]);
 
+    Files.writeString(
+        settings,
+        Files.readString(settings)
+            .replace(" --zone", "\n--zone")
+            .replace("--machine", "\\\n--machine"));
     ProcessBuilder upgrade = createProcess(release.resolve("deploy/install-node").toString());
     upgrade.environment().put("DESTDIR", "reinstalled");
     runProcess(upgrade, "").requireSuccess();
-    assertThat(settings).content().contains(System.getProperty("java.home"), join, ownSetting);
+    assertThat(settings)
+        .content()
+        .contains(System.getProperty("java.home"), join, ownSetting)
+        .containsPattern("--tls --zone z .* --machine a\"");
   }
 
   @Test

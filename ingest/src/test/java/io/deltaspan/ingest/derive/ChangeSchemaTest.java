@@ -122,6 +122,7 @@ class ChangeSchemaTest {
         "# new,osmid/1 901",
         "# new osmid/1 901",
         "# osmid new/1,9",
+        "# OSMID new/1,9",
         "# osmid new/1 9"
       })
   void refusesAnUpdateBelowACommentedHeaderWithoutEdgeIds(String text) {

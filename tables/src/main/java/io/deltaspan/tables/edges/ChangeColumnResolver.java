@@ -52,7 +52,8 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
   /**
    * A comment also counts if it may name another key than the edge id: a column that the base
    * ignored, or any after the weight. Words between spaces may be prose, so they need the ignored
-   * name: first and in its exact spelling, beside the weight's, or above rows with spaces.
+   * name: first and not merely capitalized as in a sentence, beside the weight's, or above rows
+   * with spaces.
    */
   @Override
   boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
@@ -66,7 +67,9 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
     if (separator != Separator.WHITESPACE) {
       return hasIgnoredName || (names.size() > 1 && isWeightName(names.getFirst()));
     }
-    return base.listNames(IGNORED).contains(names.getFirst())
+    String first = names.getFirst();
+    return base.listNames(IGNORED).contains(first)
+        || (base.hasName(IGNORED, first) && !first.matches("\\p{Lu}\\p{Ll}+"))
         || (hasIgnoredName
             && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName)));
   }

@@ -1,0 +1,77 @@
+package io.deltaspan.server.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.Priority;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.SnapshotRecord;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class JobSubmitterTest {
+  /** After the first read of the snapshot, its build job-1 is deleted and job-2 is submitted. */
+  @Test
+  void reindexesWhileAnEarlierBuildIsDeleted() {
+    CommittedStep load = new CommittedStep(7, 0, PackedJson.EMPTY_OBJECT);
+    JobStatus status =
+        new JobStatus(
+            2,
+            JobKind.INDEX,
+            "ana",
+            "roads",
+            7,
+            0,
+            Priority.NORMAL,
+            JobState.QUEUED,
+            0,
+            0,
+            0,
+            0,
+            null,
+            null,
+            null);
+    Iterator<String> buildIds = List.of("job-1", "job-2").iterator();
+    InvocationHandler catalog =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "findSubmission" -> Optional.empty();
+              case "getSnapshot" ->
+                  new SnapshotRecord("roads", "ana", 0, load, null, buildIds.next());
+              case "getJobStatus" -> getStatus(status, arguments[0]);
+              case "joinBuild" -> new JobRecord(getStatus(status, arguments[3]), null);
+              default -> throw new UnsupportedOperationException(method.getName());
+            };
+    ControlPlane control =
+        (ControlPlane)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ControlPlane.class}, catalog);
+
+    JobRecord build =
+        new JobSubmitter(control, null, null, null)
+            .submitReindex(
+                new Caller("ana", "key", null, Priority.HIGH),
+                new ReindexRequest("roads", null, null),
+                _ -> {});
+
+    assertThat(build.jobId()).isEqualTo("job-2");
+  }
+
+  private static JobStatus getStatus(JobStatus onlyJob, Object jobId) {
+    if (!onlyJob.jobId().equals(jobId)) {
+      throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + jobId + " does not exist");
+    }
+    return onlyJob;
+  }
+}
