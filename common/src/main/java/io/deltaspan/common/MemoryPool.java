@@ -44,7 +44,7 @@ public final class MemoryPool {
   private static final Duration EXACT_RELEASE_TIMEOUT = Duration.ofSeconds(30);
 
   /** This part of the capacity remains for reservations, whatever the stages have withdrawn. */
-  private static final int GUARANTEED_DIVISOR = 10;
+  public static final int GUARANTEED_DIVISOR = 10;
 
   private final long capacityBytes;
   private final String purpose;

@@ -49,7 +49,8 @@ public interface StepDriver {
 
   /**
    * Plans the next stage of a job, on the leader. It may read the inputs of {@code draft}, whose
-   * own plan is a collective step on the snapshot, its index, the input job and the checkpoints.
+   * own plan is a collective step on the snapshot, its index, the input job and the checkpoints. A
+   * task stage opens once its {@link StagePlan#memoryShare}, at most 1, is free.
    */
   default StagePlan planStage(StepAssignment draft) {
     return draft.plan();

@@ -88,7 +88,12 @@ final class FakeStepDriver implements StepDriver {
     StagePlan step = draft.plan();
     return draft.job().request().user().equals(FakeTasks.USER)
         ? new StagePlan(
-            StagePlan.Execution.TASKS, step.output(), step.inputIds(), step.parameters())
+            StagePlan.Execution.TASKS,
+            step.output(),
+            step.inputIds(),
+            step.parameters(),
+            (double) draft.job().request().memoryBytes()
+                / (double) (draft.participants().size() * TestCluster.NODE_MEMORY_BYTES))
         : step;
   }
 

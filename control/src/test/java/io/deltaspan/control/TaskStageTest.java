@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.runtime.StageNode;
@@ -17,6 +19,7 @@ import io.deltaspan.storage.BlobId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +84,55 @@ class TaskStageTest {
     List<JobRecord> jobs = IntStream.range(0, 6).mapToObj(_ -> submitJob()).toList();
     jobs.forEach(job -> assertCompleteInOneStage(job, Set.of()));
     assertThat(runs.stream().map(Run::nodeIndex).distinct()).hasSize(NODE_COUNT);
+  }
+
+  @Test
+  void delaysAllButSmallStagesWhileATaskStageHoldsTheMemory() {
+    JobRecord first = submitBlockedJob(1);
+    JobRecord second = submitJob(FakeTasks.USER, 0.5, Priority.NORMAL);
+    assertWaitsForMemory(second);
+    assertCompleteInOneStage(submitJob(FakeTasks.USER, 0.05, Priority.NORMAL), Set.of());
+    released.set(true);
+    assertCompleteInOneStage(first, Set.of());
+    assertCompleteInOneStage(second, Set.of());
+  }
+
+  @Test
+  void sharesTheMemoryBetweenTaskStagesAndCollectiveStages() {
+    submitBlockedJob(0.5);
+    assertCompleteInOneStage(submitJob(FakeTasks.USER, 0.5, Priority.NORMAL), Set.of());
+    StepGate gate = new StepGate(_ -> true);
+    cluster.setHook(gate);
+    assertWaitsForMemory(submitJob("ana", 0.75, Priority.NORMAL));
+    JobRecord later = submitJob(FakeTasks.USER, 0.5, Priority.LOW);
+    assertWaitsForMemory(later);
+    released.set(true);
+    gate.waitUntilHeld(NODE_COUNT);
+    assertWaitsForMemory(later);
+    gate.openGate();
+    assertCompleteInOneStage(later, Set.of());
+  }
+
+  @Test
+  void preemptsATaskStageOfALowerPriority() {
+    JobRecord first = submitBlockedJob(1);
+    assertCompleteInOneStage(submitJob(FakeTasks.USER, 1, Priority.HIGH), Set.of());
+    released.set(true);
+    JobRecord complete = cluster.awaitJob(first);
+    assertComplete(complete, Set.of());
+    assertThat(complete.attemptCount()).isEqualTo(2);
+  }
+
+  @Test
+  void countsTheMemoryOfAnInheritedStage() {
+    JobRecord first = submitBlockedJob(0.75);
+    JobRecord second = submitJob(FakeTasks.USER, 0.5, Priority.NORMAL);
+    int leader = cluster.getLeaderIndex();
+    cluster.killNode(leader);
+    assertWaitsForMemory(second);
+    released.set(true);
+    assertCompleteInOneStage(first, Set.of(leader));
+    assertComplete(cluster.awaitJob(second), Set.of(leader));
   }
 
   @Test
@@ -309,6 +361,40 @@ class TaskStageTest {
     return cluster
         .getControlPlane()
         .submitJob(TestRequests.createQuery(FakeTasks.USER, snapshot, 1));
+  }
+
+  private JobRecord submitJob(String user, double memoryShare, Priority priority) {
+    long memoryBytes = (long) (memoryShare * NODE_COUNT * TestCluster.NODE_MEMORY_BYTES);
+    return cluster
+        .getControlPlane()
+        .submitJob(
+            TestRequests.createQuery(user, snapshot, 1, memoryBytes, 0).withPriority(priority));
+  }
+
+  /**
+   * Returns once every node runs a task that blocks until {@code released}; later stages do not
+   * block.
+   */
+  private JobRecord submitBlockedJob(double memoryShare) {
+    setHook(
+        (assignment, _, _, context) -> {
+          if (assignment.artifactId() == Collections.min(stageIds)) {
+            awaitCondition(context, released::get);
+          }
+        });
+    JobRecord job = submitJob(FakeTasks.USER, memoryShare, Priority.NORMAL);
+    waitUntil("every node runs a task", () -> runs.size() >= NODE_COUNT);
+    return job;
+  }
+
+  private void assertWaitsForMemory(JobRecord job) {
+    waitUntil(
+        job.jobId() + " waits for memory",
+        () -> {
+          JobStatus current = cluster.getControlPlane().getJobStatus(job.jobId());
+          assertThat(current.state()).isEqualTo(JobState.QUEUED);
+          return String.valueOf(current.progress()).contains("memory");
+        });
   }
 
   /** Returns once each node has written its first task, and waits in its second. */

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +47,15 @@ final class Scheduler {
 
     RetryPolicy retryPolicy;
     @Nullable StepAttempt attempt;
-    double memoryShare;
+
+    /** The slot and the memory of {@code attempt}. */
+    StageSlots.@Nullable Grant grant;
+
+    /** The share of the job's latest planned task stage, which the next is expected to need. */
+    double taskShare;
+
+    /** Whether nodes may still run a task stage of an earlier leader, which has no grant yet. */
+    boolean hasInheritedStage;
 
     /** What one copy of the job's further output takes, as last measured. */
     long remainingDiskBytes;
@@ -226,12 +235,11 @@ final class Scheduler {
     if (plan == null || task.waitReason != null) {
       return true;
     }
-    task.memoryShare = 0;
-    if (!expectsTasks && !grantMemory(job.request(), task, plan)) {
+    if (!grantMemory(job.request(), task, plan, expectsTasks)) {
       task.waitReason = "other jobs hold the memory that it needs";
       return false;
     }
-    startAttempt(job, task, plan);
+    startAttempt(job, task, plan, memoryIsClaimed);
     return true;
   }
 
@@ -291,6 +299,10 @@ final class Scheduler {
         new Task(++lastTurn, job.request(), new RetryPolicy(context.timings(), getWaits(entry)));
     task.backoff = Objects.requireNonNullElse(entry.backoff(), JobEntry.Backoff.NONE);
     task.retryPolicy.applyBackoff(task.backoff);
+    if (entry.hasOpenTasks()) {
+      task.hasInheritedStage = true;
+      task.taskShare = Objects.requireNonNull(entry.stage()).plan().memoryShare();
+    }
     // A job that has not started may have waited under earlier leaders.
     long waitedMillis =
         job.state() == JobState.QUEUED
@@ -312,12 +324,13 @@ final class Scheduler {
     }
   }
 
-  /** Overdue jobs go first, then those of a higher priority. */
+  /** Inherited stages go first, then overdue jobs, then those of a higher priority. */
   private List<JobEntry> sortByTurn(List<JobEntry> entries) {
     long overdueNanos = context.getNanos() - MAX_PRIORITY_DELAY.toNanos();
     Predicate<Task> isOverdue = task -> task.servedAtNanos - overdueNanos < 0;
     Comparator<Task> order =
-        Comparator.<Task, Boolean>comparing(isOverdue::test)
+        Comparator.<Task, Boolean>comparing(task -> task.hasInheritedStage)
+            .thenComparing(isOverdue::test)
             .thenComparing(task -> isOverdue.test(task) ? Priority.HIGH : task.request.priority())
             .reversed()
             .thenComparingLong(task -> userTurns.getOrDefault(task.turnKey, 0L))
@@ -344,7 +357,10 @@ final class Scheduler {
     if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, listGrants())) {
       return "other jobs of its priority have their turn";
     }
-    return memoryIsClaimed && !expectsTasks ? "a job with an earlier turn waits for memory" : null;
+    return memoryIsClaimed
+            && !(expectsTasks && StageSlots.fitsGuaranteedShare(task.taskShare, listGrants()))
+        ? "a job with an earlier turn waits for memory"
+        : null;
   }
 
   /** A step that ran out of memory beside others waits for its turn like a collective one. */
@@ -403,23 +419,29 @@ final class Scheduler {
   /**
    * Returns whether the stage has its memory. If not, stages of a lower priority may lose theirs.
    */
-  private boolean grantMemory(JobRequest request, Task task, StepPlanner.Plan plan) {
+  private boolean grantMemory(
+      JobRequest request, Task task, StepPlanner.Plan plan, boolean expectsTasks) {
     double minShare = task.retryPolicy.isExclusive() ? 1 : plan.workers().computeMinShare(request);
     List<StageSlots.Grant> grants = listGrants();
-    task.memoryShare = StageSlots.grantMemory(request, minShare, grants);
-    if (task.memoryShare > 0) {
+    Supplier<Optional<StageSlots.Grant>> findGrant =
+        () ->
+            expectsTasks
+                ? StageSlots.grantTaskMemory(request, task.taskShare, grants)
+                : StageSlots.grantMemory(request, minShare, grants);
+    task.grant = findGrant.get().orElse(null);
+    if (task.grant != null) {
       return true;
     }
     List<Runnable> preemptions = new ArrayList<>();
     for (Task other : tasks.values()) {
       StepAttempt attempt = other.attempt;
       if (attempt != null
-          && other.memoryShare > 0
+          && getGrant(other).memoryShare() > 0
           && request.priority().exceeds(attempt.getRequest().priority())
           && other.preemptionCount < MAX_PREEMPTIONS) {
-        grants.remove(new StageSlots.Grant(attempt.getRequest(), other.memoryShare));
+        grants.remove(getGrant(other));
         preemptions.add(attempt::preempt);
-        if (StageSlots.grantMemory(request, minShare, grants) > 0) {
+        if (findGrant.get().isPresent()) {
           preemptions.forEach(Runnable::run);
           break;
         }
@@ -428,18 +450,48 @@ final class Scheduler {
     return false;
   }
 
+  /**
+   * Replaces the grant of a running attempt by one of {@code share}, which its task stage needs.
+   * Returns false if the stage has to wait for it.
+   */
+  private synchronized boolean resizeGrant(Task task, double share, boolean memoryIsClaimed) {
+    task.taskShare = share;
+    if (task.retryPolicy.isExclusive()) {
+      return true;
+    }
+    List<StageSlots.Grant> others = listGrants();
+    others.remove(getGrant(task));
+    Optional<StageSlots.Grant> resized =
+        StageSlots.grantTaskMemory(task.request, share, others)
+            .filter(grant -> !memoryIsClaimed || grant.memoryShare() == 0);
+    resized.ifPresent(grant -> task.grant = grant);
+    return resized.isPresent();
+  }
+
+  private static StageSlots.Grant getGrant(Task task) {
+    return Objects.requireNonNull(task.grant);
+  }
+
   private List<StageSlots.Grant> listGrants() {
     List<StageSlots.Grant> grants = new ArrayList<>();
     for (Task task : tasks.values()) {
       if (task.attempt != null) {
-        grants.add(new StageSlots.Grant(task.attempt.getRequest(), task.memoryShare));
+        grants.add(getGrant(task));
       }
     }
     return grants;
   }
 
-  private void startAttempt(JobRecord job, Task task, StepPlanner.Plan plan) {
-    StepAttempt attempt = new StepAttempt(services, job, plan, task.memoryShare, task.backoff);
+  private void startAttempt(
+      JobRecord job, Task task, StepPlanner.Plan plan, boolean memoryIsClaimed) {
+    StepAttempt attempt =
+        new StepAttempt(
+            services,
+            job,
+            plan,
+            getGrant(task),
+            share -> resizeGrant(task, share, memoryIsClaimed),
+            task.backoff);
     context
         .tasks()
         .startTask(
@@ -456,6 +508,7 @@ final class Scheduler {
             });
     // Only an attempt whose thread has started takes a slot. It cannot finish before this line.
     task.attempt = attempt;
+    task.hasInheritedStage = false;
   }
 
   private synchronized void finishAttempt(
@@ -465,7 +518,7 @@ final class Scheduler {
     task.attempt = null;
     task.needsCollective = attempt.needsCollective();
     context.changes().notifyChange();
-    if (task.needsCollective) {
+    if (attempt.wasDeferred()) {
       return;
     }
     task.turn = ++lastTurn;
@@ -488,7 +541,9 @@ final class Scheduler {
       LOG.info(
           "an attempt of {} ended with {}: {}", job.jobId(), failure.code(), failure.message());
       task.restartCause = abbreviateFailure(failure).message();
-      boolean hadAllMemory = task.memoryShare == 1 || task.retryPolicy.isExclusive();
+      boolean hadAllMemory =
+          (!getGrant(task).isTaskStage() && getGrant(task).memoryShare() == 1)
+              || task.retryPolicy.isExclusive();
       task.failure = task.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
       if (hadAllMemory
           && failure.message().contains(DeltaspanException.OUT_OF_MEMORY_MESSAGE)

@@ -1,18 +1,26 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides which stages run together. Each priority has a slot for one collective build and one
  * collective query, and a few for task stages and for interactive jobs. A collective stage gets the
  * same share of every node's memory, and the shares add up to at most 1, so it has its memory on
- * all nodes or does not start.
+ * all nodes or does not start. So does a task stage for the values that its tasks do not reserve,
+ * unless they fit in {@link #GUARANTEED_TASK_SHARE}.
  */
 final class StageSlots {
-  /** A running stage. A task stage has no share, since each of its tasks reserves memory. */
-  record Grant(JobRequest request, double memoryShare) {}
+  /**
+   * A running stage.
+   *
+   * @param guaranteedShare its part of {@link #GUARANTEED_TASK_SHARE}, if {@code memoryShare} is 0
+   */
+  record Grant(
+      JobRequest request, boolean isTaskStage, double memoryShare, double guaranteedShare) {}
 
   /** The stages of one class compete for the same slots. */
   record SlotClass(Priority priority, boolean interactive, boolean isBuild, boolean isTaskStage) {
@@ -37,6 +45,9 @@ final class StageSlots {
   /** A stage with only its least memory would spill, or search one source at a time. */
   static final int ESTIMATE_FACTOR = 2;
 
+  /** What a node's memory pool leaves to tasks beside any stage. */
+  private static final double GUARANTEED_TASK_SHARE = 1.0 / MemoryPool.GUARANTEED_DIVISOR;
+
   private StageSlots() {}
 
   static boolean hasFreeSlot(JobRequest request, boolean isTaskStage, List<Grant> running) {
@@ -45,8 +56,7 @@ final class StageSlots {
         running.stream()
             .filter(
                 grant ->
-                    SlotClass.classifyStage(grant.request(), grant.memoryShare() == 0)
-                        .equals(slotClass))
+                    SlotClass.classifyStage(grant.request(), grant.isTaskStage()).equals(slotClass))
             .map(Grant::request)
             .toList();
     if (!request.interactive()) {
@@ -58,18 +68,42 @@ final class StageSlots {
   }
 
   /**
-   * Returns the stage's share of the memory, or 0 if it does not fit beside {@code running}. It
-   * leaves half of the free memory to later stages where it can.
+   * Returns a collective stage's grant, unless it does not fit beside {@code running}. It leaves
+   * half of the free memory to later stages where it can.
    *
    * @param minShare the least share with which the stage may succeed, at most 1
    */
-  static double grantMemory(JobRequest request, double minShare, List<Grant> running) {
-    double freeShare = 1 - running.stream().mapToDouble(Grant::memoryShare).sum();
+  static Optional<Grant> grantMemory(JobRequest request, double minShare, List<Grant> running) {
+    double freeShare = computeFreeShare(running);
     double neededShare = Math.max(minShare, INTERACTIVE_SHARE);
     if (neededShare > freeShare) {
-      return 0;
+      return Optional.empty();
     }
     double preferredShare = request.interactive() ? 0 : freeShare / 2;
-    return Math.clamp(Math.max(ESTIMATE_FACTOR * minShare, preferredShare), neededShare, freeShare);
+    double share =
+        Math.clamp(Math.max(ESTIMATE_FACTOR * minShare, preferredShare), neededShare, freeShare);
+    return Optional.of(new Grant(request, false, share, 0));
+  }
+
+  /**
+   * Returns a task stage's grant of {@code share}, unless it does not fit beside {@code running}.
+   */
+  static Optional<Grant> grantTaskMemory(JobRequest request, double share, List<Grant> running) {
+    if (fitsGuaranteedShare(share, running)) {
+      return Optional.of(new Grant(request, true, 0, share));
+    }
+    return share <= computeFreeShare(running)
+        ? Optional.of(new Grant(request, true, share, 0))
+        : Optional.empty();
+  }
+
+  /** Returns whether a task stage of {@code share} can start without delaying another stage. */
+  static boolean fitsGuaranteedShare(double share, List<Grant> running) {
+    return share + running.stream().mapToDouble(Grant::guaranteedShare).sum()
+        <= GUARANTEED_TASK_SHARE;
+  }
+
+  private static double computeFreeShare(List<Grant> running) {
+    return 1 - running.stream().mapToDouble(Grant::memoryShare).sum();
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoublePredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +73,8 @@ final class StepAttempt {
   private final LeaderContext context;
   private final String jobId;
   private final JobRequest request;
-  private final double memoryShare;
+  private final StageSlots.Grant grant;
+  private final DoublePredicate taskMemory;
   private final JobEntry.Backoff backoff;
   private final long startNanos;
   private volatile StepPlanner.Plan plan;
@@ -86,14 +88,20 @@ final class StepAttempt {
   private long continuedId;
 
   private boolean needsCollective;
+  private boolean deferred;
   private volatile boolean preempted;
 
-  /** Without a {@code memoryShare}, the attempt opens no collective stage. */
+  /**
+   * With the {@code grant} of a task stage, the attempt opens no collective stage.
+   *
+   * @param taskMemory requests the share of a planned task stage, and returns whether it is granted
+   */
   StepAttempt(
       Services services,
       JobRecord job,
       StepPlanner.Plan plan,
-      double memoryShare,
+      StageSlots.Grant grant,
+      DoublePredicate taskMemory,
       JobEntry.Backoff backoff) {
     this.services = services;
     this.context = services.context();
@@ -101,7 +109,8 @@ final class StepAttempt {
     this.jobId = job.jobId();
     this.request = job.request();
     this.plan = plan;
-    this.memoryShare = memoryShare;
+    this.grant = grant;
+    this.taskMemory = taskMemory;
     this.backoff = backoff;
   }
 
@@ -125,6 +134,11 @@ final class StepAttempt {
   /** Returns whether the attempt has ended because the next stage is a collective one. */
   boolean needsCollective() {
     return needsCollective;
+  }
+
+  /** Returns whether the attempt has ended because the next stage needs another grant. */
+  boolean wasDeferred() {
+    return deferred;
   }
 
   boolean hasStalled() {
@@ -202,12 +216,14 @@ final class StepAttempt {
             StagePlan.createStep(inputIds).withHalvingCount(backoff.halvingCount()),
             inputs.snapshot(),
             findInputJob());
-    StagePlan stage =
-        callDriver(() -> services.driver().planStage(draft)).withMemoryShare(memoryShare);
-    needsCollective = memoryShare == 0 && stage.execution() == StagePlan.Execution.COLLECTIVE;
-    if (needsCollective) {
+    StagePlan planned = callDriver(() -> services.driver().planStage(draft));
+    boolean isCollective = planned.execution() == StagePlan.Execution.COLLECTIVE;
+    needsCollective = isCollective && grant.isTaskStage();
+    deferred = isCollective ? needsCollective : !taskMemory.test(planned.memoryShare());
+    if (deferred) {
       return false;
     }
+    StagePlan stage = isCollective ? planned.withMemoryShare(grant.memoryShare()) : planned;
     artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
     // From here on, the holders that the assignment names keep their copies.
     services.fences().addAttempt(artifactId);

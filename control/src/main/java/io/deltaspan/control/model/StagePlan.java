@@ -10,7 +10,8 @@ import java.util.List;
  * @param inputIds the artifacts that the stage reads. They exist while it is open, and a result
  *     refers to them afterwards
  * @param parameters for the stage's program; the control plane does not interpret them
- * @param memoryShare the part of every node's memory that a collective stage may use
+ * @param memoryShare the part of every node's memory that a collective stage may use, or that the
+ *     leader sets aside for a task stage
  */
 public record StagePlan(
     Execution execution,

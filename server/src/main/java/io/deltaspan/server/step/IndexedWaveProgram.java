@@ -79,7 +79,8 @@ final class IndexedWaveProgram implements TaskStageProgram {
                     false,
                     false,
                     SsspSpec.Search.decode(draft.job()).sourceAddresses().length,
-                    workerCount))));
+                    workerCount))),
+        wave.estimateMemoryShare(layout, summary, workerCount, nodeBytes));
   }
 
   @Override

@@ -73,6 +73,9 @@ public record WavePlan(
   /** The cores of cells have at least this many arcs per vertex. */
   private static final int MIN_CORE_DEGREE = 8;
 
+  /** Per word and arc of a group's decoded program. */
+  private static final int GROUP_BYTES_PER_WORD = 12;
+
   /** Sweeps may take this fraction of the memory. */
   private static final int SWEEP_MEMORY_DIVISOR = 3;
 
@@ -105,8 +108,7 @@ public record WavePlan(
         top.remainingVertexCount()
             * layout.weightFormat().toDistanceLayout().getWordCount()
             * LevelDataflow.SEARCH_BYTES_PER_WORD;
-    double mergeShare =
-        (double) (MERGE_MEMORY_FACTOR * top.remainingBytes()) / (double) nodeMemoryBytes;
+    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
     return !CoreWaveRunner.isFasterThanReplication(layout, summary)
         && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
         && top.remainingBytes() <= maxBytes
@@ -117,6 +119,11 @@ public record WavePlan(
   /** Returns whether a further halving lowers the share of a replicated top graph. */
   public static boolean canHalveMergeShare(MemoryBackoff backoff) {
     return computeMaxMergeShare(backoff) > MIN_MERGE_SHARE;
+  }
+
+  private static double computeMergeShare(IndexSummary summary, long nodeMemoryBytes) {
+    return (double) (MERGE_MEMORY_FACTOR * summary.levels.getLast().remainingBytes())
+        / (double) nodeMemoryBytes;
   }
 
   private static double computeMaxMergeShare(MemoryBackoff backoff) {
@@ -166,6 +173,31 @@ public record WavePlan(
   }
 
   /**
+   * Returns the share of every node's budget, at most 1, in which the wave's unreserved values take
+   * no larger fractions than they may of the whole budget. Waves whose shares add up to 1 therefore
+   * stay within the limits of a single wave.
+   */
+  public double estimateMemoryShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double memoryBytes = (double) (workerCount * workerMemoryBytes);
+    double sourceShare =
+        (double)
+                (sourceAddresses.length
+                    * estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount))
+            / memoryBytes;
+    double indexShare = computeMergeShare(summary, nodeMemoryBytes);
+    int arcBytes = GROUP_BYTES_PER_WORD * layout.weightFormat().toDistanceLayout().getWordCount();
+    for (int level = 0; level < summary.levels.size(); level++) {
+      long levelBytes = arcBytes * Arrays.stream(summary.levels.get(level).groupArcCounts()).sum();
+      // The node of each block loads the group, at most once.
+      int blockCount = Math.ceilDiv(sourceAddresses.length, blockWidths[level]);
+      indexShare +=
+          (double) levelBytes / Math.max(memoryBytes / blockCount, (double) nodeMemoryBytes);
+    }
+    return Math.min(1, Math.max(SOURCE_MEMORY_DIVISOR * sourceShare, indexShare / MAX_MERGE_SHARE));
+  }
+
+  /**
    * Returns the reservation for work that allocates {@code bytes}. The rows are not reserved, so
    * work that exceeds the sweeps' share of a worker's memory reserves a multiple of its size, and
    * fewer threads run at once.
@@ -202,14 +234,10 @@ public record WavePlan(
           "a search from one source needs %d bytes on workers whose memory budget is %d bytes"
               .formatted(sourceBytes, memoryBytes));
     }
-    // The searches of one cell's sources are all on one node.
-    double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
-    long copyBytes =
-        CELL_ROW_COPY_COUNT * estimateCoreVertexCount(layout, first) * getRowBytes(wordCount);
     long memoryWidth =
         memoryBytes
             / SOURCE_MEMORY_DIVISOR
-            / (estimateSourceBytes(layout, summary, skew) + copyBytes);
+            / estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount);
     double largestShare =
         first.groupArcCounts().length == 0
             ? 1.0 / first.groups().countGroups()
@@ -220,6 +248,19 @@ public record WavePlan(
             / WavePart.getMaxColumnBytes(
                 (int) (largestShare * (double) first.remainingVertexCount() * wordCount));
     return Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
+  }
+
+  /** Returns the memory of one of {@code sourceAddresses}, with all copies of its cells' rows. */
+  private static long estimateSourceBytesWithCopies(
+      SnapshotLayout layout, IndexSummary summary, long[] sourceAddresses, int workerCount) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    // The searches of one cell's sources are all on one node.
+    double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
+    long copyBytes =
+        CELL_ROW_COPY_COUNT
+            * estimateCoreVertexCount(layout, summary.levels.getFirst())
+            * getRowBytes(wordCount);
+    return estimateSourceBytes(layout, summary, skew) + copyBytes;
   }
 
   /**

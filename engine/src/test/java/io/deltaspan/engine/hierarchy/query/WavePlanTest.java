@@ -21,19 +21,21 @@ class WavePlanTest {
   private static final int WORKER_COUNT = 10;
   private static final long WORKER_BYTES = 80 << 20;
 
-  private static WavePlan createPlan() {
-    SnapshotLayout layout =
-        new SnapshotLayout(
-            false,
-            new WeightFormat(true, 0, new WordScale(2, -80)),
-            2_100_000,
-            8_370_000,
-            8,
-            27_000,
-            30_000,
-            1,
-            IntStream.range(0, CELL_COUNT).map(_ -> 70_000).toArray(),
-            IntStream.range(0, CELL_COUNT).map(_ -> 280_000).toArray());
+  private static SnapshotLayout createLayout() {
+    return new SnapshotLayout(
+        false,
+        new WeightFormat(true, 0, new WordScale(2, -80)),
+        2_100_000,
+        8_370_000,
+        8,
+        27_000,
+        30_000,
+        1,
+        IntStream.range(0, CELL_COUNT).map(_ -> 70_000).toArray(),
+        IntStream.range(0, CELL_COUNT).map(_ -> 280_000).toArray());
+  }
+
+  private static IndexSummary createSummary() {
     MemoryArtifact index = new MemoryArtifact();
     index.writePart(
         CELL_COUNT,
@@ -48,23 +50,33 @@ class WavePlanTest {
                     673_720),
                 new IndexLevel(
                     new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, 1348))));
+    return IndexSummary.load(index, CELL_COUNT);
+  }
+
+  private static WavePlan createPlan(int sourceCount) {
     long[] sources =
-        IntStream.range(0, 500)
+        IntStream.range(0, sourceCount)
             .mapToLong(source -> VertexAddress.pack(source % CELL_COUNT, source))
             .toArray();
     return WavePlan.create(
-        layout,
-        IndexSummary.load(index, CELL_COUNT),
-        sources,
-        WORKER_COUNT,
-        WORKER_BYTES,
-        MemoryBackoff.NONE);
+        createLayout(), createSummary(), sources, WORKER_COUNT, WORKER_BYTES, MemoryBackoff.NONE);
+  }
+
+  private static double estimateMemoryShare(int sourceCount) {
+    return createPlan(sourceCount)
+        .estimateMemoryShare(createLayout(), createSummary(), WORKER_COUNT, 2 * WORKER_BYTES);
+  }
+
+  @Test
+  void needsMostOfTheBudgetOnlyIfTheMemoryLimitsItsWidth() {
+    assertThat(estimateMemoryShare(500)).isGreaterThan(0.5).isLessThanOrEqualTo(1);
+    assertThat(estimateMemoryShare(1)).isPositive().isLessThan(0.1);
   }
 
   @Test
   void leavesRoomForFourCopiesOfTheCellsRows() {
     long rowBytesPerSource = 32_000L * 2 * Long.BYTES;
-    assertThat(4 * rowBytesPerSource * createPlan().sourceAddresses().length)
+    assertThat(4 * rowBytesPerSource * createPlan(500).sourceAddresses().length)
         .isLessThanOrEqualTo(WORKER_COUNT * WORKER_BYTES / 3);
   }
 
@@ -74,7 +86,7 @@ class WavePlanTest {
     long concurrentCount =
         Math.min(
             WORKER_COUNT,
-            WORKER_COUNT * WORKER_BYTES / createPlan().computeReservation(sweepBytes));
+            WORKER_COUNT * WORKER_BYTES / createPlan(500).computeReservation(sweepBytes));
     assertThat(concurrentCount * sweepBytes).isLessThanOrEqualTo(WORKER_COUNT * WORKER_BYTES / 3);
   }
 }
