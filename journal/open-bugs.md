@@ -24,6 +24,7 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Test | Note |
 |---|---|---|
+| [Exports beside a depot run exhaust a heap](bug-concurrent-depot-runs.md) | `TaskStageTest.withholdsTheShareOfATaskStageFromReads` | The limit of the pool, not the exit |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
