@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +39,18 @@ public final class SharedContent {
   private static final int FAN_OUT = 32;
   private static final int MAX_ENTRY_COUNT = 32;
 
+  /** The two pieces of the latest assignment are kept whatever their size. */
+  private static final int MIN_ENTRY_COUNT = 2;
+
+  /** Leaves room for twice the long specifications that all unfinished jobs may have. */
+  private static final int HEAP_DIVISOR = 8;
+
   /** Content is sent inline while all its copies together are smaller than this. */
   private static final int MAX_INLINE_BYTES = 512 << 10;
 
   private final RpcEndpoint endpoint;
   private final Duration timeout;
+  private final long maxCachedBytes;
 
   /** A paused parent must not delay the start of its children. */
   private final HedgedCaller fetches;
@@ -51,6 +59,11 @@ public final class SharedContent {
   private final LinkedHashMap<String, CompletableFuture<byte[]>> entries = new LinkedHashMap<>();
 
   public SharedContent(RpcEndpoint endpoint, Duration timeout) {
+    this(endpoint, timeout, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  }
+
+  SharedContent(RpcEndpoint endpoint, Duration timeout, long maxCachedBytes) {
+    this.maxCachedBytes = maxCachedBytes;
     this.endpoint = endpoint;
     this.timeout = timeout;
     fetches = new HedgedCaller(endpoint, Duration.ofMillis(300));
@@ -94,6 +107,7 @@ public final class SharedContent {
     }
     if (isMissing) {
       var _ = entry.completeAsync(() -> callSources(digest, sourceAddresses), Runnable::run);
+      evictEntries();
     }
     return Futures.awaitResult(entry);
   }
@@ -124,9 +138,21 @@ public final class SharedContent {
 
   private synchronized void putEntry(String digest, CompletableFuture<byte[]> entry) {
     var _ = entries.putLast(digest, entry);
-    if (entries.size() > MAX_ENTRY_COUNT) {
+    evictEntries();
+  }
+
+  private synchronized void evictEntries() {
+    while (entries.size() > MAX_ENTRY_COUNT
+        || (entries.size() > MIN_ENTRY_COUNT && countCachedBytes() > maxCachedBytes)) {
       entries.pollFirstEntry();
     }
+  }
+
+  private long countCachedBytes() {
+    return entries.values().stream()
+        .filter(entry -> entry.state() == Future.State.SUCCESS)
+        .mapToLong(entry -> entry.resultNow().length)
+        .sum();
   }
 
   private static String computeDigest(byte[] content) {

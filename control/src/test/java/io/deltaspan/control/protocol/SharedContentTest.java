@@ -1,19 +1,24 @@
 package io.deltaspan.control.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedContentTest {
   private static final int CLUSTER_SIZE = 200;
+  private static final int MAX_CACHED_BYTES = 500_000;
 
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<String> addresses =
@@ -22,7 +27,7 @@ class SharedContentTest {
       addresses.stream().map(network::openEndpoint).toList();
   private final List<SharedContent> nodes =
       endpoints.stream()
-          .map(endpoint -> new SharedContent(endpoint, Duration.ofSeconds(30)))
+          .map(endpoint -> new SharedContent(endpoint, Duration.ofSeconds(30), MAX_CACHED_BYTES))
           .toList();
   private final Map<String, Integer> fetchCounts = new ConcurrentHashMap<>();
   private final byte[] content = new byte[100_000];
@@ -45,6 +50,28 @@ class SharedContentTest {
     endpoints.getFirst().close();
     fetchContent(publishContent(), 1);
     assertThat(fetchCounts).containsKey(addresses.getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 32", "100000, 5", "600000, 2"})
+  void boundsTheCachesOfPublisherAndRecipient(int contentBytes, int expectedEntryCount) {
+    List<SharedContent.Reference> references = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      byte[] stage = new byte[contentBytes];
+      stage[0] = (byte) index;
+      references.add(nodes.getFirst().publishContent(stage, CLUSTER_SIZE));
+      assertThat(nodes.get(1).getContent(references.getLast(), addresses.subList(0, 1)))
+          .isEqualTo(stage);
+    }
+
+    // A miss adds an entry, so the cached contents are read first.
+    for (SharedContent node : nodes.subList(0, 2)) {
+      for (SharedContent.Reference cached : references.reversed().subList(0, expectedEntryCount)) {
+        assertThat(node.getContent(cached, List.of())).hasSize(contentBytes);
+      }
+      SharedContent.Reference evicted = references.reversed().get(expectedEntryCount);
+      assertThatThrownBy(() -> node.getContent(evicted, List.of())).hasMessageContaining("evicted");
+    }
   }
 
   private SharedContent.Reference publishContent() {
