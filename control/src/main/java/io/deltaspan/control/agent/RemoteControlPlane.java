@@ -23,15 +23,12 @@ import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,22 +42,28 @@ public final class RemoteControlPlane implements ControlPlane {
   private static final int MAX_REFUSAL_LENGTH = 1000;
 
   private final LeaderClient leader;
-  private final BlobClient blobs;
+  private final DetailsReader details;
   private final Supplier<String> requestIds;
 
   public RemoteControlPlane(LeaderClient leader, BlobClient blobs) {
-    this(leader, blobs, () -> UUID.randomUUID().toString());
+    this(
+        leader,
+        new DetailsReader(
+            (id, length, holders) -> blobs.readRange(id, 0, length, holders),
+            Runtime.getRuntime().maxMemory()),
+        () -> UUID.randomUUID().toString());
   }
 
-  private RemoteControlPlane(LeaderClient leader, BlobClient blobs, Supplier<String> requestIds) {
+  private RemoteControlPlane(
+      LeaderClient leader, DetailsReader details, Supplier<String> requestIds) {
     this.leader = leader;
-    this.blobs = blobs;
+    this.details = details;
     this.requestIds = requestIds;
   }
 
   @Override
   public ControlPlane bindRequest(String requestId) {
-    return new RemoteControlPlane(leader, blobs, () -> requestId);
+    return new RemoteControlPlane(leader, details, () -> requestId);
   }
 
   @Override
@@ -262,23 +265,8 @@ public final class RemoteControlPlane implements ControlPlane {
     }
   }
 
-  /** Asks all holders at once, since a paused one must not delay the status of a job. */
   private JobDetails readDetailsBlob(LeaderProtocol.JobReply reply) {
-    BlobId id = new BlobId(reply.detailsId(), 0);
-    Function<List<StorageNode>, byte[]> read =
-        holders -> blobs.readRange(id, 0, Integer.MAX_VALUE, holders);
-    CompletableFuture<byte[]> content = new CompletableFuture<>();
-    CompletableFuture<?>[] reads =
-        reply.holders().stream()
-            .map(
-                holder ->
-                    CompletableFuture.runAsync(
-                        () -> content.complete(read.apply(List.of(holder))),
-                        Thread::startVirtualThread))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.anyOf(content, CompletableFuture.allOf(reads)).handle((_, _) -> true).join();
-    // After failures of all, one read in turn reports every holder's cause.
-    return JobDetails.decodeBlob(content.isDone() ? content.join() : read.apply(reply.holders()));
+    return details.readDetails(new BlobId(reply.detailsId(), 0), reply.holders());
   }
 
   /** For a command whose repetition after a success changes nothing, and has the same response. */
