@@ -17,6 +17,11 @@ public final class EssentialThreads {
   /** An array, since the handler must not allocate. */
   private static final String[] NAME_PREFIXES = {"http-io", "voter", "control-", "scrubber"};
 
+  /** The JDK's timers of futures and of virtual threads, their unblocker, and Ratis's threads. */
+  private static final String[] NAME_INFIXES = {
+    "-delayScheduler", "VirtualThread-unblocker", "@group-"
+  };
+
   private static final byte[] MESSAGE =
       "error: an essential thread has failed, so this node exits; restart it, with a larger --memory if the heap was exhausted\n"
           .getBytes(StandardCharsets.UTF_8);
@@ -38,6 +43,11 @@ public final class EssentialThreads {
   private static boolean isEssential(Thread thread, Throwable failure) {
     for (String prefix : NAME_PREFIXES) {
       if (failure instanceof Error && thread.getName().startsWith(prefix)) {
+        return true;
+      }
+    }
+    for (String infix : NAME_INFIXES) {
+      if (failure instanceof OutOfMemoryError && thread.getName().contains(infix)) {
         return true;
       }
     }

@@ -28,7 +28,16 @@ class EssentialThreadsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"http-io-1, 3", "control-scheduler, 3", "worker-0, 0"})
+  @CsvSource({
+    "http-io-1, 3",
+    "control-scheduler, 3",
+    "ForkJoinPool.commonPool-delayScheduler, 3",
+    "ForkJoinPool-1-delayScheduler, 3",
+    "VirtualThread-unblocker, 3",
+    "member@group-000000000001-FollowerState, 3",
+    "ForkJoinPool.commonPool-worker-1, 0",
+    "worker-0, 0"
+  })
   void exitsOnlyForAnEssentialThread(String threadName, int expectedExitCode) throws Exception {
     Process process =
         new ProcessBuilder(
