@@ -43,6 +43,10 @@ record the size of such cells in the layout, as `wide_cells`. The tests are `Acc
 its sweep made another copy. The groups' stage held each core three times. The arcs are now recorded in blocks and compiled directly, and the graph and the cores are freed after their last use.
 The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose case exhausted the heap twice before.
 
-**Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again.
+**Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again. Its layout equals that of a snapshot with small weights,
+so a higher estimate would refuse searches that those releases complete. `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` is expected to fail.
+
 The reindex of `raster-19` in three cells, on one node of two threads and 112 MiB, still ended the node in one of two runs; before, it did in both.
-The cause was not isolated. The heap beyond the budget is only 22 MiB there.
+Six later runs completed there. In 110 MiB the scrubber ran out of memory, in 106 MiB the job failed, and in 102 MiB it was refused.
+Heap dumps show the peak in `ArcLists.pack`, which holds the old and the new arrays: the cell then takes about its whole estimate of 83 MiB, and the fifth of the heap beyond the budget
+does not cover the node's own objects and the collector's unused space. `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `LongSourceListTest`.
 
 **Cost.** Such verifications are refused as `BUSY` while others of their kind are unfinished.
+
+Most of the heap was held by the [cache of stage assignments](bug-assignment-cache.md), which a later fix bounds.

@@ -26,6 +26,9 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|---|
 | [Exports beside a depot run exhaust a heap](bug-concurrent-depot-runs.md) | `TaskStageTest.withholdsTheShareOfATaskStageFromReads` | The limit of the pool, not the exit |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
+| [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` | The estimate, not the failed job |
+| [A raster's reindex in the least heap](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap` | The exhausted heap, not the node's exit |
+| [Concurrent reads of different jobs with long source lists](bug-long-source-list-reads.md) | `LongSourceListTest.servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap` | Slow clients make the reads overlap |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
@@ -45,6 +48,4 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | The behavior is in the released program alone |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | The same |
-| [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | Only the released programs store such a snapshot |
-| [A raster's reindex in 112 MiB](bug-accepted-job-exhausts-heap.md) | It failed in one of two runs |
 | [A pending change of voters, and a connection that closed](bug-rare-consensus-failures.md) | Each was seen once, and not reproduced |

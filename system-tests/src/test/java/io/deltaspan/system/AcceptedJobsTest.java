@@ -1,14 +1,17 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.testing.ExpectedFailure;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -76,6 +79,36 @@ class AcceptedJobsTest {
     }
   }
 
+  /** One cell's contraction fills the budget, and the node needs more than the remaining heap. */
+  @Test
+  @ExpectedFailure("log of the node")
+  void completesTheReindexOfARasterInTheLeastHeap() {
+    try (TestCluster cluster = startNode("least-raster-heap", "2g", "raster", 19)) {
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=64m", "--threads-per-node=2");
+      Matcher refusal = MEMORY_REFUSAL.matcher(cluster.run("snapshot", "reindex", "g").error());
+      assertThat(refusal.find()).isTrue();
+      restartNode(cluster, computeHeapMebibytes(refusal));
+      File logFile = cluster.getLauncher().getNodes().getFirst().getLogFile().toFile();
+      DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
+      Job build = client.submitReindex("g", null);
+      CompletableFuture<Job> completion =
+          CompletableFuture.supplyAsync(
+              () -> client.awaitCompletion(build, ProgressListener.NONE),
+              Thread::startVirtualThread);
+
+      // The node may exit, and the client would then retry until its timeout.
+      Pattern exhaustion =
+          Pattern.compile("OutOfMemoryError|exceeded its memory|heap was exhausted");
+      TestCluster.waitUntil(
+          "the build has ended or exhausted the heap",
+          () -> completion.isDone() || exhaustion.matcher(contentOf(logFile)).find());
+
+      assertThat(contentOf(logFile)).as("log of the node").doesNotContainPattern(exhaustion);
+      assertThat(completion).isCompleted();
+    }
+  }
+
   /** Each cell has a ghost for most of its edges. */
   @Test
   void completesASearchAndItsVerificationInTheLeastHeap() {
@@ -99,8 +132,12 @@ class AcceptedJobsTest {
     if (!refusal.find()) {
       return result;
     }
-    restartNode(cluster, Math.ceilDiv(Integer.parseInt(refusal.group(1)) * 5, 4) + 1);
+    restartNode(cluster, computeHeapMebibytes(refusal));
     return cluster.run(command);
+  }
+
+  private static int computeHeapMebibytes(Matcher refusal) {
+    return Math.ceilDiv(Integer.parseInt(refusal.group(1)) * 5, 4) + 1;
   }
 
   private static void restartNode(TestCluster cluster, int heapMebibytes) {

@@ -6,11 +6,17 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -36,13 +42,9 @@ class LongSourceListTest {
   void completesOrRefusesEachJobWithoutExhaustingAHeap() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     List<String> ids = Stream.generate(() -> createId(random)).limit(SOURCE_COUNT).toList();
-    String ring =
-        IntStream.range(0, SOURCE_COUNT)
-            .mapToObj(index -> ids.get(index) + "," + ids.get((index + 1) % SOURCE_COUNT) + ",1\n")
-            .collect(Collectors.joining("", "source,target,weight\n", ""));
     try (TestCluster cluster = new TestCluster("long-source-lists", "--memory-per-node=256m")) {
       DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
-      String name = cluster.loadText(ring, "--undirected", "--wait-for-index");
+      String name = cluster.loadText(formatRing(ids), "--undirected", "--wait-for-index");
       SsspRequest request = new SsspRequest(name, ids, null, false);
       List<Job> jobs = new ArrayList<>();
       for (int round = 0; round < 6; round++) {
@@ -63,6 +65,69 @@ class LongSourceListTest {
             .noneMatch(line -> line.contains("OutOfMemoryError"));
       }
     }
+  }
+
+  /** Each response holds 6 MB of ids until its client reads it; 14 of them exceed the heap. */
+  @Test
+  @Timeout(400)
+  @ExpectedFailure("responses")
+  void servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap() throws IOException {
+    List<String> ids =
+        IntStream.range(0, 6000).mapToObj(index -> "d".repeat(1000) + index).toList();
+    List<Socket> sockets = new ArrayList<>();
+    try (TestCluster cluster =
+        new TestCluster(
+            "long-source-list-reads",
+            "--nodes=1",
+            "--fault-tolerance=0",
+            "--threads-per-node=2",
+            "--memory-per-node=512m")) {
+      DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
+      String name = cluster.loadText(formatRing(ids), "--undirected", "--wait-for-index");
+      List<String> jobIds =
+          Stream.generate(() -> client.submitSssp(new SsspRequest(name, ids, null, false)))
+              .limit(14)
+              .map(job -> client.awaitCompletion(job, ProgressListener.NONE).jobId())
+              .toList();
+      cluster.getLauncher().kill();
+      cluster.startNodes("--memory-per-node=80m");
+
+      for (String jobId : jobIds) {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(4096);
+        socket.setSoTimeout(30_000);
+        assertThat(readResponseStart(socket, jobId, cluster.getClientConfig()))
+            .as("responses")
+            .startsWith("HTTP/1.1")
+            .doesNotContain("short of memory", "exceeded its memory");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Returns the first 2 KiB of the job's HTTP response, or the failure of the connection. */
+  private static String readResponseStart(Socket socket, String jobId, ClientConfig config) {
+    URI address = URI.create("//" + config.addresses().getFirst());
+    String request =
+        "GET /v1/jobs/%s HTTP/1.1\r\nHost: node\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+            .formatted(jobId, config.token());
+    try {
+      socket.connect(new InetSocketAddress(address.getHost(), address.getPort()));
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      return new String(socket.getInputStream().readNBytes(2048), StandardCharsets.UTF_8);
+    } catch (IOException failure) {
+      return failure.toString();
+    }
+  }
+
+  private static String formatRing(List<String> ids) {
+    return IntStream.range(0, ids.size())
+        .mapToObj(index -> ids.get(index) + "," + ids.get((index + 1) % ids.size()) + ",1\n")
+        .collect(Collectors.joining("", "source,target,weight\n", ""));
   }
 
   /** Every stage of a verification holds the details of the job that it checks. */

@@ -7,6 +7,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.SearchPlan;
+import io.deltaspan.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,31 @@ class FootprintTest {
   private static long estimateDiskBytes(JobTotals... earlierResults) {
     SearchPlan plan = createPlan(SearchMethod.SOURCE_LANES, 16_000);
     return Footprint.estimateSssp(LAYOUT, plan, false, List.of(earlierResults)).diskBytes();
+  }
+
+  /** The released layout of a path with 32 parallel edges of weight 5,000,000,000 per link. */
+  @Test
+  @ExpectedFailure("memory of the search")
+  void coversTheLargeIntegerWeightsOfAReleasedSnapshot() {
+    int vertexCount = 80_001;
+    int edgeCount = 32 * (vertexCount - 1);
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            false,
+            WeightFormat.INTEGER,
+            vertexCount,
+            edgeCount,
+            0,
+            0,
+            0,
+            1,
+            new int[] {vertexCount},
+            new int[] {edgeCount});
+    SearchPlan plan = createPlan(SearchMethod.DELTA_STEPPING, 1);
+
+    assertThat(Footprint.estimateSssp(layout, plan, false, List.of()).memoryBytes())
+        .as("memory of the search")
+        .isGreaterThanOrEqualTo(2L * edgeCount * (Long.BYTES + Integer.BYTES));
   }
 
   /** The leader projected 1,374 MiB from the first batch of this job. */
