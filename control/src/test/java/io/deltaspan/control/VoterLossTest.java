@@ -19,8 +19,10 @@ import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -137,6 +139,34 @@ class VoterLossTest {
       restoreLogsAfter(cluster, submission);
       submission.run();
       assertThat(jobIds).hasSize(2).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void allocatesArtifactIdsAboveTheLostOnesAfterAllLogsWereRestored() throws IOException {
+    AtomicLong offsetNanos = new AtomicLong();
+    ControlTimings timings =
+        new ControlTimings(
+            TIMINGS.probeInterval(),
+            TIMINGS.probeTimeout(),
+            TIMINGS.replacementDelay(),
+            TIMINGS.callTimeout(),
+            TIMINGS.blockedTimeout(),
+            TIMINGS.stallTimeout(),
+            TIMINGS.maxRetryDelay(),
+            TIMINGS.exclusionDuration(),
+            TIMINGS.inventoryInterval(),
+            () -> System.nanoTime() + offsetNanos.get());
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, timings)) {
+      AtomicLong lostId = new AtomicLong();
+      restoreLogsAfter(
+          cluster,
+          () -> {
+            lostId.set(cluster.loadSnapshot("lost").load().artifactId());
+            // The offset within a term's range of ids repeats after 500,000 s.
+            offsetNanos.set(Duration.ofSeconds(499_000).toNanos());
+          });
+      assertThat(cluster.loadSnapshot("new").load().artifactId()).isGreaterThan(lostId.get());
     }
   }
 

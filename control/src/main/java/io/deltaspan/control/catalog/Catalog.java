@@ -37,8 +37,12 @@ import org.slf4j.LoggerFactory;
  * times and terms come from the entries. Thread-safe, and all returned values are immutable.
  */
 public final class Catalog implements ReplicatedState {
-  /** A log entry. One from an earlier term than the latest applied is refused. */
-  record LogEntry(long term, long timeMillis, Command command) {}
+  /**
+   * A log entry. One from an earlier term than the latest applied is refused.
+   *
+   * @param artifactIdBase the number that all new artifact ids exceed; null from an earlier release
+   */
+  record LogEntry(long term, long timeMillis, @Nullable Long artifactIdBase, Command command) {}
 
   /** The response to a log entry. */
   record Response(@Nullable JsonNode value, JobRecord.@Nullable Failure failure) {}
@@ -96,7 +100,12 @@ public final class Catalog implements ReplicatedState {
   }
 
   public static byte[] encodeCommand(long term, long timeMillis, Command command) {
-    byte[] entry = Json.encode(new LogEntry(term, timeMillis, command));
+    return encodeCommand(term, timeMillis, null, command);
+  }
+
+  public static byte[] encodeCommand(
+      long term, long timeMillis, @Nullable Long artifactIdBase, Command command) {
+    byte[] entry = Json.encode(new LogEntry(term, timeMillis, artifactIdBase, command));
     return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(entry).toByteArray();
   }
 
@@ -182,6 +191,11 @@ public final class Catalog implements ReplicatedState {
   @Override
   public synchronized void recordRecoveryFromCopies() {
     jobs.skipLostNumbers(System.currentTimeMillis());
+  }
+
+  /** Returns the {@code artifactIdBase} of a leader whose term starts at {@code nowMillis}. */
+  public synchronized long chooseArtifactIdBase(long nowMillis) {
+    return artifacts.chooseIdBase(nowMillis);
   }
 
   public synchronized ClusterSettings getSettings() {
@@ -360,6 +374,9 @@ public final class Catalog implements ReplicatedState {
           "the leader of term %d was deposed by term %d".formatted(entry.term(), term));
     }
     term = entry.term();
+    if (entry.artifactIdBase() != null) {
+      artifacts.skipIds(entry.artifactIdBase());
+    }
     long nowMillis = entry.timeMillis();
     idempotency.removeExpired(nowMillis);
     if (version > RELEASED_VERSION) {

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
  */
 record LeaderContext(
     long term,
+    long artifactIdBase,
     Catalog catalog,
     ReplicatedLog log,
     RpcEndpoint endpoint,
@@ -45,7 +46,7 @@ record LeaderContext(
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
     checkLeading();
-    byte[] entry = Catalog.encodeCommand(term, timings().getMillis(), command);
+    byte[] entry = Catalog.encodeCommand(term, timings().getMillis(), artifactIdBase, command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =

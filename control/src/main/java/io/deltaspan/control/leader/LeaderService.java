@@ -144,7 +144,15 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       Leader next =
           new Leader(
               new LeaderContext(
-                  term, catalog, log, endpoint, assignments, timings, changes, new TaskGroup()),
+                  term,
+                  catalog.chooseArtifactIdBase(timings.getMillis()),
+                  catalog,
+                  log,
+                  endpoint,
+                  assignments,
+                  timings,
+                  changes,
+                  new TaskGroup()),
               node);
       next.start();
       leader = next;
