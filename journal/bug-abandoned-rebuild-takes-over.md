@@ -15,5 +15,5 @@ The node then has the same files and responses as after an interrupted rebuild, 
 
 **Tests.** `abandonedRebuildDoesNotLeadAlone`, `abandonedRebuildDoesNotLeadBesideASeedThatMissedTheLaterOne` and `laterRebuildOutranksAnAbandonedOneWithALongerLog` in `LogRebuilderTest`.
 
-**Cost.** A crash between a rebuild and its first added voter needs a second rebuild, which starts suspended. Generations have 13 digits after a rebuild,
+**Cost.** A crash between a rebuild and its first added voter needs a second rebuild, which starts suspended [unless the first was lossless](bug-repeated-lossless-rebuild.md). Generations have 13 digits after a rebuild,
 and their order assumes that clocks differ by less than the time between two rebuilds. The voters that a rebuild has added are voters like any others: a majority of them must not return alone after a later rebuild.

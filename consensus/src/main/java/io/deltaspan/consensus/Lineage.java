@@ -1,7 +1,10 @@
 package io.deltaspan.consensus;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity and ancestry of a generation, which is one Raft group. Each recovery starts a new
@@ -12,8 +15,14 @@ record Lineage(String clusterId, List<Fork> forks) {
    * {@code generation} starts with the state that results from the log up to {@code base}.
    *
    * @param rebuilt whether an operator started it, possibly from too few logs
+   * @param knownVotersByWitness the nodes that a lossless rebuild sealed, each with the voters that
+   *     it remembered then; otherwise null
    */
-  record Fork(long generation, LogPosition base, boolean rebuilt) {}
+  record Fork(
+      long generation,
+      LogPosition base,
+      boolean rebuilt,
+      @Nullable Map<String, List<String>> knownVotersByWitness) {}
 
   /** A rebuild skips this many generations and terms, which the lost voters may have used. */
   static final long REBUILD_GAP = 1000;
@@ -21,11 +30,11 @@ record Lineage(String clusterId, List<Fork> forks) {
   private static final int MAX_FORK_COUNT = 64;
 
   static Lineage createCluster(String clusterId) {
-    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false)));
+    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null)));
   }
 
   Lineage addFork(long generation, LogPosition base) {
-    return addFork(new Fork(generation, base, false));
+    return addFork(new Fork(generation, base, false, null));
   }
 
   Lineage addFork(Fork fork) {
@@ -36,6 +45,11 @@ record Lineage(String clusterId, List<Fork> forks) {
   /** Returns whether a rebuild has superseded {@code generation}. */
   boolean hasRebuildAfter(long generation) {
     return forks.stream().anyMatch(fork -> fork.rebuilt() && fork.generation() > generation);
+  }
+
+  /** Returns an empty map unless a lossless rebuild started this generation. */
+  Map<String, List<String>> findKnownVotersByWitness() {
+    return Objects.requireNonNullElse(forks.getLast().knownVotersByWitness(), Map.of());
   }
 
   long computeGeneration() {

@@ -8,7 +8,12 @@ import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +25,7 @@ final class LogRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(LogRebuilder.class);
   private static final Duration TIMEOUT = Duration.ofHours(1);
   private static final Duration SURVEY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration WITNESS_TIMEOUT = Duration.ofSeconds(5);
 
   private final VoterHost host;
   private final RpcEndpoint endpoint;
@@ -33,8 +39,8 @@ final class LogRebuilder {
 
   /** Finds the best log, and asks its node to rebuild from it unless {@code dryRun} is set. */
   Rebuild rebuildLog(boolean dryRun) {
-    List<VoterReport> reports = VoterClient.listReports(client.surveyNodes(host.createReport()));
-    Rebuild plan = planRebuild(reports);
+    List<VoterReport> reports = addWitnessReports(client.surveyNodes(host.createReport()));
+    Rebuild plan = planRebuild(reports, reports);
     if (dryRun) {
       return plan;
     }
@@ -45,26 +51,31 @@ final class LogRebuilder {
 
   synchronized Rebuild handleRebuild(String[] holders) throws IOException {
     List<VoterReport> reports =
-        List.copyOf(
-            client
-                .callNodes(
-                    List.of(holders), VoterMethods.SURVEY, endpoint.getAddress(), SURVEY_TIMEOUT)
-                .values());
-    planRebuild(reports);
+        addWitnessReports(surveyAddresses(List.of(holders), SURVEY_TIMEOUT));
+    planRebuild(reports, reports);
     LogSummary best = findBestLog(reports);
     long knownGeneration =
         Math.max(RecoveryRules.chooseGeneration(reports), best.last().generation());
     // Only the clock orders this rebuild after an earlier one that none of the holders knows.
     long generation = Math.max(knownGeneration + Lineage.REBUILD_GAP, System.currentTimeMillis());
-    List<VoterReport> sealed =
-        client.sealNodes(List.of(holders), best.lineage().clusterId(), generation);
-    Rebuild plan = planRebuild(sealed);
-    if (sealed.size() < holders.length || !plan.sourceAddress().equals(endpoint.getAddress())) {
-      throw new IOException("the logs changed, or one of " + List.of(holders) + " failed");
+    List<String> targets =
+        Stream.concat(Stream.of(holders), listAddresses(reports).stream()).distinct().toList();
+    List<VoterReport> sealed = client.sealNodes(targets, best.lineage().clusterId(), generation);
+    Rebuild plan = planRebuild(sealed, reports);
+    if (sealed.size() < targets.size() || !plan.sourceAddress().equals(endpoint.getAddress())) {
+      throw new IOException("the logs changed, or one of " + targets + " failed");
     }
     LogSummary source = findBestLog(sealed);
     LOG.warn("rebuilding generation {} from {}: {}", generation, source.last(), plan);
-    Lineage lineage = source.lineage().addFork(new Lineage.Fork(generation, source.last(), true));
+    Map<String, List<String>> knownVotersByWitness =
+        plan.complete()
+            ? sealed.stream()
+                .collect(Collectors.toMap(VoterReport::address, VoterReport::listKnownVoters))
+            : null;
+    Lineage lineage =
+        source
+            .lineage()
+            .addFork(new Lineage.Fork(generation, source.last(), true, knownVotersByWitness));
     client.installGeneration(
         new Generation(lineage, List.of(Member.createAt(endpoint.getAddress()))),
         List.of(endpoint.getAddress()),
@@ -79,7 +90,48 @@ final class LogRebuilder {
     return client.checkSoleVoter(local, client.surveyNodes(local)).isPresent();
   }
 
-  private Rebuild planRebuild(List<VoterReport> reports) {
+  private Map<String, VoterReport> surveyAddresses(List<String> addresses, Duration timeout) {
+    return client.callNodes(addresses, VoterMethods.SURVEY, endpoint.getAddress(), timeout);
+  }
+
+  /**
+   * Adds the witnesses of the best log, which may have no log any more. It adds none unless all
+   * confirm that log, since a rebuild fails if it cannot seal one.
+   */
+  private List<VoterReport> addWitnessReports(Map<String, VoterReport> responses) {
+    List<VoterReport> reports = VoterClient.listReports(responses);
+    LogSummary best = RecoveryRules.findBestLog(RecoveryRules.streamAllLogs(reports)).orElse(null);
+    if (best == null || best.configuration().members().size() > 1) {
+      return reports;
+    }
+    List<String> missing = new ArrayList<>(best.lineage().findKnownVotersByWitness().keySet());
+    missing.removeAll(listAddresses(reports));
+    Map<String, VoterReport> allResponses = new TreeMap<>(responses);
+    allResponses.putAll(surveyAddresses(missing, WITNESS_TIMEOUT));
+    List<VoterReport> allReports = VoterClient.listReports(allResponses);
+    return isConfirmedByWitnesses(best, allReports) ? allReports : reports;
+  }
+
+  /**
+   * Returns whether a lossless rebuild started {@code log}, and all nodes that it sealed respond,
+   * none of which has seen a later generation or other voters since.
+   */
+  private static boolean isConfirmedByWitnesses(LogSummary log, List<VoterReport> reports) {
+    Map<String, List<String>> knownVotersByWitness = log.lineage().findKnownVotersByWitness();
+    List<VoterReport> confirmations =
+        reports.stream()
+            .filter(report -> report.promisedGeneration() == log.lineage().computeGeneration())
+            .filter(
+                report ->
+                    report.listKnownVoters().equals(knownVotersByWitness.get(report.address()))
+                        || report.listKnownVoters().equals(log.configuration().listAddresses()))
+            .toList();
+    return !knownVotersByWitness.isEmpty()
+        && listAddresses(confirmations).containsAll(knownVotersByWitness.keySet());
+  }
+
+  /** A seal replaces the promises, so {@code reportsBeforeSeal} has those of the witnesses. */
+  private Rebuild planRebuild(List<VoterReport> reports, List<VoterReport> reportsBeforeSeal) {
     RecoveryRules.Decision decision = RecoveryRules.decideRecovery(reports);
     // Only the voter itself knows its seeds.
     boolean isSoleVoterRefused =
@@ -115,7 +167,7 @@ final class LogRebuilder {
             .findFirst()
             .orElseThrow();
     boolean complete =
-        !isSoleVoterRefused
+        (!isSoleVoterRefused || isConfirmedByWitnesses(best, reportsBeforeSeal))
             && includesEveryCommit(logs, best.configuration())
             && RecoveryRules.listLogsWithLaterCommits(best, logs.stream()).isEmpty()
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();

@@ -80,8 +80,29 @@ final class RecoveryCoordinator {
         refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
         if (refusal.isEmpty() && findLocalSource(recovery, reports).isPresent()) {
           recoverCluster(recovery, reports);
+        } else {
+          recoverWithoutStalledNodes(recovery, reports);
         }
       }
+    }
+  }
+
+  /**
+   * A node can answer surveys and yet start no recovery, as when it cannot open connections. After
+   * a timeout for each, the nodes with longer logs count as absent, and are not sealed.
+   */
+  private void recoverWithoutStalledNodes(Recover proposal, List<VoterReport> reports)
+      throws IOException {
+    List<VoterReport> remaining = RecoveryRules.omitLongerLogs(reports, endpoint.getAddress());
+    int stalledCount = reports.size() - remaining.size();
+    if (stalledCount > 0
+        && recoverableTime.compareTo(settings.getCoordinatorTimeout().multipliedBy(stalledCount))
+            > 0
+        && RecoveryRules.decideRecovery(remaining) instanceof Recover fallback
+        && !fallback.hasSoleVoter()
+        && fallback.source().configuration().equals(proposal.source().configuration())
+        && findLocalSource(fallback, remaining).isPresent()) {
+      recoverCluster(fallback, remaining);
     }
   }
 

@@ -173,6 +173,28 @@ final class RecoveryRules {
   }
 
   /**
+   * Returns {@code reports} as if the nodes with a longer log than that of {@code localAddress}
+   * were absent. It omits none if a log has a later generation, or records a commit that the local
+   * one lacks.
+   */
+  static List<VoterReport> omitLongerLogs(List<VoterReport> reports, String localAddress) {
+    return findBestLog(
+            streamLogs(reports).filter(log -> log.member().address().equals(localAddress)))
+        .filter(local -> listLogsWithLaterCommits(local, streamAllLogs(reports)).isEmpty())
+        .map(LogSummary::last)
+        .filter(
+            last ->
+                streamLogs(reports).noneMatch(log -> log.last().generation() > last.generation()))
+        .map(
+            last ->
+                reports.stream()
+                    .filter(
+                        report -> report.logs().stream().noneMatch(log -> log.last().isAfter(last)))
+                    .toList())
+        .orElse(reports);
+  }
+
+  /**
    * Returns the addresses of the logs that record a commit after the end of {@code best}. A
    * majority has synced that entry, so what looks like a torn write may be the loss of it.
    */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The rebuild of the log from too few voters, or from voters at new addresses. */
 final class LogRebuilderTest extends FormedClusterTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
+  private static final int[] MOVED_VOTERS = {10, 11, 12};
 
   @Test
   void refusesWhileALeaderExists() {
@@ -70,6 +72,79 @@ final class LogRebuilderTest extends FormedClusterTest {
     }
     cluster.changeVoters(0, 5, 6);
     cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void repetitionOfALosslessRebuildIsLossless() throws IOException {
+    int source = rebuildMovedVoters();
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      cluster.commitCommands(1);
+      cluster.killNodes(source);
+      cluster.startNodes(source);
+      assertThat(awaitRebuild(source, false).complete()).isTrue();
+    }
+    cluster.changeVoters(MOVED_VOTERS);
+    cluster.assertNoCommandLost();
+    assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isFalse();
+  }
+
+  @Test
+  void repetitionMayLackCommitsUnlessEveryWitnessExcludesALaterRebuild() throws IOException {
+    int source = rebuildMovedVoters();
+    int witness = source == 10 ? 11 : 10;
+    cluster.killNodes(source, witness);
+    cluster.startNodes(source);
+    assertThat(awaitRebuild(source, true).complete()).as("absent witness").isFalse();
+
+    cluster.startNodes(witness);
+    waitUntil("the witness responds", () -> awaitRebuild(source, true).complete());
+    cluster.knownVoters.put(witness, getAddresses(20, 21, 22));
+    assertThat(awaitRebuild(source, true).complete()).as("other voters").isFalse();
+
+    cluster.knownVoters.remove(witness);
+    cluster.killNodes(witness);
+    cluster.wipeDisk(witness);
+    cluster.startNodes(witness);
+    assertThat(awaitRebuild(source, false).complete()).as("other promise").isFalse();
+  }
+
+  @Test
+  void repetitionFromABackupMayLackCommits() throws IOException {
+    int source = rebuildMovedVoters();
+    Path backup = cluster.backUpDisk(source);
+    cluster.commitCommands(1);
+    cluster.killNodes(source);
+    cluster.restoreDisk(source, backup);
+    cluster.startNodes(source);
+    assertThat(awaitRebuild(source, false).complete()).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("a leader without a second rebuild")
+  void sourceOfALosslessRebuildRestartsByItself() throws IOException {
+    int source = rebuildMovedVoters();
+    cluster.killNodes(source);
+    cluster.startNodes(source);
+    waitUntil(
+        "the source leads or refuses to",
+        () ->
+            cluster.findLeader().isPresent()
+                || cluster.getNode(source).log().getRefusalReason().contains("was rebuilt"));
+    assertThat(cluster.findLeader()).as("a leader without a second rebuild").isPresent();
+  }
+
+  /** Rebuilds from three intact logs at new addresses, and returns the index of the sole voter. */
+  private int rebuildMovedVoters() throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.close();
+    for (int index : MOVED_VOTERS) {
+      Files.move(cluster.getDirectory(index - 10), cluster.getDirectory(index));
+    }
+    cluster.setSeeds(MOVED_VOTERS);
+    cluster.startNodes(MOVED_VOTERS);
+    waitUntil("all logs are found", () -> awaitRebuild(10, true).complete());
+    assertThat(awaitRebuild(10, false).complete()).isTrue();
+    return cluster.awaitLeader().index();
   }
 
   @Test

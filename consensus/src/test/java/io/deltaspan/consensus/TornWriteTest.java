@@ -135,11 +135,23 @@ final class TornWriteTest {
     cluster.assertRefusal(0, "are damaged");
   }
 
-  @Test
-  void recoversWithoutAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
-    StoppedLog log = new StoppedLog(2);
+  private void appendUnreplicatedEntries(int index) throws IOException {
+    StoppedLog log = new StoppedLog(index);
     log.appendCommands(8);
     Files.write(log.segment, log.encodeEntries());
+  }
+
+  @Test
+  void recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotConnect() throws IOException {
+    appendUnreplicatedEntries(2);
+    cluster.network.failCallsFrom(TestCluster.getAddress(2));
+    cluster.startNodes(2, 0, 1, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void recoversWithoutAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
+    appendUnreplicatedEntries(2);
     cluster.blockPromise(2);
     cluster.startNodes(2, 0, 1, 3, 4);
     cluster.assertNoCommandLost();

@@ -190,8 +190,8 @@ final class VoterDiskFaultTest {
     cluster.assertNoCommandLost();
   }
 
-  @Test
-  void waitsForAnUnwritableVoterThatAloneHasACommit() throws IOException {
+  /** Stops all voters, with commits that only node 4 still has. */
+  private void rollBackAllButOneHolder() throws IOException {
     formCluster();
     List<Path> backups = List.of(cluster.backUpDisk(2), cluster.backUpDisk(3));
     cluster.killNodes(0, 1);
@@ -199,6 +199,24 @@ final class VoterDiskFaultTest {
     cluster.killNodes(VOTERS);
     cluster.rollBackVolume(2, backups.get(0));
     cluster.rollBackVolume(3, backups.get(1));
+  }
+
+  @Test
+  void waitsForAVoterThatAloneHasACommitAndCannotConnect() throws IOException {
+    rollBackAllButOneHolder();
+    cluster.network.failCallsFrom(TestCluster.getAddress(4));
+    cluster.startNodes(4, 0, 1, 2, 3);
+    List<VoterReport> reports = Arrays.stream(VOTERS).mapToObj(cluster::surveyNode).toList();
+    for (String address : TestCluster.getAddresses(0, 1, 2, 3)) {
+      assertThat(RecoveryRules.omitLongerLogs(reports, address)).contains(reports.getLast());
+    }
+    cluster.network.healLinks();
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void waitsForAnUnwritableVoterThatAloneHasACommit() throws IOException {
+    rollBackAllButOneHolder();
     Path promise = cluster.blockPromise(4);
     cluster.startNodes(4, 0, 1, 2, 3);
     cluster.assertRefusal(0, "host4:7000 cannot write");

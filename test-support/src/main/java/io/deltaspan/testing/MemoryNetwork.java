@@ -22,6 +22,7 @@ public final class MemoryNetwork {
 
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
   private volatile BiConsumer<String, String> sendHook = (_, _) -> {};
 
@@ -37,7 +38,13 @@ public final class MemoryNetwork {
     }
   }
 
+  /** Fails the calls from {@code source} to other addresses. It still responds to theirs. */
+  public void failCallsFrom(String source) {
+    failingCallers.add(source);
+  }
+
   public void healLinks() {
+    failingCallers.clear();
     cutLinks.clear();
   }
 
@@ -119,6 +126,9 @@ public final class MemoryNetwork {
     private void deliverRequest(
         String destination, String methodName, byte[] request, CompletableFuture<byte[]> response) {
       try {
+        if (failingCallers.contains(address) && !destination.equals(address)) {
+          throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
+        }
         deliveryHook.accept(destination, methodName);
         Endpoint target = checkConnection(endpoints.get(destination), methodName);
         byte[] result = Objects.requireNonNull(target.handlers.get(methodName)).apply(request);
