@@ -16,6 +16,8 @@ A recovery without an operator skips job numbers too if its original logs are no
 **Cost.** A cluster that is copied to new addresses needs `cluster resume` and new tokens, unless the operator [declares the copies current](../docs/voter-recovery.md#copies-and-backups).
 Job ids have 13 digits after a recovery from copies.
 
+An [incremental restore](bug-incremental-restore.md) needed a further check.
+
 **Still open.** Backups of all voters at the old addresses bring back a revoked token: `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored`.
 The nodes have the same files whether or not the cluster ran after the backup. Refusing that token means revoking every token whenever a stopped cluster is copied,
 although intact logs must recover without an operator.

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,7 @@ final class CommitMark {
   static final String SYNC_MARK_FILE = "sync-mark";
 
   private static final Logger LOG = LoggerFactory.getLogger(CommitMark.class);
+  private static final int VALUE_BYTES = 2 * Long.BYTES;
 
   private final Path file;
   private final OpenOption[] writeOptions;
@@ -41,9 +43,14 @@ final class CommitMark {
         StandardOpenOption.DSYNC);
   }
 
-  /** Takes the inode and the block, so that later writes succeed on a full disk. */
+  /**
+   * Takes the inode and the block, so that later writes succeed on a full disk. They keep the
+   * file's creation time, which follows the index.
+   */
   void createFile() throws IOException {
-    Files.write(file, encodeIndex(0));
+    Files.write(file, encodeValue(0));
+    Files.write(
+        file, encodeValue(readAttributes().creationTime().toMillis()), StandardOpenOption.APPEND);
   }
 
   synchronized void advanceIndex(long index) {
@@ -60,7 +67,7 @@ final class CommitMark {
 
   private void writeIndex(long index) {
     try {
-      Files.write(file, encodeIndex(index), writeOptions);
+      Files.write(file, encodeValue(index), writeOptions);
       writtenIndex = index;
     } catch (IOException failure) {
       LOG.debug("cannot write {}", file, failure);
@@ -68,17 +75,40 @@ final class CommitMark {
   }
 
   long readIndex() {
+    return readValue(0);
+  }
+
+  /**
+   * Returns whether a copy has replaced the file. False if that is unknown, as on a file system
+   * that reports the modification time as the creation time.
+   */
+  boolean isReplaced() throws IOException {
+    long creationMillis = readValue(VALUE_BYTES);
+    if (creationMillis == 0) {
+      return false;
+    }
+    BasicFileAttributes attributes = readAttributes();
+    return !attributes.creationTime().equals(attributes.lastModifiedTime())
+        && attributes.creationTime().toMillis() != creationMillis;
+  }
+
+  private BasicFileAttributes readAttributes() throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class);
+  }
+
+  private long readValue(int offset) {
     try {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      return content.limit() == 2 * Long.BYTES && content.getLong() == ~content.getLong()
-          ? content.getLong(0)
+      return content.limit() >= offset + VALUE_BYTES
+              && content.getLong(offset) == ~content.getLong(offset + Long.BYTES)
+          ? content.getLong(offset)
           : 0;
     } catch (IOException _) {
       return 0;
     }
   }
 
-  private static byte[] encodeIndex(long index) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(index).putLong(~index).array();
+  private static byte[] encodeValue(long value) {
+    return ByteBuffer.allocate(VALUE_BYTES).putLong(value).putLong(~value).array();
   }
 }

@@ -36,12 +36,14 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
 
   /**
    * Returns whether the files were copied or restored, which gives them new creation times. False
-   * if that is unknown, as for the logs of earlier releases.
+   * if that is unknown, as for the logs of earlier releases. An incremental restore keeps the
+   * identity, which never changes, but replaces the sync mark.
    */
   boolean isCopy() {
     try {
       return CheckedFile.readFile(path.resolve(CREATION_TIME_FILE), Long.class)
-          != readCreationMillis();
+              != readCreationMillis()
+          || CommitMark.createSyncMark(this).isReplaced();
     } catch (IOException _) {
       return false;
     }

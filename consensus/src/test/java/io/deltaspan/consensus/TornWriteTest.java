@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,6 +64,26 @@ final class TornWriteTest {
     cluster.wipeDisk(4);
     cluster.startNodes(VOTERS);
     cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void incrementalRestoreThatKeepsTheIdentityIsACopy() throws IOException {
+    StoppedLog log = new StoppedLog(1);
+    assertThat(log.readSummary().copied()).isFalse();
+    assumeFalse(
+        Files.getAttribute(log.segment, "creationTime")
+            .equals(Files.getLastModifiedTime(log.segment)),
+        "the file system has no creation times");
+    // rsync renames a new file over each one that has changed.
+    for (Path file :
+        List.of(log.segment, log.directory.path().resolve(CommitMark.SYNC_MARK_FILE))) {
+      Path copy = Files.copy(file, file.resolveSibling("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    assertThat(log.readSummary().copied()).isTrue();
+
+    Files.delete(log.directory.path().resolve(MemberDirectory.CREATION_TIME_FILE));
+    assertThat(log.readSummary().copied()).as("a copy that is declared current").isFalse();
   }
 
   @Test
