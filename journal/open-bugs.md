@@ -32,6 +32,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A crash right after a rebuild needs a second one](bug-repeated-lossless-rebuild.md) | `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself` | |
+| [An abandoned rebuild blocks the former voters](bug-abandoned-rebuild-and-former-voters.md) | `LogRebuilderTest.formerVotersRecoverBesideAnAbandonedRebuild` | |
 | [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |

@@ -166,6 +166,7 @@ final class LogRebuilder {
             .filter(report -> report.logs().contains(best) || report.movedLogs().contains(best))
             .findFirst()
             .orElseThrow();
+    checkSingleHistory(best, source, holders);
     boolean complete =
         (!isSoleVoterRefused || isConfirmedByWitnesses(best, reportsBeforeSeal))
             && includesEveryCommit(logs, best.configuration())
@@ -173,6 +174,36 @@ final class LogRebuilder {
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());
+  }
+
+  /**
+   * Former voters may have continued after a rebuild, in a lower generation. Only the operator can
+   * choose between their commits and those of the rebuild, if it has one voter or they a majority.
+   */
+  private static void checkSingleHistory(
+      LogSummary best, VoterReport source, List<VoterReport> holders) {
+    List<String> addresses = new ArrayList<>();
+    List<LogSummary> omittedLogs = new ArrayList<>();
+    for (VoterReport holder : holders) {
+      LogSummary log = findBestLog(List.of(holder));
+      if (best.lineage().hasRebuildAfter(log.last().generation())
+          && best.lineage().omitsEntry(log.last())
+          && best.lineage().omitsEntry(log.committed())) {
+        addresses.add(holder.address());
+        omittedLogs.add(log);
+      }
+    }
+    boolean hasMajority =
+        omittedLogs.size() > 1
+            && omittedLogs.stream()
+                .anyMatch(log -> includesEveryCommit(omittedLogs, log.configuration()));
+    if (hasMajority || (!omittedLogs.isEmpty() && best.configuration().members().size() == 1)) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          ("the logs on %s have commits that an earlier rebuild on %s lacks. To keep them, stop the nodes"
+                  + " of that rebuild and move their raft/ directories away; to discard them, stop %s and rebuild again")
+              .formatted(addresses, source.address(), addresses));
+    }
   }
 
   /** A copy does not count at any address, since it may be a backup from before a commit. */

@@ -125,8 +125,43 @@ final class LogRebuilderTest extends FormedClusterTest {
     int source = rebuildMovedVoters();
     cluster.killNodes(source);
     cluster.startNodes(source);
+    assertLeaderWithoutRebuild(source);
+  }
+
+  @Test
+  void refusesToDiscardTheCommitsOfVotersThatContinuedAfterARebuild() {
+    restartAfterAbandonedRebuild();
+    awaitRefusal("was rebuilt");
+    assertThatThrownBy(() -> cluster.getNode(0).log().rebuildLog(false))
+        .hasMessageContaining("have commits that an earlier rebuild on host0:7000 lacks");
+    cluster.killNodes(0);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  @ExpectedFailure("a leader without a second rebuild")
+  void formerVotersRecoverBesideAnAbandonedRebuild() {
+    restartAfterAbandonedRebuild();
+    assertLeaderWithoutRebuild(0);
+  }
+
+  private void restartAfterAbandonedRebuild() {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.close();
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.awaitLeader();
+    cluster.killNodes(0);
+    cluster.startNodes(1, 2, 3, 4);
+    cluster.commitCommands(3);
+    cluster.close();
+    cluster.setSeeds(VOTERS);
+    cluster.startNodes(VOTERS);
+  }
+
+  private void assertLeaderWithoutRebuild(int source) {
     waitUntil(
-        "the source leads or refuses to",
+        "a node leads or the source refuses to",
         () ->
             cluster.findLeader().isPresent()
                 || cluster.getNode(source).log().getRefusalReason().contains("was rebuilt"));
