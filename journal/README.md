@@ -124,6 +124,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 
 One file per bug, by file name. See also [the open bugs and their tests](open-bugs.md), and [what the fixes cost](cost-of-the-fixes.md).
 
+- [A second rebuild preferred an abandoned one to the former voters' commits](bug-abandoned-rebuild-and-former-voters.md)
 - [The source of an abandoned rebuild returned and hid the real catalog](bug-abandoned-rebuild-takes-over.md)
 - [An accepted job exhausted the heap](bug-accepted-job-exhausts-heap.md)
 - [A job was accepted and then failed for disk](bug-accepted-then-no-disk.md)
@@ -131,6 +132,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An added edge took the id of a skipped row](bug-added-id-of-skipped-row.md)
 - [Added edges were read by guesses that a load refuses](bug-addition-guesses-columns.md)
 - [A derivation failed if every added row was skipped](bug-all-additions-skipped.md)
+- [Artifact ids repeated after a restore of all voters](bug-artifact-ids-after-restore.md)
+- [The cache of stage assignments held 32 copies of a long source list](bug-assignment-cache.md)
+- [A rebuild from old backups reported that no commit was missing](bug-backups-pass-as-current.md)
 - [A blocked job failed as soon as the last node returned](bug-blocked-start-time.md)
 - [The time bounds of a job started again under each leader](bug-bounds-restart-under-new-leader.md)
 - [Exit code 3 followed an attempt that the JDK had resent](bug-busy-after-resend.md)
@@ -143,15 +147,24 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A change file was read from another reverse weight](bug-change-reverse-weight-column.md)
 - [A change file was read from another weight column](bug-change-weight-column.md)
 - [A change in metres was applied to a base in kilometres](bug-change-weight-unit.md)
+- [A comment above a change became its header](bug-comment-as-ignored-key.md)
+- [A comment in the default order stopped a load](bug-comment-in-default-order.md)
+- [A flag below a commented header became the weight](bug-commented-header-without-weight.md)
+- [An update below `# km,osmid` changed another edge](bug-commented-key-second.md)
+- [Concurrent depot runs ended nodes](bug-concurrent-depot-runs.md)
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
+- [Weights in two currencies were added](bug-currency-symbols.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
 - [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
 - [A damaged Parquet page could hang a worker](bug-damaged-parquet.md)
 - [A job's plots disagreed with its metrics](bug-dashboard-plots.md)
 - [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
+- [A dataset of a sorted Arrow table gave its `RangeIndex` to other rows](bug-dataset-range-index.md)
+- [A node could stay up without its timers or Raft threads](bug-dead-timer-thread.md)
 - [Changes to a base with decimal commas were off by 1000](bug-decimal-comma-changes.md)
 - [An added DIMACS file gave a zero-based graph a further vertex](bug-declared-phantom-vertex.md)
+- [One DIMACS arc could not be added to a large base](bug-declared-vertices-capacity.md)
 - [A delayed deletion removed a later snapshot or token](bug-delayed-deletion.md)
 - [A node whose `blobs/` was deleted reported a full disk for good](bug-deleted-blob-directory.md)
 - [A node served a deleted result without the leader](bug-deleted-result-served.md)
@@ -171,19 +184,25 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An export's rows were added back reversed](bug-export-rows-reversed.md)
 - [Python's Parquet export joined two snapshots](bug-export-splices-snapshots.md)
 - [Exports took the memory of a running job](bug-export-takes-job-memory.md)
+- [An export's empty `reverse_weight` was refused in a change](bug-export-with-empty-reverse-weight.md)
+- [A failed server-side export was listed as running](bug-failed-export-listed-as-running.md)
 - [A healthy `verify` of a large tree was restarted as stalled](bug-false-stall.md)
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
+- [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
+- [A graph in `add_edges` changed the endpoints of a table beside it](bug-graph-overrides-base-columns.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
 - [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
 - [`--if-absent` ignored the kind of change](bug-if-absent-change-kind.md)
 - [`--if-absent` ignored a replaced base](bug-if-absent-replaced-base.md)
+- [A pinned `snapshot_id` in the query was ignored](bug-ignored-query-parameter.md)
 - [An import's idempotency key ignored a changed file](bug-import-key-changed-file.md)
 - [An import's key returned its first job for changed files that a load would refuse](bug-import-key-unlistable-files.md)
 - [An import loaded a fragment if one node lacked a part](bug-import-missing-part.md)
+- [A backup that rsync restored passed as the original log](bug-incremental-restore.md)
 - [A job of high priority waited for an index build of low priority](bug-index-priority-inversion.md)
 - [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
 - [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
@@ -191,10 +210,12 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
 - [The leader marked nodes down that answered its other calls](bug-late-probes.md)
+- [A test waited in vain for the deletion of a failed stage's parts](bug-late-write-outlives-collection.md)
 - [A leader stayed among machines that could not run a stage](bug-leader-in-partition.md)
 - [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
 - [The loader guessed where a file had two readings](bug-loader-guesses.md)
 - [What the loader still guessed](bug-loader-remainders.md)
+- [Reads of jobs with long source lists exhaust the heap](bug-long-source-list-reads.md)
 - [Long source lists exhausted the heap of one leader after another](bug-long-source-lists.md)
 - [A lost response made one command submit two jobs](bug-lost-response-second-job.md)
 - [A valid LZ4 Parquet file loaded with wrong weights](bug-lz4-parquet.md)
@@ -234,6 +255,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
 - [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
 - [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
+- [A reindex failed because an earlier build was deleted](bug-reindex-beside-deletion.md)
 - [A reindex with a priority could not be repeated after the upgrade](bug-reindex-key-after-upgrade.md)
 - [A repeated reindex key returned another job](bug-reindex-key.md)
 - [A stage used one index and pinned another](bug-reindex-race.md)
@@ -244,6 +266,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A removal list's header was skipped as a title](bug-removal-header-skipped.md)
 - [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
 - [A repaired link still counted as broken](bug-repaired-link.md)
+- [Repeating an interrupted lossless rebuild revoked every token](bug-repeated-lossless-rebuild.md)
 - [A depot run with the index exhausted the heap](bug-replicated-top-exhausts-heap.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
@@ -252,11 +275,13 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
 - [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
 - [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
+- [The copies of a wave's rows exhausted the heap](bug-row-copies-exhaust-heap.md)
 - [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
 - [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
 - [A cancelled server-side export started again](bug-server-export-cancellation.md)
 - [Server-side exports shared a name, and passed to a new token](bug-server-export-name-and-owner.md)
 - [`redundancy full` held after a loss](bug-silent-node-counts-as-up.md)
+- [Python downloaded pieces repeatedly on a slow link](bug-slow-link-duplicates-pieces.md)
 - [A damaged copy counted for hours](bug-slow-scrubber.md)
 - [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
 - [Leaving out a small node could put two copies in one zone](bug-small-node-zone.md)
@@ -266,7 +291,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A node kept an outdated list of nodes](bug-stale-node-list.md)
 - [A job that ran again after a rebuild was unreadable](bug-stale-result-after-rebuild.md)
 - [A Python `Snapshot` acted on a later snapshot of its name](bug-stale-snapshot-object.md)
+- [The launcher ran the classes of a replaced jar](bug-stale-startup-cache.md)
 - [Stale voters formed a second cluster](bug-stale-voters.md)
+- [A voter with the longest log that could not connect blocked the recovery](bug-stalled-best-log.md)
 - [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
 - [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
@@ -275,8 +302,10 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
 - [A power loss during a log write left the cluster without a leader](bug-torn-log-write.md)
 - [The word total in a change file caused an internal error](bug-total-in-change-file.md)
+- [Two hung disks in one zone were never excluded](bug-two-hung-disks-in-one-zone.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
+- [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
 - [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
 - [The upgrade guard took paused or cut-off nodes for stopped ones](bug-upgrade-guard.md)

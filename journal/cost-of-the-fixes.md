@@ -25,3 +25,15 @@ The same graph, generated on the nodes, after the later fixes of memory and sche
 | Tree | 0.36, 0.28, 0.28 | 0.34, 0.29, 0.25 |
 
 Every median of c2f5323f lies within or below the range of fe5e171.
+
+The same after the [synced mark of the log](bug-torn-log-write.md) and the [accounting of a wave's rows](bug-row-copies-exhaust-heap.md), on a host that was shared and noisy.
+
+| Step | fe5e171 | e5066cb2 |
+|---|---|---|
+| Generating and loading | 16.5, 17.4, 14.3 | 16.5, 17.6, 16.2 |
+| Index | 14.4, 14.7, 14.8 | 15.1, 15.3, 15.5 |
+| 500 depots | 1.21, 1.19, 1.15 | 1.66, 1.43, 1.34 |
+| One source | 0.33, 0.31, 0.36 | 0.36, 0.35, 0.32 |
+| Tree | 0.48, 0.47, 0.58 | 0.45, 0.55, 0.53 |
+
+The medians of the index and of the depots are 4% and 20% higher. The share of each fix was not measured.
