@@ -15,6 +15,7 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.rpc.RpcServer;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
@@ -115,6 +116,39 @@ class NettyEndpointTest {
           caller.call("no-port", ECHO, Message.EMPTY, TIMEOUT), ErrorCode.UNAVAILABLE, "HOST:PORT");
       caller.close();
       assertFailure(callEcho(cluster, 1), ErrorCode.UNAVAILABLE, "closed");
+    }
+  }
+
+  @Test
+  void freesTheLargeResponseOfACancelledCall() throws InterruptedException {
+    try (TestCluster cluster = startCluster(false)) {
+      RpcMethod<byte[], byte[]> method = RpcMethod.forBytes("block");
+      CompletableFuture<Boolean> started = new CompletableFuture<>();
+      CompletableFuture<Boolean> ended = new CompletableFuture<>();
+      CompletableFuture<WeakReference<byte[]>> reference = new CompletableFuture<>();
+      cluster
+          .getEndpoint(1)
+          .register(
+              method,
+              _ -> {
+                started.complete(true);
+                ended.join();
+                byte[] response = new byte[1 << 20];
+                reference.complete(new WeakReference<>(response));
+                return response;
+              });
+      var call = cluster.getEndpoint(0).call(cluster.getAddress(1), method, Message.EMPTY, TIMEOUT);
+      started.join();
+      call.cancel(false);
+      ended.complete(true);
+      // Half of the fetch timeout, which frees every response.
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+      while (!reference.join().refersTo(null) && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(100);
+        System.gc();
+      }
+      assertThat(reference.join().refersTo(null)).as("the response is freed").isTrue();
+      assertThat(callEcho(cluster, 3).join()).hasSize(3);
     }
   }
 

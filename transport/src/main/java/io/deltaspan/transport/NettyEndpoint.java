@@ -185,7 +185,9 @@ public final class NettyEndpoint implements RpcEndpoint {
     switch (message.type()) {
       case REQUEST -> server.handleRequest(connection, message);
       case FETCH -> server.handleFetch(connection, message);
-      case RESPONSE, FAILURE, RESPONSE_READY -> client.handleReply(message);
+      case DISCARD -> server.handleDiscard(connection, message);
+      case RESPONSE, FAILURE -> client.handleReply(message);
+      case RESPONSE_READY -> client.fetchResponse(connection, message);
       case EXCHANGE -> exchangeRouter.routeMessage(connection.peerAddress, message);
       default -> throw new IllegalArgumentException("unexpected message type " + message.type());
     }

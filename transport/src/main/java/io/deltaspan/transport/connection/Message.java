@@ -30,7 +30,9 @@ public record Message(
     FETCH,
     EXCHANGE,
     /** The sender has found its earlier connections dropped. */
-    RESET
+    RESET,
+    /** The call has ended without its response, which the caller will not fetch. */
+    DISCARD
   }
 
   public Message(Type type, byte[] header, byte[] payload, int length, Runnable recycler) {

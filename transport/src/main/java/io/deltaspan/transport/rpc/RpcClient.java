@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.FailureCodec;
 import io.deltaspan.transport.PeerUnreachableException;
+import io.deltaspan.transport.connection.Connection;
 import io.deltaspan.transport.connection.Message;
 import io.deltaspan.transport.connection.Network;
 import io.deltaspan.transport.connection.Network.Route;
@@ -102,17 +103,35 @@ public final class RpcClient {
     if (call == null) {
       return;
     }
-    switch (reply.type()) {
-      case RESPONSE -> {
-        network.getPeerHealth().recordResponse(call.address);
-        call.response.complete(reply.payload());
-      }
-      case RESPONSE_READY ->
-          call.sendMessage(
-              TrafficClass.BULK, new Message(Message.Type.FETCH, call.callId, Message.EMPTY));
-      default ->
-          call.response.completeExceptionally(FailureCodec.decode(new ByteReader(reply.payload())));
+    if (reply.type() == Message.Type.RESPONSE) {
+      network.getPeerHealth().recordResponse(call.address);
+      call.response.complete(reply.payload());
+    } else {
+      call.response.completeExceptionally(FailureCodec.decode(new ByteReader(reply.payload())));
     }
+  }
+
+  /**
+   * Fetches the response that {@code ready} announces. If the call has ended or later fails, the
+   * peer discards the response, which would otherwise occupy its heap until the fetch timeout.
+   */
+  public void fetchResponse(Connection connection, Message ready) {
+    long callId = new ByteReader(ready.header()).getLong();
+    Runnable discard =
+        () -> connection.sendMessage(new Message(Message.Type.DISCARD, callId, Message.EMPTY));
+    PendingCall call = pendingCalls.get(callId);
+    if (call == null) {
+      discard.run();
+      return;
+    }
+    call.sendMessage(TrafficClass.BULK, new Message(Message.Type.FETCH, callId, Message.EMPTY));
+    var _ =
+        call.response.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                discard.run();
+              }
+            });
   }
 
   public void failPendingCalls(DeltaspanException failure) {

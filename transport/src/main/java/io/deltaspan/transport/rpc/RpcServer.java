@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,13 +116,24 @@ public final class RpcServer {
 
   public void handleFetch(Connection connection, Message fetch) {
     long callId = new ByteReader(fetch.header()).getLong();
-    ReadyResponse ready = readyResponses.remove(new CallKey(connection.peerAddress, callId));
+    ReadyResponse ready = removeResponse(connection, callId);
     if (ready == null) {
       connection.sendMessage(createUnavailable(callId, "the response expired before its fetch"));
     } else {
-      ready.expiration().cancel(false);
       connection.sendMessage(ready.response());
     }
+  }
+
+  public void handleDiscard(Connection connection, Message discard) {
+    var _ = removeResponse(connection, new ByteReader(discard.header()).getLong());
+  }
+
+  private @Nullable ReadyResponse removeResponse(Connection connection, long callId) {
+    ReadyResponse ready = readyResponses.remove(new CallKey(connection.peerAddress, callId));
+    if (ready != null) {
+      ready.expiration().cancel(false);
+    }
+    return ready;
   }
 
   static byte[] checkPayloadSize(String methodName, byte[] payload) {
