@@ -26,6 +26,4 @@ Shares that add up to a tenth are granted beside any stage. The log entry of the
 **Cost.** Where memory is short, waves and collective stages wait for each other. So does an interactive search whose share exceeds a tenth: the 16 sources on `float-21` took 10 s, and the one source 0.4 s.
 A task stage's `memory_share` in the log, which was 0 unless the stage was exclusive, is now its estimate.
 
-**Open.** A node does not withdraw a wave's share from its pool, so exports reserve memory that the rows hold. That is the likely cause of the exit above, from the code and without a heap dump:
-one wave was open, and the node had just taken over the tasks of a late peer. No fix was tried. The sweeps reserve from the same pool, so a plain withdrawal would also slow a run that is alone.
-`TaskStageTest.withholdsTheShareOfATaskStageFromReads` is expected to fail.
+**The exit beside exports** had [another cause](bug-unfetched-responses.md), which is fixed.

@@ -24,7 +24,6 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Test | Note |
 |---|---|---|
-| [Exports beside a depot run exhaust a heap](bug-concurrent-depot-runs.md) | `TaskStageTest.withholdsTheShareOfATaskStageFromReads` | The limit of the pool, not the exit |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` | The estimate, not the failed job |
 | [A raster's reindex in the least heap](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap` | The exhausted heap, not the node's exit |

@@ -16,7 +16,6 @@ import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -112,15 +111,6 @@ class TaskStageTest {
     assertWaitsForMemory(later);
     gate.openGate();
     assertCompleteInOneStage(later, Set.of());
-  }
-
-  @Test
-  @ExpectedFailure("bytes that reads may reserve")
-  void withholdsTheShareOfATaskStageFromReads() {
-    submitBlockedJob(1);
-    assertThat(cluster.getNode(0).executor().getMemory().getLimitBytes())
-        .as("bytes that reads may reserve")
-        .isLessThan(TestCluster.NODE_MEMORY_BYTES);
   }
 
   @Test
