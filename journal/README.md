@@ -193,6 +193,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
 - [A graph in `add_edges` changed the endpoints of a table beside it](bug-graph-overrides-base-columns.md)
+- [A new leader could miss the fault that caused the handover](bug-handover-loses-fault.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
 - [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)

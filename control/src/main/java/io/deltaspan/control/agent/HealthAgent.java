@@ -33,6 +33,8 @@ import java.util.stream.Stream;
 public final class HealthAgent {
   private record TestWrite(CompletableFuture<?> completion, boolean isNew) {}
 
+  private record Handover(List<NodeFault> faults, long expiryNanos) {}
+
   private static final Duration TIME_STEP = Duration.ofMillis(5);
 
   /** The most that one step of a wait counts, however long the process did not run. */
@@ -50,6 +52,7 @@ public final class HealthAgent {
   private static final Duration LATE_TRANSFER = Duration.ofMillis(125);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration REACH_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
 
   /** Just below TCP's shortest retransmission timeout. */
   private static final Duration MIN_LATE_PING = Duration.ofMillis(150);
@@ -87,6 +90,7 @@ public final class HealthAgent {
   private final RpcEndpoint endpoint;
   private final DiskMonitor disk;
   private volatile List<NodeFault> faults = List.of();
+  private volatile Handover handover = new Handover(List.of(), System.nanoTime());
   private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> durableWrite = CompletableFuture.completedFuture(true);
   private final AtomicLong testedWriteCount = new AtomicLong(-1);
@@ -102,6 +106,8 @@ public final class HealthAgent {
     endpoint.register(
         HealthProtocol.UPDATE_FAULTS,
         latest -> {
+          handover =
+              new Handover(List.of(latest), System.nanoTime() + scaleDuration(HANDOVER_TIMEOUT));
           updateFaults(List.of(latest));
           return true;
         });
@@ -109,7 +115,9 @@ public final class HealthAgent {
 
   /** Returns the faults that a leader last announced; the next leader starts from them. */
   public List<NodeFault> getFaults() {
-    return faults;
+    // A probe that was sent before a handover may arrive after it.
+    Handover latest = handover;
+    return System.nanoTime() - latest.expiryNanos() < 0 ? latest.faults() : faults;
   }
 
   void updateFaults(List<NodeFault> latest) {
