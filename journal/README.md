@@ -305,6 +305,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The word total in a change file caused an internal error](bug-total-in-change-file.md)
 - [Two hung disks in one zone were never excluded](bug-two-hung-disks-in-one-zone.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
+- [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
@@ -314,5 +315,6 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Verifications of a job with a long source list exhausted the leader's heap](bug-verify-long-source-list.md)
 - [`verify` rejected a correct forest that has the vertex -1](bug-verify-vertex-minus-one.md)
 - [A job that waited before its first stage showed no reason](bug-wait-reason.md)
+- [A depot run that waited for memory blocked one-source searches](bug-waiting-wave-blocks-small-jobs.md)
 - [A wave's width ignored the memory of its upward searches](bug-wave-width-ignores-memory.md)
 - [Four tests had been deleted or weakened](bug-weakened-tests.md)

@@ -98,6 +98,20 @@ class TaskStageTest {
   }
 
   @Test
+  void runsAnInteractiveJobWhileAStageWaitsForTheMemoryOfALargeOne() {
+    submitBlockedJob(0.5);
+    JobRecord waiting = submitJob(FakeTasks.USER, 0.75, Priority.NORMAL);
+    assertWaitsForMemory(waiting);
+    for (int count = 0; count < 2; count++) {
+      JobRecord search = cluster.runJob(TestRequests.createQuery("ana", snapshot, 1, true, 0, 0));
+      assertThat(search.state()).isEqualTo(JobState.COMPLETE);
+    }
+    assertWaitsForMemory(waiting);
+    released.set(true);
+    assertCompleteInOneStage(waiting, Set.of());
+  }
+
+  @Test
   void sharesTheMemoryBetweenTaskStagesAndCollectiveStages() {
     submitBlockedJob(0.5);
     assertCompleteInOneStage(submitJob(FakeTasks.USER, 0.5, Priority.NORMAL), Set.of());

@@ -23,8 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +53,9 @@ final class Scheduler {
 
     /** The share of the job's latest planned task stage, which the next is expected to need. */
     double taskShare;
+
+    /** Valid while the job's next stage waits for memory. */
+    boolean fitsWithoutInteractiveStages;
 
     /** Whether nodes may still run a task stage of an earlier leader, which has no grant yet. */
     boolean hasInheritedStage;
@@ -194,13 +197,19 @@ final class Scheduler {
     List<JobEntry> entries = context.catalog().listUnfinishedJobs();
     updateTasks(entries);
     services.fences().dropClosedStages(entries);
-    // No stage may overtake one that waits for memory, or smaller ones could starve it.
+    // No stage may overtake one that waits for memory, or smaller ones could starve it. Interactive
+    // ones may as long as it would not fit without them either.
     boolean awaitsMemory = false;
+    boolean awaitsInteractiveStages = false;
     for (JobEntry entry : sortByTurn(entries)) {
       Task task = getTask(entry);
       if (task.attempt == null && task.failure == null) {
         try {
-          awaitsMemory |= !scheduleStage(entry, task, awaitsMemory);
+          if (!scheduleStage(
+              entry, task, task.request.interactive() ? awaitsInteractiveStages : awaitsMemory)) {
+            awaitsMemory = true;
+            awaitsInteractiveStages |= task.fitsWithoutInteractiveStages;
+          }
         } catch (RuntimeException failure) {
           if (!task.retryPolicy.isBlocked()) {
             LOG.warn("cannot schedule {}", entry.job().jobId(), failure);
@@ -423,15 +432,19 @@ final class Scheduler {
       JobRequest request, Task task, StepPlanner.Plan plan, boolean expectsTasks) {
     double minShare = task.retryPolicy.isExclusive() ? 1 : plan.workers().computeMinShare(request);
     List<StageSlots.Grant> grants = listGrants();
-    Supplier<Optional<StageSlots.Grant>> findGrant =
-        () ->
+    Function<List<StageSlots.Grant>, Optional<StageSlots.Grant>> findGrant =
+        running ->
             expectsTasks
-                ? StageSlots.grantTaskMemory(request, task.taskShare, grants)
-                : StageSlots.grantMemory(request, minShare, grants);
-    task.grant = findGrant.get().orElse(null);
+                ? StageSlots.grantTaskMemory(request, task.taskShare, running)
+                : StageSlots.grantMemory(request, minShare, running);
+    task.grant = findGrant.apply(grants).orElse(null);
     if (task.grant != null) {
       return true;
     }
+    task.fitsWithoutInteractiveStages =
+        findGrant
+            .apply(grants.stream().filter(grant -> !grant.request().interactive()).toList())
+            .isPresent();
     List<Runnable> preemptions = new ArrayList<>();
     for (Task other : tasks.values()) {
       StepAttempt attempt = other.attempt;
@@ -441,7 +454,7 @@ final class Scheduler {
           && other.preemptionCount < MAX_PREEMPTIONS) {
         grants.remove(getGrant(other));
         preemptions.add(attempt::preempt);
-        if (findGrant.get().isPresent()) {
+        if (findGrant.apply(grants).isPresent()) {
           preemptions.forEach(Runnable::run);
           break;
         }
