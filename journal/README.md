@@ -147,6 +147,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A change file was read from another reverse weight](bug-change-reverse-weight-column.md)
 - [A change file was read from another weight column](bug-change-weight-column.md)
 - [A change in metres was applied to a base in kilometres](bug-change-weight-unit.md)
+- [A restore without preserved times passed as the original log](bug-checksum-restore-passes-as-original.md)
 - [A comment above a change became its header](bug-comment-as-ignored-key.md)
 - [A comment in the default order stopped a load](bug-comment-in-default-order.md)
 - [A flag below a commented header became the weight](bug-commented-header-without-weight.md)
@@ -154,6 +155,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Concurrent depot runs ended nodes](bug-concurrent-depot-runs.md)
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
+- [Currency symbols are not compared in Windows-1252](bug-currency-in-other-encodings.md)
 - [Weights in two currencies were added](bug-currency-symbols.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
 - [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
@@ -191,6 +193,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
+- [Beside a table, a graph's attributes became its endpoints](bug-graph-attribute-as-endpoint.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
 - [A graph in `add_edges` changed the endpoints of a table beside it](bug-graph-overrides-base-columns.md)
 - [A new leader could miss the fault that caused the handover](bug-handover-loses-fault.md)

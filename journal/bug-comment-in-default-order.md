@@ -3,6 +3,7 @@
 - **Found by** the independent tester of the clients.
 - **Symptom.** An edge list below `# Weighted origin-destination matrix` was refused as having another column order. Commit fe5e171 loads it.
 - **Cause.** A weight that the comment does not name counted as preceding the source.
-- **Fix.** Such a weight may be any word after the target. `toll charge source target` has none, and stays refused.
+- **Fix.** A comment without a weight's name is prose if a hyphen joins the endpoints.
+- **What failed.** Taking any word after the target for the weight. The next tester showed that `# fare,origin,destination zone` then loaded the fare as the source.
 - **Test.** `AmbiguousInputTest.loadsOrdinaryFiles`.
-- **Cost.** A header with an unknown weight first and a surplus word after the target is skipped as prose.
+- **Open.** That tester also found `# Target ID,Source ID,Toll` skipped, because comments are split into words and not fields, and `# lanes,source,target` skipped under `weight=-`. No fix has been tried.

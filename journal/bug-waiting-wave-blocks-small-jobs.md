@@ -11,3 +11,6 @@
 **Test.** `TaskStageTest.runsAnInteractiveJobWhileAStageWaitsForTheMemoryOfALargeOne`.
 
 **Cost.** The waiting stage also waits for the interactive stages that run when the large one ends.
+
+**Open.** A search with the index is charged for the top graph however few sources it has. On `raster-22` and five nodes of 688 MiB, one source waited 12.5 s for a stage of a verification.
+Without the charge, concurrent searches ended nodes. Charging a top graph once for all searches that share it has not been tried.

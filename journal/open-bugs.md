@@ -14,6 +14,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
 | [The `RangeIndex` in the Parquet file of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
+| [Commented headers that are skipped](bug-comment-in-default-order.md) | `AmbiguousInputTest.skipsNoCommentedHeaderWithSpacesInItsNames` and `skipsNoCommentedHeaderIfTheWeightIsDisabled` |
+| [Currency symbols in Windows-1252](bug-currency-in-other-encodings.md) | `AmbiguousInputTest.refusesDifferentCurrenciesInWindows1252` |
+| [An update with an export's empty reverse weight](bug-export-with-empty-reverse-weight.md) | `ChangeSchemaTest.acceptsAnUpdateWithTheHeaderOfTheLoadedExport` |
 | [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
 | [A comment that resembles an ignored column's name](bug-comment-as-ignored-key.md) | `ChangeSchemaTest.skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn` |
 | [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
@@ -37,6 +40,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
 | [A call takes effect after `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md) | `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` | |
+| [A one-source search waits for a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage` | A planted share |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |

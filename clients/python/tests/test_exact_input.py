@@ -146,6 +146,15 @@ def test_graph_beside_a_table_keeps_its_endpoints(client, snapshot_name):
     assert read_column(client, derived, "source") == [1, 4, 5]
 
 
+def test_refuses_graph_attributes_that_the_base_used_as_endpoints(client, snapshot_name):
+    frame = pd.DataFrame({"u": [1], "v": [2], "weight": 3, "source": 70, "target": 80})
+    columns = {"source": "u", "target": "v"}
+    base = client.load_snapshot(snapshot_name, frame, directed=True, columns=columns)
+    graph = nx.DiGraph([(4, 3, {"weight": 7, "u": 3, "v": 4})])
+    with pytest.raises(deltaspan.InvalidInputError, match="may be read as an endpoint"):
+        client.derive_snapshot(base, snapshot_name + "-derived", add_edges=[graph, frame])
+
+
 def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_name):
     frame = pd.DataFrame({"u": [1], "v": [2], "weight": 3})
     options = {"directed": True, "columns": {"source": "v", "target": "u"}}

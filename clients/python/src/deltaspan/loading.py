@@ -88,7 +88,7 @@ def _refuse_structural_attributes(items: Sequence[Any], columns: Sequence[str]) 
         names_by_role = dict(entry.split("=", 1) for entry in columns if "=" in entry)
     endpoint_names = {_normalize_name(names_by_role.get(role, role)) for role in roles} - {*roles}
     for graph in filter(is_graph, items):
-        for key in {str(key) for *_, attributes in graph.edges(data=True) for key in attributes}:
+        for key in _list_attribute_names(graph):
             if _normalize_name(key) in endpoint_names:
                 raise InvalidInputError(
                     f"beside a table, the graph's attribute '{key}' would be read as an endpoint;"
@@ -101,6 +101,22 @@ def _refuse_structural_attributes(items: Sequence[Any], columns: Sequence[str]) 
                     f"beside a table, the graph's attribute '{key}' may be read as a direction;"
                     " remove it, or ignore all directions with columns={'direction': None}"
                 )
+
+
+def _refuse_possible_endpoints(items: Sequence[Any], columns: Sequence[str]) -> None:
+    """Unless ``columns`` names the endpoints, any attribute may match those of the base."""
+    if {"source", "target"} <= {entry.partition("=")[0] for entry in columns}:
+        return
+    for graph in filter(is_graph, items):
+        if names := _list_attribute_names(graph) - {"weight"}:
+            raise InvalidInputError(
+                f"beside a table, the graph's attribute '{min(names)}' may be read as an endpoint;"
+                " add the graph in its own derivation, or name source and target in columns"
+            )
+
+
+def _list_attribute_names(graph: Any) -> set[str]:
+    return {str(key) for *_, attributes in graph.edges(data=True) for key in attributes}
 
 
 def _normalize_name(name: str) -> str:
@@ -124,6 +140,7 @@ def add_derivation_options(
     options = add_graph_options(additions, {**body, "directed": directed})
     if not all(map(is_graph, additions)):
         # The graph's columns would override those that a table inherits from the base's load.
+        _refuse_possible_endpoints(additions, body.get("columns") or [])
         return dict(body)
     return {**body, "columns": options["columns"]}
 

@@ -7,6 +7,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,7 +89,11 @@ final class CommitMark {
       return false;
     }
     BasicFileAttributes attributes = readAttributes();
-    return !attributes.creationTime().equals(attributes.lastModifiedTime())
+    // A small copy is created and written within one clock tick, so the directory counts too.
+    return Stream.of(
+                attributes,
+                Files.readAttributes(file.resolveSibling("."), BasicFileAttributes.class))
+            .anyMatch(each -> !each.creationTime().equals(each.lastModifiedTime()))
         && attributes.creationTime().toMillis() != creationMillis;
   }
 

@@ -81,6 +81,9 @@ final class TornWriteTest {
       Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
     }
     assertThat(log.readSummary().copied()).isTrue();
+    Path mark = log.directory.path().resolve(CommitMark.SYNC_MARK_FILE);
+    Files.setAttribute(mark, "lastModifiedTime", Files.getAttribute(mark, "creationTime"));
+    assertThat(log.readSummary().copied()).as("a copy without preserved times").isTrue();
 
     Files.delete(log.directory.path().resolve(MemberDirectory.CREATION_TIME_FILE));
     assertThat(log.readSummary().copied()).as("a copy that is declared current").isFalse();

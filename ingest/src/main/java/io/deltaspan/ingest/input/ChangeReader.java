@@ -136,17 +136,10 @@ public record ChangeReader(
 
   /**
    * Collective: returns whether the files are exports whose reverse_weight is empty, as an isolated
-   * vertex causes it. In an update, no empty value may close a direction of the base.
+   * vertex causes it. In an update, an empty value could close a direction of the base.
    */
   private boolean ignoresReverseWeight(Change change, ParsedInput input) {
-    Exchange exchange = worker.getExchange();
-    return InputReader.isOneWayExport(exchange, input)
-        && (change == Change.ADD_EDGES
-            || (!base.schema().columns().hasColumn(ColumnRole.DIRECTION)
-                && !Reductions.matchAny(
-                    exchange,
-                    input.getOwnChunks().values().stream()
-                        .anyMatch(ParsedChunk::hasRowWithoutWeight))));
+    return change == Change.ADD_EDGES && InputReader.isOneWayExport(worker.getExchange(), input);
   }
 
   private UpgradeValidator createUpgradeValidator(ParsedInput input) {

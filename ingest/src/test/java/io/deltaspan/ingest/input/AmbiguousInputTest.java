@@ -7,6 +7,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.edges.IdList;
 import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,6 +55,7 @@ class AmbiguousInputTest extends LoadFixture {
           nach,von,km/2 1 50/3 2 70 ! may be a header ! target,source,weight ! 0:1>2:50
           % toll charge source target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
           u,v,cost (€),reverse_cost (£)/1,2,5,6 ! may hold the weight ! reverse_weight=reverse_cost ! 0:1>2:5/6
+          % fare,origin,destination zone/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           """)
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
@@ -227,6 +229,35 @@ class AmbiguousInputTest extends LoadFixture {
   void refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport() {
     String text = "edge_id,source,target,weight,reverse_weight/1,1,2,0.01,1000000";
     assertThat(loadText(text, null).error()).as("error of the load").contains("osm2po");
+  }
+
+  @Test
+  @ExpectedFailure("edges of the load")
+  void skipsNoCommentedHeaderWithSpacesInItsNames() {
+    assertThat(loadText("# Target ID,Source ID,Toll/2,1,50", null).edges())
+        .as("edges of the load")
+        .doesNotContain("0:2>1:50");
+  }
+
+  @Test
+  @ExpectedFailure("edges of the load")
+  void skipsNoCommentedHeaderIfTheWeightIsDisabled() {
+    LoadRequest request =
+        createRequest(upload("a", "# lanes,source,target\n4,1,2\n"))
+            .withField("columns", List.of("weight=-"))
+            .withField("default_weight", "1");
+    assertThat(load(request).edges()).as("edges of the load").doesNotContain("0:4>1:1");
+  }
+
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesDifferentCurrenciesInWindows1252() {
+    Charset charset = Charset.forName("windows-1252");
+    LoadRequest request =
+        createRequest(
+            upload("a", "u,v,cost (€)\n1,2,5\n".getBytes(charset)),
+            upload("b", "u,v,cost (£)\n2,3,6\n".getBytes(charset)));
+    assertThat(load(request).error()).as("error of the load").isNotEmpty();
   }
 
   @Test

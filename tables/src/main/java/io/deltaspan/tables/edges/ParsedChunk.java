@@ -125,10 +125,6 @@ public final class ParsedChunk {
             .anyMatch(mantissa -> mantissa != WeightColumn.ABSENT);
   }
 
-  public boolean hasRowWithoutWeight() {
-    return getWeights().findRowsWithoutArc().findAny().isPresent();
-  }
-
   /** Returns whether a row is a self-loop without a weight. Requires converted ids. */
   public boolean hasVertexRow() {
     LongArrayList sourceIds = endpoints.getColumn(ColumnRole.SOURCE);

@@ -118,9 +118,11 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
             .allMatch(WEIGHT::equals)) {
       return false;
     }
-    // A weight of an unknown name may be any word after the target.
+    // In "origin-destination matrix" the endpoints are one word of prose, not two column names.
     boolean hasWeightLast =
-        (named.contains(WEIGHT) ? named.indexOf(WEIGHT) : words.size() - 1) > target;
+        named.contains(WEIGHT)
+            ? named.indexOf(WEIGHT) > target
+            : text.contains(words.get(source) + "-" + words.get(target));
     if (source == roles.indexOf(SOURCE)) {
       return target != roles.indexOf(TARGET);
     }
