@@ -261,6 +261,14 @@ class AmbiguousInputTest extends LoadFixture {
   }
 
   @Test
+  @ExpectedFailure("error of the load")
+  void skipsProseThatNamesTheEndpointsAfterAnotherWord() {
+    assertThat(loadText("# Daily origin destination flows/1 2 5/2 3 7", null).error())
+        .as("error of the load")
+        .isEmpty();
+  }
+
+  @Test
   @ExpectedFailure("error of the list")
   void refusesTheHeaderOfPandasAboveDepots() throws IOException {
     Path list = Files.writeString(directory.resolve("depots"), "0\n17\n42\n");
