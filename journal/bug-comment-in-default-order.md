@@ -6,4 +6,4 @@
 - **Fix.** A comment without a weight's name is prose if a hyphen joins the endpoints.
 - **What failed.** Taking any word after the target for the weight. The next tester showed that `# fare,origin,destination zone` then loaded the fare as the source. `# Daily origin destination flows` has that form, and stays refused.
 - **Test.** `AmbiguousInputTest.loadsOrdinaryFiles`.
-- **Open.** That tester also found `# Target ID,Source ID,Toll` skipped, because comments are split into words and not fields, and `# lanes,source,target` skipped under `weight=-`. No fix has been tried.
+- **Open.** `AmbiguousInputTest.skipsProseThatNamesTheEndpointsAfterAnotherWord` is expected to fail. The opposite error is [fixed](bug-commented-names-skipped.md).

@@ -1,6 +1,8 @@
-# Currency symbols are not compared in Windows-1252
+# Currency symbols were not compared in Windows-1252
 
 - **Found by** the independent tester of the fix for currency symbols.
 - **Symptom.** `cost (€)` and `cost (£)` load as one unit from files in that encoding.
-- **Likely cause.** The symbols do not survive decoding as UTF-8.
-- **Open.** No fix has been tried. `AmbiguousInputTest.refusesDifferentCurrenciesInWindows1252` is expected to fail.
+- **Cause.** Both symbols decoded to the replacement character.
+- **Fix.** An invalid byte that is a currency symbol in Windows-1252 decodes to that character and the symbol. Decoding the whole line in that encoding would have changed the names that stored snapshots record, and accepted ids in any encoding.
+- **Test.** `AmbiguousInputTest.refusesDifferentCurrenciesInWindows1252`.
+- **Cost.** None.

@@ -5,4 +5,4 @@
 - **Cause.** Its empty `reverse_weight` column made it a base with a weight per arc.
 - **Fix.** The schema of an export without any reverse arc has no such role.
 - **Test.** `ChangeSchemaTest`, the case "missing weight on a loaded export with an isolated vertex".
-- **Cost.** None. Left, with expected failures: a user's file with an export's header passes osm2po's mark, and refusing it would refuse exports again. Short doubles reload as decimals; that needs another marker column, which was not tried.
+- **Cost.** None. Left, with an expected failure: a user's file with an export's header passes osm2po's mark, and refusing it would refuse exports again.

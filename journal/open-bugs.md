@@ -14,14 +14,11 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
 | [The `RangeIndex` in the Parquet file of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
-| [Commented headers that are skipped](bug-comment-in-default-order.md) | `AmbiguousInputTest.skipsNoCommentedHeaderWithSpacesInItsNames` and `skipsNoCommentedHeaderIfTheWeightIsDisabled` |
 | [Prose that resembles a header](bug-comment-in-default-order.md) | `AmbiguousInputTest.skipsProseThatNamesTheEndpointsAfterAnotherWord` |
-| [Currency symbols in Windows-1252](bug-currency-in-other-encodings.md) | `AmbiguousInputTest.refusesDifferentCurrenciesInWindows1252` |
 | [An update with an export's empty reverse weight](bug-export-with-empty-reverse-weight.md) | `ChangeSchemaTest.acceptsAnUpdateWithTheHeaderOfTheLoadedExport` |
 | [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
 | [A comment that resembles an ignored column's name](bug-comment-as-ignored-key.md) | `ChangeSchemaTest.skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn` |
 | [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
-| [An export of short doubles loads as decimals](bug-export-reload-semantics.md) | `test_export_of_short_doubles_keeps_their_arithmetic` |
 | [What a snapshot derived by fe5e171 does not record](bug-old-snapshot-changes.md) | `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` |
 
 ## Cluster and clients

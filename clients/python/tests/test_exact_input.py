@@ -141,7 +141,7 @@ def test_graph_beside_a_table_keeps_its_endpoints(client, snapshot_name):
             base, name, add_edges=[graph, frame], columns={"source": "from", "target": "to"}
         )
     items = [graph, create_frame([1])]
-    columns = {"source": "source", "target": "target"}
+    columns = {"source": "source", "target": "target", "direction": None}
     derived = client.derive_snapshot(base, name, add_edges=items, columns=columns)
     assert read_column(client, derived, "source") == [1, 4, 5]
 
@@ -153,6 +153,31 @@ def test_refuses_graph_attributes_that_the_base_used_as_endpoints(client, snapsh
     graph = nx.DiGraph([(4, 3, {"weight": 7, "u": 3, "v": 4})])
     with pytest.raises(deltaspan.InvalidInputError, match="may be read as an endpoint"):
         client.derive_snapshot(base, snapshot_name + "-derived", add_edges=[graph, frame])
+
+
+def test_refuses_graph_attribute_that_the_base_used_as_direction(client, snapshot_name):
+    frame = create_frame([3]).assign(einbahn="yes")
+    columns = {"direction": "einbahn"}
+    base = client.load_snapshot(snapshot_name, frame, directed=True, columns=columns)
+    items = [nx.DiGraph([(4, 3, {"weight": 7, "einbahn": "no"})]), frame]
+    columns = {"source": "source", "target": "target"}
+    with pytest.raises(deltaspan.InvalidInputError, match="set direction in columns"):
+        client.derive_snapshot(base, snapshot_name + "-derived", add_edges=items, columns=columns)
+
+
+def test_refuses_total_row_of_a_frame(client, snapshot_name):
+    frame = pd.DataFrame({"u": range(1, 9), "v": range(2, 10), "km": 1.5})
+    frame.loc["Total"] = frame.sum()
+    labelled = pd.DataFrame({"u": ["1", "2", "Total"], "v": [2, 3, 5], "km": [4, 5, 9]})
+    for table in (frame, labelled):
+        with pytest.raises(deltaspan.InvalidInputError, match="the row is a total"):
+            client.load_snapshot(snapshot_name, table, directed=True)
+
+
+def test_ignores_numeric_bearings_of_a_frame(client, snapshot_name):
+    frame = create_frame([1] * 20).assign(direction=range(0, 200, 10))
+    snapshot = client.load_snapshot(snapshot_name, frame, directed=True)
+    assert any("ignored: 'direction'" in note for note in snapshot.notes)
 
 
 def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_name):
@@ -231,11 +256,14 @@ def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name, tmp_p
     assert read_column(client, snapshot, "weight") == [7, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not mark doubles")
-def test_export_of_short_doubles_keeps_their_arithmetic(client, snapshot_name):
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_export_of_short_doubles_keeps_their_arithmetic(client, snapshot_name, tmp_path, suffix):
     frame = pd.DataFrame({"u": [1, 2, 3], "v": [2, 3, 1], "km": [0.1, 0.2, 0.1 + 0.2]})
     base = client.load_snapshot(snapshot_name, frame, directed=True)
     derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=[2])
-    edges = client.select_edges(derived).to_arrow()
-    reloaded = client.load_snapshot(snapshot_name + "-reloaded", edges, directed=True)
-    assert reloaded.weight_type == derived.weight_type
+    path = client.export_snapshot(derived, tmp_path / f"edges.{suffix}")
+    reloaded = client.load_snapshot(snapshot_name + "-reloaded", path, directed=True)
+    assert (reloaded.weight_type, reloaded.exact_sums) == ("float64", True)
+    assert read_column(client, reloaded, "weight") == [0.1, 0.2]
+    # Long doubles need no marker.
+    assert "float64" not in client.export_snapshot(base, tmp_path / "base.csv").read_text()

@@ -103,15 +103,16 @@ def _refuse_structural_attributes(items: Sequence[Any], columns: Sequence[str]) 
                 )
 
 
-def _refuse_possible_endpoints(items: Sequence[Any], columns: Sequence[str]) -> None:
-    """Unless ``columns`` names the endpoints, any attribute may match those of the base."""
-    if {"source", "target"} <= {entry.partition("=")[0] for entry in columns}:
-        return
+def _refuse_inherited_roles(items: Sequence[Any], columns: Sequence[str], directed: bool) -> None:
+    """Any attribute may have the name of the base's column for a role that ``columns`` omits."""
+    roles = {"source", "target", "direction"} if directed else {"source", "target"}
+    open_roles = roles - {entry.partition("=")[0] for entry in columns}
     for graph in filter(is_graph, items):
-        if names := _list_attribute_names(graph) - {"weight"}:
+        if open_roles and (names := _list_attribute_names(graph) - {"weight"}):
             raise InvalidInputError(
-                f"beside a table, the graph's attribute '{min(names)}' may be read as an endpoint;"
-                " add the graph in its own derivation, or name source and target in columns"
+                f"beside a table, the graph's attribute '{min(names)}' may be read as an endpoint"
+                " or a direction; add the graph in its own derivation, or set"
+                f" {' and '.join(sorted(open_roles))} in columns (None for no direction)"
             )
 
 
@@ -140,7 +141,7 @@ def add_derivation_options(
     options = add_graph_options(additions, {**body, "directed": directed})
     if not all(map(is_graph, additions)):
         # The graph's columns would override those that a table inherits from the base's load.
-        _refuse_possible_endpoints(additions, body.get("columns") or [])
+        _refuse_inherited_roles(additions, body.get("columns") or [], directed)
         return dict(body)
     return {**body, "columns": options["columns"]}
 

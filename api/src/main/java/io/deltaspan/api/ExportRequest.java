@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param verbatimIds in CSV, does not escape text ids that a spreadsheet would run as formulas
  * @param snapshotId set by the plan of a snapshot's export, so that all pieces are of that snapshot
  * @param edgesOnly omits from a snapshot's export what only a load of it needs: the rows of
- *     isolated vertices, and the column fixed_point
+ *     isolated vertices, and the column fixed_point or float64
  * @param firstVertexRowId set by the plan if the snapshot has isolated vertices: the start of a
  *     range of unused edge ids for their rows
- * @param fixedPoint set by the plan if a load would not keep the snapshot's fixed point by itself
+ * @param fixedPoint whether the weights are fixed point or doubles; set by the plan if a load would
+ *     not keep that by itself
  */
 public record ExportRequest(
     @Nullable List<String> sources,
@@ -42,7 +43,8 @@ public record ExportRequest(
   }
 
   /** Returns the request of the pieces of a snapshot's export. */
-  public ExportRequest withSnapshot(long id, @Nullable Long vertexRowId, boolean marksFixedPoint) {
+  public ExportRequest withSnapshot(
+      long id, @Nullable Long vertexRowId, @Nullable Boolean isFixedPoint) {
     return new ExportRequest(
         sources,
         targets,
@@ -53,7 +55,7 @@ public record ExportRequest(
         id,
         edgesOnly,
         vertexRowId,
-        marksFixedPoint ? true : null);
+        isFixedPoint);
   }
 
   public ExportRequest withSnapshotId(@Nullable Long id) {

@@ -103,7 +103,7 @@ public final class InputReader {
             input.getOwnChunks().keySet().stream()
                 .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
     WeightFormat format =
-        new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
+        new WeightFormatSelector(exchange, input, options.weights()).selectLoadFormat(notes);
     // Version 1 rounded every addition of doubles.
     boolean roundsSums =
         options.weights().float64() || context.acceptedRules() == InputRules.VERSION_1;

@@ -242,7 +242,7 @@ final class ParsedInput {
         .findFirst();
   }
 
-  private long countRowsOfFile(int fileIndex) {
+  long countRowsOfFile(int fileIndex) {
     return rowOffsets[plan.getFirstChunkIndex(fileIndex + 1)]
         - rowOffsets[plan.getFirstChunkIndex(fileIndex)];
   }

@@ -12,20 +12,20 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.DoubleAdder;
 
-/** Refuses a file whose last row is labelled as a total, and sums the ids above it. */
+/** Refuses a file whose last row is a total that sums the ids above it. */
 record TotalRowValidator(Exchange exchange, ParsedInput input) {
 
   /** A collective call. */
   void refuseTotalRows() {
-    long[] ownLabels = new long[input.getFileCount()];
+    long[] ownCandidates = new long[input.getFileCount()];
     input
         .getOwnChunks()
         .forEach(
             (chunk, parsed) ->
-                ownLabels[chunk.fileIndex()] += endsWithLabel(chunk, parsed) ? 1 : 0);
-    long[] labels = exchange.allReduce(ownLabels, Exchange.Reducer.SUM);
-    for (int fileIndex = 0; fileIndex < labels.length; fileIndex++) {
-      if (labels[fileIndex] > 0) {
+                ownCandidates[chunk.fileIndex()] += mayEndWithTotal(chunk, parsed) ? 1 : 0);
+    long[] candidates = exchange.allReduce(ownCandidates, Exchange.Reducer.SUM);
+    for (int fileIndex = 0; fileIndex < candidates.length; fileIndex++) {
+      if (candidates[fileIndex] > 0) {
         refuseTotalRow(fileIndex);
       }
     }
@@ -57,7 +57,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         input.locateFirstRow(
             (chunk, parsed) ->
                 chunk.fileIndex() == fileIndex
-                        && endsWithLabel(chunk, parsed)
+                        && mayEndWithTotal(chunk, parsed)
                         && new TotalRow(parsed, input.getLayout(chunk)).matchesSums(sums, weightSum)
                     ? OptionalInt.of(parsed.getRowCount() - 1)
                     : OptionalInt.empty());
@@ -66,7 +66,9 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
     }
   }
 
-  private boolean endsWithLabel(Chunk chunk, ParsedChunk parsed) {
-    return parsed.findTotalLabel().isPresent() && input.hasLastRowOfFile(chunk);
+  private boolean mayEndWithTotal(Chunk chunk, ParsedChunk parsed) {
+    return input.hasLastRowOfFile(chunk)
+        && new TotalRow(parsed, input.getLayout(chunk))
+            .mayBeTotal(input.countRowsOfFile(chunk.fileIndex()));
   }
 }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change table is read with the columns, units and options of its base's load. */
@@ -105,7 +106,9 @@ class ChangeSchemaTest {
         "# name: monday/1 9",
         "# Bridge 12/1,9",
         "# Weight changes/1 9",
-        "# link,km/1,9"
+        "# link,km/1,9",
+        "# link weight/1 9",
+        "# Note: bridge repairs/1 9"
       })
   void skipsACommentAboveAnUpdate(String text) {
     assertThat(deriveBesideIgnoredColumns(Change.UPDATE_WEIGHTS, text).readRows().values())
@@ -119,6 +122,9 @@ class ChangeSchemaTest {
         "# km,osmid/1,901",
         "# km osmid/1,901",
         "# km,link/1,901",
+        "# km link/1 901",
+        "# Columns: osmid,km/1,9",
+        "# Format: osmid km/1 9",
         "# new,osmid/1 901",
         "# new osmid/1 901",
         "# osmid new/1,9",
@@ -128,6 +134,20 @@ class ChangeSchemaTest {
   void refusesAnUpdateBelowACommentedHeaderWithoutEdgeIds(String text) {
     assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.UPDATE_WEIGHTS, text))
         .hasMessageContaining("the table has no edge_id column");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "UPDATE_WEIGHTS ! # link,length_m/1,9000",
+        "UPDATE_WEIGHTS ! # link length_m/1 9000",
+        "ADD_EDGES ! # von,nach,miles/3,4,9",
+        "ADD_EDGES ! # von,nach,bridge/3,4,1"
+      })
+  void refusesAChangeBelowACommentThatNamesAnotherWeight(Change change, String text) {
+    assertThatThrownBy(() -> deriveBesideIgnoredColumns(change, text))
+        .hasMessageFindingMatch("may be a header|that of the base snapshot was 'km'");
   }
 
   @Test

@@ -56,6 +56,18 @@ class AmbiguousInputTest extends LoadFixture {
           % toll charge source target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
           u,v,cost (€),reverse_cost (£)/1,2,5,6 ! may hold the weight ! reverse_weight=reverse_cost ! 0:1>2:5/6
           % fare,origin,destination zone/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
+          % Target ID,Source ID,Toll/2,1,50 ! may be a header ! target,source,weight ! 0:1>2:50
+          % Target ID Source ID Toll/2 1 50 ! may be a header ! target,source,weight ! 0:1>2:50
+          % to_station from_station fare/2 1 50 ! may be a header ! target,source,weight ! 0:1>2:50
+          % fare portFrom portTo/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % destination city;origin port;fare/2 1 50 ! may be a header ! target,source,weight ! 0:1>2:50
+          % km,von,nach/50,1,2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % Spalten: km,von,nach/50,1,2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % source toll target/1 50 2 ! may be a header ! source,weight,target ! 0:1>2:50
+          % [target] [source] [toll]/2 1 50 ! may be a header ! target,source,weight ! 0:1>2:50
+          % von,nach,oneway/1,2,1 ! may be a header ! source,target,weight ! 0:1>2:1
+          % from node to node oneway/1 2 1 ! may be a header ! source,target,weight ! 0:1>2:1
+          u,v,km,km_retour/1,2,5,60 ! 'km_retour' may hold ! reverse_weight=km_retour ! 0:1>2:5/60
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           """)
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
@@ -72,6 +84,18 @@ class AmbiguousInputTest extends LoadFixture {
         "# each line has source target weight/1 2 5/2 3 7",
         "# Weighted origin-destination matrix/1 2 5/2 3 7",
         "# source,target,toll/1,2,5/2,3,7",
+        "# Source ID,Target ID,Toll/1,2,5/2,3,7",
+        "# Source ID Target ID Toll/1 2 5/2 3 7",
+        "# from_zone to_zone fare/1 2 5/2 3 7",
+        "# station id,next station id,cost to destination/1,2,5/2,3,7",
+        "# von,nach,km/1,2,5/2,3,7",
+        "# Distances from city to city/1 2 5/2 3 7",
+        "# Roads of Bremen, taken from OSM, up to date/1,2,5/2,3,7",
+        "# Bremen, source: OSM, license: ODbL/1,2,5/2,3,7",
+        "# Travel time, Bremen, 2026/1,2,5/2,3,7",
+        "# Road network, Bremen, directed/1,2,5/2,3,7",
+        "# Columns: km,source,target/5,1,2/7,2,3",
+        "# The fields are target source km/2 1 5/3 2 7",
         "from to travel time/1 2 5/2 3 7",
         "My road network/1,2,5/2,3,7",
         "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
@@ -95,9 +119,13 @@ class AmbiguousInputTest extends LoadFixture {
 
   @Test
   void readsACommentedHeaderWithoutAWeight() {
-    assertThat(List.of("# source,target,oneway/1,2,0", "# oneway,u,v,id/0 1 2 0"))
+    assertThat(
+            List.of(
+                "# source,target,oneway/1,2,0",
+                "# oneway,u,v,id/0 1 2 0",
+                "# Columns: source,target,oneway/1,2,0"))
         .flatMap(text -> loadWithDefaultWeight(text).edges())
-        .containsExactly("0:1>2:9/9", "0:1>2:9/9");
+        .containsExactly("0:1>2:9/9", "0:1>2:9/9", "0:1>2:9/9");
     assertThat(loadWithDefaultWeight("# source target edge_id/1 2 50").edges())
         .containsExactly("50:1>2:9");
     assertThat(loadText("# source,target,oneway/1,2,0", null).error()).contains("no weight column");
@@ -231,33 +259,50 @@ class AmbiguousInputTest extends LoadFixture {
     assertThat(loadText(text, null).error()).as("error of the load").contains("osm2po");
   }
 
-  @Test
-  @ExpectedFailure("edges of the load")
-  void skipsNoCommentedHeaderWithSpacesInItsNames() {
-    assertThat(loadText("# Target ID,Source ID,Toll/2,1,50", null).edges())
-        .as("edges of the load")
-        .doesNotContain("0:2>1:50");
+  @ParameterizedTest
+  @ValueSource(strings = {"# lanes,source,target/4,1,2", "# lanes source target/4 1 2"})
+  void skipsNoCommentedHeaderIfTheWeightIsDisabled(String text) {
+    assertThat(loadWithDefaultWeight(text, "weight=-").error()).contains("may be a header");
+    assertThat(loadWithDefaultWeight(text, "-", "source", "target").edges())
+        .containsExactly("0:1>2:9");
   }
 
   @Test
-  @ExpectedFailure("edges of the load")
-  void skipsNoCommentedHeaderIfTheWeightIsDisabled() {
-    LoadRequest request =
-        createRequest(upload("a", "# lanes,source,target\n4,1,2\n"))
-            .withField("columns", List.of("weight=-"))
-            .withField("default_weight", "1");
-    assertThat(load(request).edges()).as("edges of the load").doesNotContain("0:4>1:1");
+  void refusesTheReverseOfANamedWeightInAnotherCurrency() {
+    assertThat(loadText("u,v,toll (€),reverse_toll (£)/1,2,5,60", "weight=toll").error())
+        .contains("may hold the weight");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "15,20,10 ! true",
+        "15.0,20.0,10.0 ! true",
+        "Totaal,20,10 ! true",
+        "15,20,3 ! false",
+        "15,21,10 ! false",
+        "a,b,10 ! false"
+      })
+  void refusesASumOfAllColumnsWithoutAKnownLabel(String lastRow, boolean isTotal) {
+    assertThat(loadText("u,v,km/1,2,2/2,3,2/3,4,2/4,5,2/5,6,2/" + lastRow, null).error())
+        .matches(isTotal ? ".*line 7: the row is a total.*" : "");
   }
 
   @Test
-  @ExpectedFailure("error of the load")
   void refusesDifferentCurrenciesInWindows1252() {
     Charset charset = Charset.forName("windows-1252");
     LoadRequest request =
         createRequest(
             upload("a", "u,v,cost (€)\n1,2,5\n".getBytes(charset)),
             upload("b", "u,v,cost (£)\n2,3,6\n".getBytes(charset)));
-    assertThat(load(request).error()).as("error of the load").isNotEmpty();
+    assertThat(load(request).error()).contains("€", "£", "one unit");
+    assertThat(load(request.withField("columns", List.of("weight=cost (€)|cost (£)"))).edges())
+        .hasSize(2);
+    assertThat(
+            load(createRequest(request.files().getFirst(), upload("c", "u,v,cost (€)\n2,3,6\n")))
+                .edges())
+        .hasSize(2);
   }
 
   @Test

@@ -3,12 +3,18 @@ package io.deltaspan.server.query;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.WeightRange;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +23,22 @@ import org.jspecify.annotations.Nullable;
  * @param isolatedCount the owned vertices without an edge that are no hubs
  * @param linkedHubs the words of the set of hub indexes that have an edge here
  * @param maxEdgeIds the largest edge id up to each of {@link #ID_LIMITS}, or -1
+ * @param maxMantissas the {@link WeightRange} of the weights, if they are doubles with exact sums
  */
-record CellSurvey(int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long maxWeight) {
+record CellSurvey(
+    int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long maxWeight, long[] maxMantissas) {
   /** The rows of isolated vertices take the ids above the largest, if those do not overflow. */
   private static final long[] ID_LIMITS = {Long.MAX_VALUE, Long.MAX_VALUE / 3};
 
-  static final CellSurvey EMPTY = new CellSurvey(0, new long[0], new long[] {-1, -1}, 0);
+  static final CellSurvey EMPTY =
+      new CellSurvey(
+          0,
+          new long[0],
+          new long[] {-1, -1},
+          0,
+          WeightRange.measureDoubles(DoubleStream.empty()).maxMantissas());
 
-  static CellSurvey surveyCell(Cell cell) {
+  static CellSurvey surveyCell(Cell cell, WeightFormat format) {
     CellLayout layout = cell.layout();
     BitSet linked = findLinkedVertices(cell);
     BitSet hubs = new BitSet();
@@ -42,7 +56,28 @@ record CellSurvey(int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long 
         Arrays.stream(ID_LIMITS)
             .map(limit -> Arrays.stream(cell.edgeIds()).filter(id -> id <= limit).max().orElse(-1))
             .toArray(),
-        maxWeight);
+        maxWeight,
+        format.exactSums() == null ? EMPTY.maxMantissas : measureDoubles(cell).maxMantissas());
+  }
+
+  private static WeightRange measureDoubles(Cell cell) {
+    return WeightRange.measureDoubles(
+        LongStream.range(0, 2L * cell.getEdgeCount())
+            .map(arc -> getArcWeight(cell, (int) (arc / 2), arc % 2 == 1))
+            .filter(weight -> weight != EdgeBatch.NO_ARC)
+            .mapToDouble(Double::longBitsToDouble));
+  }
+
+  /**
+   * Of a survey of all cells: returns whether a load of {@code rowCount} exported rows would choose
+   * the other of fixed point and doubles.
+   */
+  boolean needsFormatMarker(WeightFormat format, long rowCount) {
+    return format.exactSums() == null
+        ? format.decimalCount() > 0 && maxWeight > WeightRange.findMaxMantissa(true, rowCount)
+        : !Arrays.equals(maxMantissas, EMPTY.maxMantissas)
+            && new WeightRange(maxMantissas)
+                .fitsFixedPoint(new WeightOptions(false, null), rowCount);
   }
 
   static long getArcWeight(Cell cell, int edge, boolean reverse) {
@@ -80,7 +115,10 @@ record CellSurvey(int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long 
         Math.max(isolatedCount, other.isolatedCount),
         hubs.toLongArray(),
         edgeIds,
-        Math.max(maxWeight, other.maxWeight));
+        Math.max(maxWeight, other.maxWeight),
+        new WeightRange(maxMantissas)
+            .mergeRange(new WeightRange(other.maxMantissas))
+            .maxMantissas());
   }
 
   /** Of a survey of all cells: returns the local indexes of the isolated hubs that a cell owns. */

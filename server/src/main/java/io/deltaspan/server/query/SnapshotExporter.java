@@ -29,7 +29,6 @@ import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.ExportHeader;
-import io.deltaspan.tables.edges.WeightRange;
 import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -171,9 +170,9 @@ public final class SnapshotExporter {
             isolatedCount == 0
                 ? null
                 : survey.findUnusedIds(source.idsPerCell() * layout.countCells()),
-            source.weightFormat().decimalCount() > 0
-                && survey.maxWeight()
-                    > WeightRange.findMaxMantissa(true, layout.edgeCount() + isolatedCount));
+            survey.needsFormatMarker(source.weightFormat(), layout.edgeCount() + isolatedCount)
+                ? Boolean.valueOf(!source.weightFormat().float64())
+                : null);
     return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
   }
 
@@ -267,7 +266,7 @@ public final class SnapshotExporter {
         idNotes,
         Boolean.TRUE.equals(piece.export().edgesOnly())
             ? CellSurvey.EMPTY
-            : CellSurvey.surveyCell(readCell(source, piece)));
+            : CellSurvey.surveyCell(readCell(source, piece), source.weightFormat()));
   }
 
   private Cell readCell(Source source, ExportPiece piece) {
@@ -291,7 +290,7 @@ public final class SnapshotExporter {
         Objects.requireNonNullElse(firstVertexRowId, 0L) + piece.cell() * source.idsPerCell();
     // A load accepts a row without a weight only beside a reverse_weight column.
     boolean hasReverseWeights = source.hasReverseWeights() || firstVertexRowId != null;
-    boolean marksFixedPoint = Boolean.TRUE.equals(piece.export().fixedPoint());
+    Boolean fixedPoint = piece.export().fixedPoint();
     // The plan counts the rows of isolated vertices even if a client drops firstVertexRowId.
     ExportSelection.requireValid(
         start >= 0 && start < Math.max(1, cell.getEdgeCount() + cell.vertexIds().length),
@@ -299,7 +298,7 @@ public final class SnapshotExporter {
 
     return TableFormat.parse(piece.export().format())
         .encodeTable(
-            listColumns(source, hasReverseWeights, marksFixedPoint),
+            listColumns(source, hasReverseWeights, fixedPoint),
             source.weightFormat(),
             Boolean.TRUE.equals(piece.export().verbatimIds()),
             rows -> {
@@ -323,7 +322,7 @@ public final class SnapshotExporter {
                 } else {
                   continue;
                 }
-                if (marksFixedPoint) {
+                if (fixedPoint != null) {
                   rows.addId(1);
                 }
                 rows.endRow();
@@ -332,9 +331,9 @@ public final class SnapshotExporter {
   }
 
   private static List<ParquetColumn> listColumns(
-      Source source, boolean hasReverseWeights, boolean marksFixedPoint) {
+      Source source, boolean hasReverseWeights, @Nullable Boolean fixedPoint) {
     List<ParquetColumn> columns = new ArrayList<>();
-    for (String name : ExportHeader.listNames(hasReverseWeights, marksFixedPoint)) {
+    for (String name : ExportHeader.listNames(hasReverseWeights, fixedPoint)) {
       columns.add(
           name.endsWith("weight")
               ? ParquetColumn.forWeights(

@@ -53,7 +53,7 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
    * A comment also counts if it may name another key than the edge id: a column that the base
    * ignored, or any after the weight. Words between spaces may be prose, so they need the ignored
    * name: first and not merely capitalized as in a sentence, beside the weight's, or above rows
-   * with spaces.
+   * with spaces. Or they are a word such as link and a weight, which leads or has another unit.
    */
   @Override
   boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
@@ -69,6 +69,8 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
     }
     String first = names.getFirst();
     return base.listNames(IGNORED).contains(first)
+        || (isWeightName(first) && ColumnNames.matchesName(ColumnNames.EDGE_KEY, names.getLast()))
+        || (ColumnNames.matchesName(ColumnNames.EDGE_KEY, first) && namesOtherUnit(names.getLast()))
         || (base.hasName(IGNORED, first) && !first.matches("\\p{Lu}\\p{Ll}+"))
         || (hasIgnoredName
             && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName)));

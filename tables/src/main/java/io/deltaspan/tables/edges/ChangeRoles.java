@@ -35,7 +35,7 @@ record ChangeRoles(
     // The rows of an exported snapshot have these names, and each in its own role.
     if (!similar.isEmpty()
         && !isOwnName(role, name)
-        && ExportHeader.listNames(true, false).contains(name)) {
+        && ExportHeader.listNames(true, null).contains(name)) {
       throw new InvalidRowException(
           "the column %s was the %s in the input of the base snapshot, but is the %s in its export; state each role with --columns ROLE=NAME"
               .formatted(quoteText(name), role.getName(), name));
@@ -122,7 +122,7 @@ record ChangeRoles(
         findUsableColumns(
             REVERSE_WEIGHT,
             name ->
-                ColumnNames.findRole(name) == REVERSE_WEIGHT || base.hasName(REVERSE_WEIGHT, name));
+                ColumnNames.mayBeReverse(name, weightName) || base.hasName(REVERSE_WEIGHT, name));
     if (!undecided.isEmpty()) {
       throw new InvalidRowException(
           "the column(s) %s may hold the weight from target to source, but not by name that of the selected weight; pair one with --columns reverse_weight=NAME, or ignore them with reverse_weight=-"

@@ -105,6 +105,11 @@ final class ColumnNames {
       Pattern.compile(
           "([nsew]|[ns][ew])b?|(north|south|east|west){1,2}(bound)?|(in|out)bound|up|down");
 
+  /** Words that may name the key of an edge, beside a weight in a comment. */
+  static final Pattern EDGE_KEY =
+      Pattern.compile(
+          "(edge|link|arc|segment|way)(no|nr|number|key)?|(osm|way|segment|road)id|key");
+
   /** In a list, the column that holds vertex ids whatever the other columns are. */
   static final Pattern VERTEX = Pattern.compile("(vertex|vertice|node)s?(ids?)?");
 
@@ -167,6 +172,12 @@ final class ColumnNames {
     return !weightName.isEmpty()
         && !differInCurrency(name, weightName)
         && listForwardNames(name).anyMatch(normalizeName(weightName)::equals);
+  }
+
+  /** Returns whether {@code name} is the reverse of a known weight, or of this in any currency. */
+  static boolean mayBeReverse(String name, String weightName) {
+    return findRole(name) == ColumnRole.REVERSE_WEIGHT
+        || isReverseOf(normalizeName(name), weightName);
   }
 
   private static Stream<String> listForwardNames(String name) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,12 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
   boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
     return recognizesHeader(names)
         || (recognizesEndpoints(names) && !ColumnNames.findRoles(names).contains(IGNORED));
+  }
+
+  /** Returns whether {@code name} says that its column does not hold {@code role}. */
+  boolean contradictsRole(String name, ColumnRole role) {
+    Set<ColumnRole> meanings = NameList.findPossibleRoles(name);
+    return role != IGNORED && !meanings.isEmpty() && !meanings.contains(role);
   }
 
   static boolean recognizesEndpoints(List<String> fields) {
@@ -270,7 +277,7 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
           findOpenColumns(REVERSE_WEIGHT, name -> ColumnNames.isReverseOf(name, weightName)));
       List<Integer> undecided =
           filterColumns(
-              findCandidates(REVERSE_WEIGHT),
+              findOpenColumns(REVERSE_WEIGHT, name -> ColumnNames.mayBeReverse(name, weightName)),
               index ->
                   !roles.contains(DIRECTION)
                       || !(option.isAssigned(DIRECTION) || hasForwardColumn(index)));
@@ -306,7 +313,11 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
       if (!ColumnRole.normalizeName(header.get(index)).matches("dir(ection)?")) {
         return true;
       }
-      List<String> values = table.sampleColumn(index);
+      List<String> text = table.sampleColumn(index);
+      List<String> values =
+          text.isEmpty()
+              ? table.sampleRows(index).stream().filter(value -> !value.isEmpty()).toList()
+              : text;
       return values.isEmpty()
           || (values.stream().distinct().count() <= MAX_DIRECTION_VALUE_COUNT
               && !values.stream()

@@ -22,6 +22,23 @@ public abstract sealed class DerivationColumnResolver extends ColumnResolver
   public abstract void validateDirections(FileLayout layout, boolean ignoresReverseWeight);
 
   @Override
+  boolean contradictsRole(String name, ColumnRole role) {
+    return !base.hasName(role, name)
+        && (super.contradictsRole(name, role)
+            || (role != ColumnRole.IGNORED && base.hasOtherUse(role, name))
+            || (role == ColumnRole.WEIGHT && namesOtherUnit(name)));
+  }
+
+  /** Returns whether {@code name} is a specific weight, and another than the base's. */
+  final boolean namesOtherUnit(String name) {
+    List<String> baseNames = base.listNames(ColumnRole.WEIGHT);
+    return ColumnNames.findRole(name) == ColumnRole.WEIGHT
+        && !ChangeRoles.isOwnName(ColumnRole.WEIGHT, name)
+        && !baseNames.isEmpty()
+        && baseNames.stream().noneMatch(each -> isSameWeight(each, name));
+  }
+
+  @Override
   public boolean isSameWeight(String name, String otherName) {
     return super.isSameWeight(name, otherName)
         || (ColumnNames.differInCurrency(name, otherName)

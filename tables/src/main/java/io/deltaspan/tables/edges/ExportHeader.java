@@ -2,6 +2,8 @@ package io.deltaspan.tables.edges;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header of an exported snapshot. A file that has it is loaded as it was written: quoted ids
@@ -11,17 +13,21 @@ public final class ExportHeader {
   /** Says that the weights are fixed point, although they leave no headroom for distances. */
   private static final String FIXED_POINT = "fixed_point";
 
+  /** Says that the weights are doubles, although fixed point could hold their decimal forms. */
+  private static final String FLOAT64 = "float64";
+
   private static final String REVERSE_WEIGHT = "reverse_weight";
 
   private ExportHeader() {}
 
-  public static List<String> listNames(boolean hasReverseWeights, boolean marksFixedPoint) {
+  /** Returns the header. A last column states {@code fixedPoint}, unless that is null. */
+  public static List<String> listNames(boolean hasReverseWeights, @Nullable Boolean fixedPoint) {
     List<String> names = new ArrayList<>(List.of("edge_id", "source", "target", "weight"));
     if (hasReverseWeights) {
       names.add(REVERSE_WEIGHT);
     }
-    if (marksFixedPoint) {
-      names.add(FIXED_POINT);
+    if (fixedPoint != null) {
+      names.add(fixedPoint ? FIXED_POINT : FLOAT64);
     }
     return names;
   }
@@ -29,10 +35,17 @@ public final class ExportHeader {
   public static boolean isExport(FileLayout layout) {
     List<String> header = layout.header();
     return layout.separator() == Separator.COMMA
-        && header.equals(listNames(header.contains(REVERSE_WEIGHT), header.contains(FIXED_POINT)));
+        && Stream.of(null, true, false)
+            .anyMatch(
+                fixedPoint ->
+                    header.equals(listNames(header.contains(REVERSE_WEIGHT), fixedPoint)));
   }
 
   public static boolean marksFixedPoint(FileLayout layout) {
     return isExport(layout) && layout.header().contains(FIXED_POINT);
+  }
+
+  public static boolean marksDoubles(FileLayout layout) {
+    return isExport(layout) && layout.header().contains(FLOAT64);
   }
 }

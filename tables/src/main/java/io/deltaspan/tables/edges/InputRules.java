@@ -35,8 +35,9 @@ public enum InputRules {
         && (option.isOrdered() || listed.containsAll(ColumnResolver.DEFAULT_ROLES))) {
       return describeRole(layout, EDGE_ID);
     }
-    if (ExportHeader.marksFixedPoint(layout)) {
-      return Optional.of("the column 'fixed_point' now selects the weight format");
+    if (ExportHeader.marksFixedPoint(layout) || ExportHeader.marksDoubles(layout)) {
+      return Optional.of(
+          "the column '%s' now selects the weight format".formatted(layout.header().getLast()));
     }
     if (this != VERSION_1) {
       return Optional.empty();

@@ -1,5 +1,10 @@
 package io.deltaspan.tables.edges;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
@@ -7,6 +12,9 @@ import java.util.regex.Pattern;
 public final class Lines {
   private static final Pattern COMMENT_PREFIX =
       Pattern.compile("^(#(?!N/A|NV\\b|[A-Z/0]+[!?])#*|%+|//)");
+
+  private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
+  private static final char REPLACEMENT = '\ufffd';
 
   private Lines() {}
 
@@ -56,10 +64,31 @@ public final class Lines {
     return Math.min(bytes.length, end + (crlf ? 2 : 1));
   }
 
-  /** Decodes UTF-8 without a byte order mark. Other encodings matter only in ignored text. */
+  /** Decodes UTF-8 without a byte order mark. Of other encodings only currency symbols matter. */
   static String decodeText(byte[] bytes, int start, int end) {
     String text = new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    if (text.indexOf(REPLACEMENT) >= 0) {
+      text = decodeWithCurrencies(ByteBuffer.wrap(bytes, start, end - start));
+    }
     return text.startsWith("\ufeff") ? text.substring(1) : text;
+  }
+
+  /** Follows each replacement character with the currency symbol of Windows-1252 that it hides. */
+  private static String decodeWithCurrencies(ByteBuffer input) {
+    CharBuffer output = CharBuffer.allocate(2 * input.remaining());
+    CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+    while (true) {
+      CoderResult result = decoder.decode(input, output, true);
+      if (!result.isError()) {
+        return output.flip().toString();
+      }
+      char character = WINDOWS_1252.decode(input.slice(input.position(), 1)).get();
+      output.put(REPLACEMENT);
+      if (Character.getType(character) == Character.CURRENCY_SYMBOL) {
+        output.put(character);
+      }
+      input.position(input.position() + result.length());
+    }
   }
 
   /**

@@ -118,9 +118,12 @@ public final class ParsedChunk {
     return hasReverseWeights ? List.of(weights, reverseWeights) : List.of(weights);
   }
 
-  /** Returns whether the reverse_weight column has any number, even a negative one. */
+  /**
+   * Returns whether a row needs the reverse_weight column: for a number, or for a negative weight.
+   */
   public boolean hasReverseValues() {
     return reverseWeights.hasNegatives()
+        || weights.hasNegatives()
         || Arrays.stream(reverseWeights.getColumn().getMaxMantissas())
             .anyMatch(mantissa -> mantissa != WeightColumn.ABSENT);
   }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Refuses a table that seems to have no header, if its first row or a line above it may be one.
@@ -21,12 +22,9 @@ import java.util.stream.IntStream;
  */
 record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
 
-  /** What precedes the names, units in brackets, and the second words of names. */
+  /** What precedes the names, and the second words of names. */
   private static final Pattern FILLER =
-      Pattern.compile("(?i)^.*:\\s|\\([^),;]*\\)|\\[[^],;]*]|\\b(node|vertex|edge)([ ]id)?\\b");
-
-  private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");
-  private static final Pattern PREPOSITION = Pattern.compile("(?i)from|to");
+      Pattern.compile("(?i)^.*:\\s|\\b(node|vertex|edge)([ ]id)?\\b");
 
   /**
    * Returns whether the row is 0, 1, 2 and so on, after the empty name of an index, above a row.
@@ -72,12 +70,14 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
   }
 
   /** Throws if a title or a comment may name other columns than the default {@code roles}. */
-  void refuseContradiction(List<ColumnRole> roles) {
+  void refuseContradiction(List<ColumnRole> roles, ColumnResolver columns) {
     for (HeadLine line : head.getLines().subList(0, firstRow.index())) {
-      if (hasOtherSeparator(line) || namesOtherOrder(line, roles)) {
+      if (hasOtherSeparator(line)
+          || hasOtherName(line, roles, columns)
+          || namesOtherOrder(line, roles)) {
         throw head.createError(
             line,
-            "%s may be a header, but does not match the fields of the rows; write one name for each field, or list the roles in the order of the columns, as in --columns %s"
+            "%s may be a header, but does not match the columns that the rows would have; write a header with one name for each field, or list the roles in the order of the columns, as in --columns %s"
                 .formatted(
                     quoteText(line.text()),
                     roles.stream().map(ColumnRole::getName).collect(Collectors.joining(","))));
@@ -99,9 +99,29 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
                             .noneMatch(name -> name.isEmpty() || NumberParser.isNumeric(name)));
   }
 
+  /** Between separators, one name that contradicts the role of its column is enough. */
+  private static boolean hasOtherName(
+      HeadLine line, List<ColumnRole> roles, ColumnResolver columns) {
+    return NameList.splitLine(line, roles.size()).stream()
+        .filter(NameList::isDelimited)
+        .anyMatch(
+            list ->
+                IntStream.range(0, roles.size())
+                    .anyMatch(i -> columns.contradictsRole(list.names().get(i), roles.get(i))));
+  }
+
+  /** Among words, whose names may be anywhere, the order of two roles must contradict. */
   private static boolean namesOtherOrder(HeadLine line, List<ColumnRole> roles) {
-    String text = FILLER.matcher(line.text()).replaceAll(roles.contains(SOURCE) ? " " : " $2 ");
-    List<String> words = WORD.matcher(text).results().map(match -> match.group()).toList();
+    // Brackets hold a unit or, as in "[target] [source] [km]", the names themselves.
+    return Stream.of(NameList.removeUnits(line.text()), line.text())
+        .map(text -> FILLER.matcher(text).replaceAll(roles.contains(SOURCE) ? " " : " $2 "))
+        .filter(text -> !NameList.listWords(text).isEmpty())
+        .limit(1)
+        .anyMatch(text -> namesOtherOrder(text, roles));
+  }
+
+  private static boolean namesOtherOrder(String text, List<ColumnRole> roles) {
+    List<String> words = removeEndpointQualifiers(NameList.listWords(text));
     List<ColumnRole> named = ColumnNames.findRoles(words);
     if (!roles.contains(SOURCE)) {
       return roles.equals(List.of(EDGE_ID, WEIGHT))
@@ -112,10 +132,10 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
     // A sentence has "from A to B" or "to source"; a header has only a weight between the two.
     if (source < 0
         || target < 0
-        || PREPOSITION.matcher(words.get(source)).matches()
-            != PREPOSITION.matcher(words.get(target)).matches()
-        || !named.subList(Math.min(source, target) + 1, Math.max(source, target)).stream()
-            .allMatch(WEIGHT::equals)) {
+        || NameList.isPreposition(words.get(source)) != NameList.isPreposition(words.get(target))
+        || (words.size() != roles.size()
+            && !named.subList(Math.min(source, target) + 1, Math.max(source, target)).stream()
+                .allMatch(WEIGHT::equals))) {
       return false;
     }
     // In "origin-destination matrix" the endpoints are one word of prose, not two column names.
@@ -124,10 +144,38 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
             ? named.indexOf(WEIGHT) > target
             : text.contains(words.get(source) + "-" + words.get(target));
     if (source == roles.indexOf(SOURCE)) {
-      return target != roles.indexOf(TARGET);
+      boolean endsWithOtherRole =
+          roles.contains(WEIGHT)
+              && !named.contains(WEIGHT)
+              && named.size() == target + 2
+              && named.getLast() != ColumnRole.IGNORED;
+      return target != roles.indexOf(TARGET) || endsWithOtherRole;
     }
     // Further words lead, as in "each line has source target weight".
     boolean hasDefaultOrder = Collections.indexOfSubList(roles, List.of(SOURCE, TARGET)) == 0;
-    return !hasDefaultOrder || target != source + 1 || (roles.contains(WEIGHT) && !hasWeightLast);
+    return !hasDefaultOrder || target != source + 1 || (roles.size() > 2 && !hasWeightLast);
+  }
+
+  /** Removes the word that the names of both endpoints share: "to_zone from_zone" is "to from". */
+  private static List<String> removeEndpointQualifiers(List<String> words) {
+    for (List<String> parts : List.of(words, NameList.splitName(String.join(" ", words)))) {
+      for (int start = 0; start + 4 <= parts.size(); start++) {
+        for (int offset = 0; offset < 2; offset++) {
+          List<String> endpoints =
+              List.of(parts.get(start + offset), parts.get(start + offset + 2));
+          // "from city to city" is a sentence.
+          boolean isProse = parts.equals(words) && endpoints.getFirst().equalsIgnoreCase("from");
+          if (!isProse
+              && ColumnResolver.recognizesEndpoints(endpoints)
+              && parts.get(start + 1 - offset).equalsIgnoreCase(parts.get(start + 3 - offset))) {
+            return Stream.of(
+                    parts.subList(0, start), endpoints, parts.subList(start + 4, parts.size()))
+                .flatMap(List::stream)
+                .toList();
+          }
+        }
+      }
+    }
+    return words;
   }
 }

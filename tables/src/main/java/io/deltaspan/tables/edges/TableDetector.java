@@ -170,7 +170,7 @@ final class TableDetector {
       }
       List<ColumnRole> roles =
           head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start)));
-      headers.refuseContradiction(roles);
+      headers.refuseContradiction(roles, columns);
       if (columns.isWeightOptional() && roles.contains(ColumnRole.WEIGHT)) {
         refuseUnknownWeightName(row);
       }
@@ -181,8 +181,8 @@ final class TableDetector {
 
   /** Under a header, a column of an unknown name is ignored. Without one, it is the weight. */
   private void refuseUnknownWeightName(Row firstRow) {
-    Optional<Row> names =
-        findNamesAbove(firstRow, row -> ColumnResolver.recognizesEndpoints(row.fields()));
+    Optional<NameList> names =
+        findNamesAbove(firstRow, list -> ColumnResolver.recognizesEndpoints(list.names()));
     if (names.isPresent()) {
       HeadLine line = names.get().line();
       throw head.createError(
@@ -345,25 +345,18 @@ final class TableDetector {
   private Optional<Row> findCommentedHeader(Row firstRow) {
     return findNamesAbove(
             firstRow,
-            row -> columns.recognizesComment(row.fields(), row.separator(), firstRow.separator()))
-        .map(row -> new Row(row.line(), firstRow.separator(), row.fields()));
+            list -> columns.recognizesComment(list.names(), list.separator(), firstRow.separator()))
+        .map(list -> new Row(list.line(), firstRow.separator(), list.names()));
   }
 
   /**
    * Finds the last line above {@code firstRow} with its field count that meets {@code condition}.
    */
-  private Optional<Row> findNamesAbove(Row firstRow, Predicate<Row> condition) {
-    for (HeadLine line : lines.subList(0, firstRow.line().index()).reversed()) {
-      for (Separator separator : Separator.DETECTABLE) {
-        for (String text : List.of(Lines.stripCommentPrefix(line.text()), line.text())) {
-          Row row = new Row(line, separator, separator.splitLeniently(text));
-          if (row.fields().size() == firstRow.fields().size() && condition.test(row)) {
-            return Optional.of(row);
-          }
-        }
-      }
-    }
-    return Optional.empty();
+  private Optional<NameList> findNamesAbove(Row firstRow, Predicate<NameList> condition) {
+    return lines.subList(0, firstRow.line().index()).reversed().stream()
+        .flatMap(line -> NameList.splitLine(line, firstRow.fields().size()).stream())
+        .filter(condition)
+        .findFirst();
   }
 
   private TextTable createTable(Start start) {

@@ -21,6 +21,9 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   private static final int EDGE_ID_INDEX = 2;
   private static final int ROW_COUNT_INDEX = 3;
 
+  /** In a shorter file, an edge can equal the sum of the others by chance. */
+  private static final int MIN_UNLABELLED_ROW_COUNT = 6;
+
   /** A spreadsheet may print a sum with fewer digits. */
   private static final double WEIGHT_TOLERANCE = 0.01;
 
@@ -50,17 +53,60 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     return Arrays.stream(readWeights()).sum();
   }
 
-  /** Returns whether the labelled last row has half of the sums over the whole file. */
+  /** Returns whether the last row has a label, or an endpoint as large as the chunk's sum. */
+  public boolean mayBeTotal(long fileRowCount) {
+    if (chunk.getRowCount() == 0
+        || !layout.hasColumn(ColumnRole.SOURCE)
+        || layout.isGraphFormat()) {
+      return chunk.findTotalLabel().isPresent();
+    }
+    EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
+    return hasLabel(endpoints)
+        || (fileRowCount >= MIN_UNLABELLED_ROW_COUNT
+            && listIdColumns(endpoints).stream().anyMatch(ids -> mayEndWithSum(endpoints, ids)));
+  }
+
+  /** Of Parquet, only the columns with a role are read. */
+  private boolean hasLabel(EndpointColumns endpoints) {
+    return chunk.findTotalLabel().isPresent()
+        || listIdColumns(endpoints).stream()
+            .anyMatch(ids -> LABEL.matcher(endpoints.formatId(ids.topLong())).matches());
+  }
+
+  private static boolean mayEndWithSum(EndpointColumns endpoints, LongArrayList ids) {
+    long remainder = findInteger(endpoints, ids.topLong()).orElse(-1);
+    for (int row = ids.size() - 2; row >= 0 && remainder >= 0; row--) {
+      remainder -= findInteger(endpoints, ids.getLong(row)).orElse(Long.MAX_VALUE);
+    }
+    return remainder >= 0;
+  }
+
+  /** Returns whether the last row has half of the sums over the whole file. */
   public boolean matchesSums(long[] sums, double weightSum) {
-    return sums[ROW_COUNT_INDEX] > 2
-        && (layout.hasColumn(ColumnRole.SOURCE)
-            ? matchesEndpoints(sums)
-            : matchesChange(sums, weightSum));
+    if (sums[ROW_COUNT_INDEX] <= 2) {
+      return false;
+    }
+    if (!layout.hasColumn(ColumnRole.SOURCE)) {
+      return matchesChange(sums, weightSum);
+    }
+    EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
+    return hasLabel(endpoints)
+        ? matchesEndpoints(endpoints, sums)
+        : matchesWithoutLabel(endpoints, sums) && matchesWeights(weightSum);
+  }
+
+  /** Each id is a sum, or one is a sum and the other is text, which may be a label. */
+  private static boolean matchesWithoutLabel(EndpointColumns endpoints, long[] sums) {
+    List<LongArrayList> columns = listIdColumns(endpoints);
+    return IntStream.range(0, columns.size())
+        .allMatch(
+            index ->
+                findInteger(endpoints, columns.get(index).topLong()).stream()
+                    .allMatch(last -> last != 0 && sums[index] == 2 * last));
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */
-  private boolean matchesEndpoints(long[] sums) {
-    EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
+  private boolean matchesEndpoints(EndpointColumns endpoints, long[] sums) {
     List<LongArrayList> columns = listIdColumns(endpoints);
     boolean hasSum = false;
     for (int index = 0; index < columns.size(); index++) {
@@ -77,11 +123,15 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
 
   /** The ids 1, 2, 3 end with their sum too, so a label after the id needs the weights' sum. */
   private boolean matchesChange(long[] sums, double weightSum) {
-    double[] weights = readWeights();
-    double last = weights[weights.length - 1];
     return isTotal(chunk.getEdgeIds().topLong(), sums, EDGE_ID_INDEX)
         && (chunk.findTotalLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
-            || Math.abs(weightSum - 2 * last) < WEIGHT_TOLERANCE * last);
+            || matchesWeights(weightSum));
+  }
+
+  private boolean matchesWeights(double weightSum) {
+    double[] weights = readWeights();
+    double last = weights[weights.length - 1];
+    return Math.abs(weightSum - 2 * last) < WEIGHT_TOLERANCE * last;
   }
 
   /** Returns whether the last id of a column is the sum or the count of the others. */

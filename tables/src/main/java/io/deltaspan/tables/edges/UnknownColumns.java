@@ -15,6 +15,12 @@ record UnknownColumns(Table table) {
 
   private static final Pattern NO_ARC = Pattern.compile("-[0-9.,]+|1000000([.,]0+)?");
 
+  /** The opposite direction in common languages, as in cost_retour. */
+  private static final Pattern OPPOSITE =
+      Pattern.compile(
+          "return|retour|(zu)?r(ü|ue?)ck(w(ä|ae)rts|weg|richtung)?|gegen(richtung)?|terug"
+              + "|vuelta|volta|ritorno|retorno|(in|re)vers[oa]");
+
   /** The longest addition to a name that is no word, as in b_cost and cost_21. */
   private static final int MAX_AFFIX_LENGTH = 2;
 
@@ -51,7 +57,9 @@ record UnknownColumns(Table table) {
       return false;
     }
     boolean hasWeightName = weightName.length() > MAX_AFFIX_LENGTH && name.contains(weightName);
-    if (hasWeightName && name.length() <= weightName.length() + MAX_AFFIX_LENGTH) {
+    if ((hasWeightName && name.length() <= weightName.length() + MAX_AFFIX_LENGTH)
+        || (name.contains(weightName)
+            && OPPOSITE.matcher(name.replace(weightName, "")).matches())) {
       return true;
     }
     List<String> weights = readValues(weightIndex);

@@ -157,6 +157,10 @@ public final class WeightColumn {
     return maxMantissas.clone();
   }
 
+  boolean hasInexactWeight() {
+    return maxMantissas[INEXACT] != ABSENT;
+  }
+
   /** Returns the first row that has the largest mantissa of {@code decimalCount}. */
   public int getMaxMantissaRow(int decimalCount) {
     return maxMantissaRows[decimalCount];

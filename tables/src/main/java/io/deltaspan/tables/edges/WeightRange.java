@@ -5,7 +5,9 @@ import static io.deltaspan.tables.edges.WeightColumn.INEXACT;
 
 import io.deltaspan.format.WeightFormat;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +21,22 @@ public record WeightRange(long[] maxMantissas) {
 
   /** A path of this many edges of the largest decimal weight must not overflow. */
   private static final long HEADROOM_EDGE_COUNT = 1 << 17;
+
+  /** Returns the range in which a load would find the non-negative doubles {@code weights}. */
+  public static WeightRange measureDoubles(DoubleStream weights) {
+    WeightColumn column = new WeightColumn(new WeightOptions(false, null), 0);
+    // One inexact weight decides the format.
+    weights
+        .takeWhile(_ -> !column.hasInexactWeight())
+        .forEach(weight -> column.addShortestDecimal(weight, false));
+    return new WeightRange(column.getMaxMantissas());
+  }
+
+  public WeightRange mergeRange(WeightRange other) {
+    long[] merged = new long[maxMantissas.length];
+    Arrays.setAll(merged, index -> Math.max(maxMantissas[index], other.maxMantissas[index]));
+    return new WeightRange(merged);
+  }
 
   /** Returns the largest decimal count, which is {@link WeightColumn#INEXACT} if any weight is. */
   public int getMaxDecimalCount() {
