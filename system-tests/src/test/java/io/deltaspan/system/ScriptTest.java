@@ -312,6 +312,26 @@ class ScriptTest {
   }
 
   @Test
+  void refusesDirectoriesThatTheServiceWouldNotFind() throws IOException {
+    Path imports = directory.resolve("imports");
+    String options =
+        "--init --join 127.0.0.1:%d --listen 127.0.0.1:%<d --machine a "
+            .formatted(LoopbackPorts.findFreeRange(2));
+    installNode("importer", options + "--import-dir " + imports, "")
+        .requireFailure(2, "is not a directory");
+    Files.createDirectory(imports);
+    for (String option : List.of("--import-dir=imports", "--export-dir imports")) {
+      installNode("importer", options + option, "").requireFailure(2, "absolute path");
+    }
+    assertThat(directory.resolve("importer")).doesNotExist();
+
+    installNode("importer", options + "--import-dir=%s --export-dir %<s/new".formatted(imports), "")
+        .requireSuccess();
+    Files.delete(imports);
+    installNode("importer", "", "").requireSuccess();
+  }
+
+  @Test
   void createsUserAndStartsService() throws IOException {
     int port = LoopbackPorts.findFreeRange(2);
     String options =
