@@ -6,6 +6,7 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.PageCache;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,6 +30,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +54,9 @@ record ExportDirectory(Path root, String name, String fingerprint) {
               + NAME.pattern()
               + ")\\.(?<fingerprint>[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(?<suffix>(\\.v\\d+)?\\.partial|\\.cancelled)");
   private static final String CANCELLATION_SUFFIX = ".cancelled";
+  private static final String CHECKSUM_SUFFIX = ".checksum";
+  private static final Pattern CHECKSUM_NAME =
+      Pattern.compile("\\." + PART_PREFIX + ".+" + Pattern.quote(CHECKSUM_SUFFIX));
   private static final Pattern TEMPORARY_NAME =
       Pattern.compile("\\.[0-9a-f-]{36}" + Pattern.quote(DurableFiles.TEMPORARY_SUFFIX));
 
@@ -388,14 +394,38 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
   }
 
-  /** Writes a part unless an earlier attempt has. */
+  /** Writes a part unless an earlier attempt has, and its file is still intact. */
   Part writePart(String partName, ContentWriter writer) throws IOException {
     requireStaged();
     Path file = getStagingPath().resolve(partName);
-    if (!Files.exists(file)) {
-      writeFile(getStagingPath(), partName, writer);
+    if (!isIntact(file)) {
+      writeFile(
+          getStagingPath(),
+          partName,
+          output -> {
+            CRC32C checksum = new CRC32C();
+            writer.writeContent(new CheckedOutputStream(output, checksum));
+            var _ = getChecksumPath(file, checksum).toFile().createNewFile();
+          });
     }
     return new Part(partName, Files.size(file));
+  }
+
+  /** Returns the empty file whose name records the checksum of a staged part. */
+  private static Path getChecksumPath(Path part, CRC32C checksum) {
+    return part.resolveSibling(
+        ".%s.%08x%s".formatted(part.getFileName(), checksum.getValue(), CHECKSUM_SUFFIX));
+  }
+
+  private static boolean isIntact(Path part) {
+    PageCache.evictFile(part);
+    CRC32C checksum = new CRC32C();
+    try {
+      Files.copy(part, new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+      return Files.exists(getChecksumPath(part, checksum));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Publishes the staged {@code parts} under the export's name. */
@@ -424,6 +454,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
         getPath(),
         file ->
             file.endsWith(ORIGIN_NAME)
+                || CHECKSUM_NAME.matcher(file.toFile().getName()).matches()
                 || TEMPORARY_NAME.matcher(file.toFile().getName()).matches());
   }
 

@@ -56,6 +56,16 @@ class ExportDirectoryTest {
     assertThat(root.toFile().list()).containsExactly("monday");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\0\0\0", "0123456789"})
+  void writesADamagedStagedPartAgain(String damagedContent) throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    writePart(directory, "part-0");
+    Files.writeString(root.resolve(".monday.a.v3.partial/part-0"), damagedContent);
+    directory.commitParts("job", List.of(writePart(directory, "part-0")));
+    assertThat(root.resolve("monday/part-0")).hasBinaryContent(new byte[10]);
+  }
+
   @Test
   void listsFailedExportAsInterruptedAfterLatePart() throws IOException {
     ExportDirectory directory = new ExportDirectory(root, "monday", "a");
