@@ -59,6 +59,7 @@ final class BucketSchedule {
   private double tightening = 1;
   private int epoch;
   private double largestEpochDelta;
+  private boolean lacksResolution;
 
   BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
     this.limits = limits;
@@ -113,6 +114,11 @@ final class BucketSchedule {
    */
   int getEpoch() {
     return epoch;
+  }
+
+  /** Returns whether too many arcs are repeated although no smaller Δ can be represented. */
+  boolean lacksResolution() {
+    return lacksResolution && !isFinished();
   }
 
   /** Moves on after a superstep; {@code arcCount} is that of the whole graph. */
@@ -173,6 +179,7 @@ final class BucketSchedule {
     double smallestDelta =
         arithmetic.isAssociative() ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
+    lacksResolution = repeatLoad > 1 && minimum > 0 && delta == smallestDelta;
     long minArcLimit =
         (long)
             Math.clamp(

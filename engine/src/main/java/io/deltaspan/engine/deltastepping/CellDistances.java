@@ -6,6 +6,7 @@ import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The state of one source's search in one cell. The buckets are implicit: a bitmap marks the slots
@@ -42,9 +43,15 @@ final class CellDistances {
   /** About the largest distance that was relaxed. */
   long largestDistance;
 
+  private final PriorityOrigin origin;
   private int epoch;
 
   CellDistances(DistanceLayout arithmetic, int slotCount) {
+    this(arithmetic, slotCount, new PriorityOrigin(arithmetic));
+  }
+
+  CellDistances(DistanceLayout arithmetic, int slotCount, PriorityOrigin origin) {
+    this.origin = origin;
     this.arithmetic = arithmetic;
     wordCount = arithmetic.getWordCount();
     distances = arithmetic.createDistances(slotCount);
@@ -85,7 +92,19 @@ final class CellDistances {
 
   /** Returns the priority of the slot's distance, to which all bounds here refer. */
   long getPriority(int slot) {
-    return arithmetic.getPriority(distances, slot);
+    return origin.getPriority(distances, slot);
+  }
+
+  IntStream streamPendingSlots() {
+    return BitSet.valueOf(pendingBits).stream();
+  }
+
+  /** Recomputes the bounds after the {@link PriorityOrigin} has moved. */
+  void recomputeBounds() {
+    Arrays.fill(wordMinima, UNREACHABLE);
+    minimum = UNREACHABLE;
+    largestDistance = 0;
+    streamPendingSlots().forEach(slot -> markPending(slot, getPriority(slot)));
   }
 
   void offerDistance(int slot, long[] candidates, int candidateIndex) {

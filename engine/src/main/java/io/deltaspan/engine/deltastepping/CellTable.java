@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
   /** Per source and graph; null until the source reaches the cell. */
   private final @Nullable CellDistances[][] states;
 
+  private final PriorityOrigin[] origins;
   private BucketSchedule[] schedules = {};
   private final CellSearch search;
   private final HubSlots hubSlots;
@@ -73,6 +75,8 @@ public final class CellTable implements DistanceTable, WaveSearch {
     ghostUpdates = new GhostUpdates(rankOfCell, exchange.getRank());
     hubSlots = HubSlots.build(this.graphs);
     states = new CellDistances[sourceCount][graphs.size()];
+    origins = new PriorityOrigin[sourceCount];
+    Arrays.setAll(origins, _ -> new PriorityOrigin(arithmetic));
     this.format = format;
     this.options = options;
     search =
@@ -109,6 +113,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
             }
           }
           if (hasSuccessor) {
+            origins[position].setDistance(null);
             addSource(position, sourceAddresses[source + states.length]);
           }
           oldestSource = (position + 1) % states.length;
@@ -182,7 +187,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
   private CellDistances getState(int graphIndex, int source) {
     CellDistances state = states[source][graphIndex];
     if (state == null) {
-      state = new CellDistances(arithmetic, graphs[graphIndex].getSlotCount());
+      state = new CellDistances(arithmetic, graphs[graphIndex].getSlotCount(), origins[source]);
       states[source][graphIndex] = state;
     }
     return state;
@@ -214,7 +219,7 @@ public final class CellTable implements DistanceTable, WaveSearch {
         }
       }
     }
-    return improvedHubs.takeUpdates(report);
+    return improvedHubs.takeUpdates(report, origins);
   }
 
   private void visitCellsOfSource(
@@ -301,6 +306,33 @@ public final class CellTable implements DistanceTable, WaveSearch {
       GhostUpdates.readUpdates(
           records, getState(graphIndex, source), schedules[source].getMinimum());
     }
+  }
+
+  @Override
+  public boolean moveOrigin(int source) {
+    if (arithmetic.getWordCount() == 1) {
+      return false;
+    }
+    long[] minimum = arithmetic.createDistances(1);
+    for (int graphIndex = 0; graphIndex < graphs.length; graphIndex++) {
+      CellDistances state = states[source][graphIndex];
+      if (state != null) {
+        int firstGhost = graphs[graphIndex].layout.getFirstGhost();
+        IntStream.concat(
+                state.streamPendingSlots(),
+                state.unsentGhosts.stream().map(ghost -> firstGhost + ghost))
+            .forEach(slot -> arithmetic.lowerDistance(minimum, 0, state.distances, slot));
+      }
+    }
+    origins[source].setDistance(
+        exchange.allReduce(
+            minimum, (left, right) -> Arrays.compare(left, right) <= 0 ? left : right));
+    for (CellDistances state : states[source]) {
+      if (state != null) {
+        state.recomputeBounds();
+      }
+    }
+    return true;
   }
 
   @Override

@@ -79,6 +79,9 @@ final class DeltaStepping {
       table.applyHubUpdates(report.getHubUpdates());
       for (int position = 0; position < windowSize; position++) {
         schedules[position].advanceBucket(report, position, arcCount);
+        if (schedules[position].lacksResolution() && table.moveOrigin(position)) {
+          schedules[position] = new BucketSchedule(format, options, table.getBucketLimits());
+        }
         reachedArcCount += report.getReachedArcCount(position);
       }
       for (;

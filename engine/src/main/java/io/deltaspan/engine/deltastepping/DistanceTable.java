@@ -33,6 +33,14 @@ interface DistanceTable {
   /** Applies one frame of updates. Under back pressure this runs within {@link #relaxBuckets}. */
   void receiveUpdates(ByteReader records);
 
+  /**
+   * Collective, between supersteps: measures the priorities of {@code source} from its smallest
+   * pending distance. Returns false on all workers, and changes nothing, if the table cannot.
+   */
+  default boolean moveOrigin(int source) {
+    return false;
+  }
+
   /** Combines the hub updates of two groups of workers. Any thread may call this. */
   default long[] mergeHubUpdates(long[] left, long[] right) {
     long[] merged = Arrays.copyOf(left, left.length + right.length);

@@ -52,7 +52,7 @@ final class HubProposals {
   }
 
   /** Removes the proposals, and returns them as the hub updates of a {@link SuperstepReport}. */
-  long[] takeUpdates(SuperstepReport report) {
+  long[] takeUpdates(SuperstepReport report, PriorityOrigin[] originOfSource) {
     int wordCount = arithmetic.getWordCount();
     long[] keys = indexOfKey.keySet().toLongArray();
     LongArrays.radixSort(keys);
@@ -62,8 +62,8 @@ final class HubProposals {
       updates[update * (1 + wordCount)] = keys[update];
       System.arraycopy(
           distances, index * wordCount, updates, update * (1 + wordCount) + 1, wordCount);
-      report.addPendingDistance(
-          (int) (keys[update] >>> 32), arithmetic.getPriority(distances, index));
+      int source = (int) (keys[update] >>> 32);
+      report.addPendingDistance(source, originOfSource[source].getPriority(distances, index));
     }
     indexOfKey.clear();
     indexOfKey.trim(1024);
