@@ -42,6 +42,8 @@ record the size of such cells in the layout, as `wide_cells`. The tests are `Acc
 **Rasters.** The build now needs less, and its estimate is the same. A cell's contraction held its recorded arcs with spare capacity, a copy of them and the remaining graph at once, and the compilation of
 its sweep made another copy. The groups' stage held each core three times. The arcs are now recorded in blocks and compiled directly, and the graph and the cores are freed after their last use.
 The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose case exhausted the heap twice before.
+A developer who did not write the change reviewed its move from `raster-19` in 112 MiB to `raster-20` in 152 MiB. That alone dropped a failing case, although it added a check for retries.
+`completesTheReindexOfARasterInTheLeastHeap` restores the case in the least accepted heap, so the two together are as strict.
 
 **Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again. Its layout equals that of a snapshot with small weights,
 so a higher estimate would refuse searches that those releases complete. `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` is expected to fail.

@@ -16,3 +16,14 @@
 **Test.** `IndexedWaveTest.loadsACellOnceForAllOfItsSourcesInLittleMemory` counts the loads. It replaces a test of processor time, which depended on the compiler and the collector.
 
 **Cost.** A wave's plan has one more field. What remains is in the manual: narrow waves each decode every cell.
+
+**Review of the test**, by a developer who did not write the change. The counter fails without the fix, but is less strict: it covers one wave, and the timed test allowed a whole job three times its usual time.
+Restored, that test failed with 24 s against 5.9 s, in part because only the small node was restarted.
+
+| Processor time of 1,024 sources on `float-18`, three runs on a busy host | 512 MiB, 4 waves | 96 MiB, 16 waves |
+|---|---|---|
+| First search after a restart | 8.3 to 10.9 s | 20.2 to 22.4 s |
+| Second search | 4.2 to 4.6 s | 15.7 to 19.0 s |
+
+**Open.** A warm node thus still takes about four times as long. No fix was tried. `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` is expected to fail at the original factor of 3, which it applies to the number of waves,
+since that does not vary. It fails the build if the processor time after a restart grows sevenfold.

@@ -13,3 +13,6 @@ files of every codec and encoding: each was read or refused as invalid input, wi
 Without page checksums, a changed value still cannot be detected.
 
 **Cost.** A worker no longer decodes on a second thread. This was not timed.
+
+**Review of a longer timeout**, by a developer who did not write the change. `ParquetInputTest.readsMutatedFilesWholeOrRefusesThem` went from 60 s to 300 s, which was less strict: it also lost the separate thread that
+ends a test whose decoder ignores interrupts. Its 600 trials can exceed 60 s on an overloaded host, so the total stays, and each trial now has a preemptive timeout of 30 s.

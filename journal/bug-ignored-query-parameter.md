@@ -9,6 +9,6 @@
 **Fix.** All six take the id from the query, and refuse one that differs from the body's. A route that needs a token refuses an undeclared or repeated parameter,
 such as `snapshot_id` on a derivation, which takes `base_id`, or `nearest` on an export.
 
-**Test.** `HttpApiTest.checksSnapshotIdOfQuery` and `refusesQueryParameterWithoutEffect`.
+**Test.** `HttpApiTest.checksSnapshotIdOfQuery` and `refusesQueryParameterWithoutEffect`. All ten cases fail without the fix.
 
 **Cost.** A program that adds parameters of its own is refused. `bin/compare-transfers` did, to number its uploads.

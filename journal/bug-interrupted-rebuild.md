@@ -12,3 +12,6 @@
 **Tests.** `LogRebuilderTest.interruptedRebuildCanBeRepeated`, `VoterDiskFaultTest.refusedSoleVoterCanBeRebuilt`.
 
 **Cost.** One more RPC method. Since the fix of the [abandoned rebuild](bug-abandoned-rebuild-takes-over.md), such a voter needs a second rebuild unless its fault tolerance is 0.
+
+**Review of the test**, by a developer who did not write the change. `interruptedRebuildCanBeRepeated` replaced `rebuiltVoterRecoversBeforeItHasAddedOthers`. It has the same faults and the same check for lost commits,
+and still covers the refused second rebuild. It no longer requires a recovery without an operator, which became a [bug of its own](bug-repeated-lossless-rebuild.md) with the test `sourceOfALosslessRebuildRestartsByItself`.

@@ -8,3 +8,5 @@
   Routes do not change. That request now takes 3 to 5 s on a loaded host.
 - **Test.** `PathTracerTest.fetchesEachArcOfZeroWeightRegionFewTimes` and `UnusualGraphsTest.answersPathInZeroWeightRegionWithHubs`.
 - **Cost.** The request `query.trace` between nodes has one more field.
+- **Review of the test**, by a developer who did not write the change. The fix raised the system test's limit from 15 s to 3 minutes. Both tests still fail without the fix, but the requests take 2.5 s, so a far smaller slowdown would have passed.
+  The test now also limits the nodes' processor time to 30 s. They take 6.3 s, so that margin is below the original one.

@@ -42,6 +42,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
+| [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [Healthy nodes are marked down](bug-late-probes.md) | `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` | Late probes. The overload itself was not reproduced on one host |
 

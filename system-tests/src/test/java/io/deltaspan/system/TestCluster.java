@@ -177,6 +177,14 @@ final class TestCluster implements AutoCloseable {
     return run("cluster", "status", "--json").decodeJson(ClusterStatus.class);
   }
 
+  /** Returns the total of all nodes, which depends less on the host's load than elapsed time. */
+  Duration measureProcessorTime() {
+    return getLauncher().getNodes().stream()
+        .map(node -> ProcessHandle.of(node.findPid().orElseThrow()).orElseThrow())
+        .map(process -> process.info().totalCpuDuration().orElseThrow())
+        .reduce(Duration.ZERO, Duration::plus);
+  }
+
   Path getImportDirectory() {
     return directory.resolve("import");
   }

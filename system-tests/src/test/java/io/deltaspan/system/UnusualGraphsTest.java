@@ -75,6 +75,23 @@ class UnusualGraphsTest {
     }
   }
 
+  /** Every distance in the grid rounds to the sentinel. */
+  @Test
+  void boundsRelaxationsBehindSentinelWeights() {
+    SplittableRandom random = new SplittableRandom(1);
+    String grid = createGrid(300, _ -> random.nextInt(1, 1000));
+    for (String bridge : List.of("90000,0,1e30\n", "90000,90001,1e300\n90001,0,1e100\n")) {
+      String name = cluster.loadText(grid + bridge, "--undirected");
+      assertThat(
+              cluster
+                  .runJob("sssp", name, "--source=90000", "--no-index")
+                  .metrics()
+                  .relaxationsPerArc())
+          .as("relaxations per arc behind %s", bridge)
+          .isLessThan(3);
+    }
+  }
+
   private double measureRelaxations(String sentinel) {
     SplittableRandom random = new SplittableRandom(1);
     String rows = createGrid(300, row -> row % 40_000 == 999 ? sentinel : random.nextInt(1, 1000));
@@ -121,6 +138,7 @@ class UnusualGraphsTest {
       String jobId = own.runJob("sssp", name, "--source=100000").jobId();
       assertThat(own.run("distance", jobId, 100_000, 1).listLines()).containsExactly("0");
       DeltaspanClient client = new DeltaspanClient(own.getClientConfig(), Duration.ofSeconds(1));
+      Duration startTime = own.measureProcessorTime();
       CompletableFuture<Void> requests =
           CompletableFuture.runAsync(
               () ->
@@ -128,6 +146,9 @@ class UnusualGraphsTest {
                       .forEach(target -> client.getPath(jobId, "100000", Integer.toString(target))),
               Thread::startVirtualThread);
       assertThat(requests).as("the path request").succeedsWithin(Duration.ofMinutes(3));
+      assertThat(own.measureProcessorTime().minus(startTime))
+          .as("processor time of the path requests")
+          .isLessThan(Duration.ofSeconds(30));
     }
   }
 }

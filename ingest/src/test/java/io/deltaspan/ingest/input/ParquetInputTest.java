@@ -2,6 +2,7 @@ package io.deltaspan.ingest.input;
 
 import static io.deltaspan.testing.ParquetSamples.readSample;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.ByteWriter;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -168,7 +170,7 @@ class ParquetInputTest extends LoadFixture {
 
   /** Without page checksums a changed value cannot be detected, but a changed row count can. */
   @Test
-  @Timeout(300) // Every trial syncs its upload.
+  @Timeout(300)
   void readsMutatedFilesWholeOrRefusesThem() {
     SplittableRandom random = new SplittableRandom(1);
     List<String> names =
@@ -177,7 +179,10 @@ class ParquetInputTest extends LoadFixture {
     for (int trial = 0; trial < 600; trial++) {
       byte[] bytes = readSample(names.get(trial % names.size()));
       bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
-      Outcome outcome = load(upload("a", bytes));
+      // A decoder that hangs may ignore interrupts.
+      Outcome outcome =
+          assertTimeoutPreemptively(
+              Duration.ofSeconds(30), () -> load(upload("a", bytes)), "trial " + trial);
       if (outcome.error().isEmpty()) {
         assertThat(outcome.edges()).as("trial %d", trial).hasSize(3);
       } else {
