@@ -12,7 +12,7 @@ The current Python client compares the bytes that it skips with those that it ha
 **What failed.** A version field in the plan: the released Java client drops fields that it does not know, so all its exports would be refused.
 
 **Limit.** The released Python client asks for the whole Parquet stream again, which no node can tell from a new export. The result is unreadable, not wrong, and the
-upgrade steps say to end exports first.
+upgrade steps say to end exports first. `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` is expected to fail.
 
 **Tests.** `ReleasedClusterTest.refusesAPieceOfAPlanOfTheRelease` and `test_refuses_to_resume_export_whose_bytes_have_changed` in `test_transport.py`.
 

@@ -5,5 +5,8 @@ The consensus fault test and the independent check found them. `RandomFaultTest`
 | Failure | Attempt | State |
 |---|---|---|
 | A leader's request semaphore goes negative | It recurred in seed 606: `available = -2 < 0` in Ratis's `PendingRequests` | [Fixed](bug-reply-lost-at-step-down.md) |
-| A change of voters stays pending | No seed failed for it | Not reproduced. The [lost reply](bug-reply-lost-at-step-down.md) could cause it, since a failed change waits for a barrier |
+| A change of voters stays pending | No seed failed for it | Open; see below |
 | A connection of a node with 112 MiB closes without a cause | None with that heap | Cause unknown |
+
+**The pending change** had [no sender for its new member](voter-rejoin.md). One error that is injected into that sender gives the same state: the leader lists only its four old followers, and steps down
+when the change times out after 10 s. What ended the sender in the original run is unknown. `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` is expected to fail. No fix was tried.

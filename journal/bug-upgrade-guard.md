@@ -12,8 +12,8 @@ off cannot be told from one that is cut off, so an operator overrides the latter
 **Test.** `UpgradeGuardTest`.
 
 **No fix is possible** for 0.1.0 on a converted directory whose `node.json` is damaged, since that check is in the released program. Tried with its jar: it starts, cannot read `raft/` or join, and changes
-only `node.json`, which was lost already. The current release then reached full redundancy from that directory. That case has no test: the behavior is entirely in the released program, which the tests do not have, and a mock of it
-would test only the mock. 0.1.0 reads nothing but `node.lock` before it replaces the file. Making that a directory would stop it, but also every later release, and end the mutual exclusion with them.
+only `node.json`, which was lost already. The current release then reached full redundancy from that directory. `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` runs the release's classes, and is expected to fail.
+0.1.0 reads nothing but `node.lock` before it replaces the file. Making that a directory would stop it, but also every later release, and end the mutual exclusion with them.
 
 **Open.** A firewall that rejects connections looks like a stopped node, and a node knows no addresses but the voters' and its seeds.
 `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` is expected to fail.

@@ -45,11 +45,12 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [Healthy nodes are marked down](bug-late-probes.md) | `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` | Late probes. The overload itself was not reproduced on one host |
+| [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
+| [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |
+| [A pending change of voters](bug-rare-consensus-failures.md) | `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` | An injected error |
 
 ## Without a test
 
 | Bug | Why |
 |---|---|
-| [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | The behavior is in the released program alone |
-| [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | The same |
-| [A pending change of voters, and a connection that closed](bug-rare-consensus-failures.md) | Each was seen once, and not reproduced |
+| [A connection that closed](bug-rare-consensus-failures.md) | It was seen once, with no known trigger, and not reproduced |
