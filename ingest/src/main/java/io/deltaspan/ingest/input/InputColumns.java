@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.BaseColumns;
@@ -10,6 +11,7 @@ import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
+import io.deltaspan.tables.edges.PartitionColumns;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -39,7 +42,10 @@ final class InputColumns {
   /** The same of the parts that have a header, which may be all that such a file has. */
   private final List<Part> partsWithHeader = new ArrayList<>();
 
+  private final List<String> fileNames;
+
   InputColumns(List<Part> allParts) {
+    fileNames = allParts.stream().filter(Part::hasRows).map(Part::name).toList();
     Set<List<Object>> shapes = new HashSet<>();
     for (Part part : allParts) {
       FileLayout layout = part.layout();
@@ -104,9 +110,21 @@ final class InputColumns {
 
   /** Throws if {@code resolver} refuses the direction columns of a part that has rows. */
   void validateDirections(DerivationColumnResolver resolver, boolean ignoresReverseWeight) {
+    validateLayouts(layout -> resolver.validateDirections(layout, ignoresReverseWeight));
+  }
+
+  /** Throws if the directories of the files hold a column that decides their arcs. */
+  void validatePartitions(LoadRequest request, ColumnResolver resolver, boolean directed) {
+    if (!Boolean.TRUE.equals(request.allPartitions())) {
+      PartitionColumns partitions = new PartitionColumns(fileNames);
+      validateLayouts(layout -> partitions.refuseLostArcs(layout, resolver, directed));
+    }
+  }
+
+  private void validateLayouts(Consumer<FileLayout> validator) {
     for (Part part : parts) {
       try {
-        resolver.validateDirections(part.layout(), ignoresReverseWeight);
+        validator.accept(part.layout());
       } catch (InvalidRowException e) {
         throw createError("%s: %s".formatted(part.name(), e.getMessage()));
       }

@@ -88,6 +88,7 @@ public final class InputReader {
     columns.validateAgreement(resolver);
     memory.reserveCapacity(0, input.getRowCount());
     boolean directed = input.resolveDirected(request.directed());
+    columns.validatePartitions(request, resolver, directed);
     if (columns.hasEdgeIds()) {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }

@@ -150,6 +150,13 @@ class ChangeSchemaTest {
         .hasMessageFindingMatch("may be a header|that of the base snapshot was 'km'");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0 #works/1", "0 (old bridge)/1"})
+  void skipsNoRemovedEdgeAsATitle(String text) {
+    assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.REMOVE_EDGES, text))
+        .hasMessageContaining("line 1: ");
+  }
+
   @Test
   @ExpectedFailure("update of a loaded export")
   void acceptsAnUpdateWithTheHeaderOfTheLoadedExport() {

@@ -197,6 +197,29 @@ class AmbiguousInputTest extends LoadFixture {
     assertThat(loadText("u,v,km,name/1,2,5,a/2,3,4,b/3,4,9,Total", null).edges()).hasSize(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "travel_direction=both, travel_direction=forward, true, true",
+    "One%20Way=yes, One%20Way=no, true, true",
+    "oneway=no, oneway=no, true, true",
+    "oneway=no, oneway=no, false, false",
+    "oneway=yes, oneway=yes, true, false",
+    "reverse_cost=-1, reverse_cost=5, true, true",
+    "Einbahn=ja, Einbahn=nein, true, true",
+    "direction=NB, direction=NB, true, false",
+    "toll=true, toll=false, true, false",
+    "bucket=0, bucket=1, true, false"
+  })
+  void refusesPartitionsThatDecideTheArcs(
+      String first, String second, boolean directed, boolean isRefused) {
+    LoadRequest request =
+        createRequest(
+                upload(first + "/a", "u,v,km\n1,2,5\n"), upload(second + "/b", "u,v,km\n2,3,7\n"))
+            .withField("directed", directed);
+    assertThat(load(request).error()).matches(isRefused ? ".*the partition key.*" : "");
+    assertThat(load(request.withField("all_partitions", true)).edges()).hasSize(2);
+  }
+
   @Test
   void readsTheHeaderOfPig() throws IOException {
     Path parts = Files.createDirectory(importDirectory.resolve("pig"));

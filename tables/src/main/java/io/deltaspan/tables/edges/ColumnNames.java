@@ -100,6 +100,9 @@ final class ColumnNames {
               + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version|fixedpoint).*"
               + "|.*(id|lat|lon)|(is|has)?(lit|key|row|[xyz][12]?)");
 
+  /** The names of a direction column that may also hold bearings. */
+  static final Pattern BEARING = Pattern.compile("dir(ection)?");
+
   /** The values of a column named direction that describes a row without restricting travel. */
   static final Pattern COMPASS_DIRECTION =
       Pattern.compile(

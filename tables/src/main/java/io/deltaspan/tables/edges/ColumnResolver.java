@@ -118,6 +118,11 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
         || (recognizesEndpoints(names) && !ColumnNames.findRoles(names).contains(IGNORED));
   }
 
+  /** Returns the role that {@code name} means by itself or, in a derivation, by the base. */
+  ColumnRole findRole(String name) {
+    return ColumnNames.findRole(name);
+  }
+
   /** Returns whether {@code name} says that its column does not hold {@code role}. */
   boolean contradictsRole(String name, ColumnRole role) {
     Set<ColumnRole> meanings = NameList.findPossibleRoles(name);
@@ -310,7 +315,7 @@ public sealed class ColumnResolver permits DerivationColumnResolver {
     }
 
     private boolean mayRestrictTravel(int index) {
-      if (!ColumnRole.normalizeName(header.get(index)).matches("dir(ection)?")) {
+      if (!ColumnNames.matchesName(ColumnNames.BEARING, header.get(index))) {
         return true;
       }
       List<String> text = table.sampleColumn(index);

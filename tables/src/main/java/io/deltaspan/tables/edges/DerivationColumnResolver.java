@@ -1,5 +1,6 @@
 package io.deltaspan.tables.edges;
 
+import java.util.Comparator;
 import java.util.List;
 
 /** Assigns the roles in a table of a derivation, whose base had the columns {@link #base}. */
@@ -20,6 +21,14 @@ public abstract sealed class DerivationColumnResolver extends ColumnResolver
    * @param ignoresReverseWeight whether the reverse_weight column is empty and decides nothing
    */
   public abstract void validateDirections(FileLayout layout, boolean ignoresReverseWeight);
+
+  @Override
+  ColumnRole findRole(String name) {
+    return base.namesByRole().keySet().stream()
+        .filter(role -> base.hasName(role, name))
+        .min(Comparator.naturalOrder())
+        .orElseGet(() -> super.findRole(name));
+  }
 
   @Override
   boolean contradictsRole(String name, ColumnRole role) {

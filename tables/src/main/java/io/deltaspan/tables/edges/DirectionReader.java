@@ -79,6 +79,20 @@ final class DirectionReader {
     userValues = options.directionValues();
   }
 
+  DirectionReader(String name) {
+    columnName = ColumnRole.normalizeName(name);
+    hasReverseWeights = false;
+    userValues = Map.of();
+  }
+
+  boolean hasMeaning(String field, Direction direction) {
+    try {
+      return parseValue(field) == direction;
+    } catch (InvalidRowException _) {
+      return false;
+    }
+  }
+
   /** Drops the differences between a value in a file and the same in {@code --direction-values}. */
   static String normalizeValue(String field) {
     String value = Separator.trimField(field);

@@ -4,6 +4,7 @@ import io.deltaspan.tables.edges.RowNames.Finding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
 
   /** An integer id, and after spaces a comment or another number. */
   private static final Pattern SPACED_ROW = Pattern.compile("[0-9]+ +[0-9#]");
+
+  private static final Pattern COMMENTED_ROW = Pattern.compile(" *[0-9]+ +# ");
+  private static final Pattern FIRST_WORD = Pattern.compile("[^\\s,;:|\"]+");
 
   TextTable detectTable() {
     for (HeadLine line : head.getLines()) {
@@ -69,11 +73,15 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         }
         return Optional.of(createColumn(fields.subList(0, 1), line.index() + 1));
       }
-      // The header of an index column is empty.
-      if (isKnown || (i == 0 && fields.size() > 1 && fields.getFirst().isEmpty())) {
+      if (isKnown) {
         return Optional.of(table);
       }
+      // The header of an index column is empty.
+      if (fields.size() > 1 && fields.getFirst().isEmpty() && i == 0) {
+        return Optional.of(findIndentedColumn(line, table).orElse(table));
+      }
       if (isNumber) {
+        content.subList(0, i).forEach(this::refuseIdAsTitle);
         // Words above the first number are a header; a line with a digit may be a mistyped id.
         boolean wordsAbove =
             content.subList(0, i).stream()
@@ -84,6 +92,32 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
       }
     }
     return Optional.empty();
+  }
+
+  /** Finds ids that start at {@code line} after empty columns, which are no index. */
+  private Optional<TextTable> findIndentedColumn(HeadLine line, TextTable table) {
+    List<String> values = table.getHeader().stream().filter(field -> !field.isEmpty()).toList();
+    if (values.size() != 1
+        || !table.sampleColumn(0).isEmpty()
+        || !(startsWithId(values.getFirst()) || hasTextIds.getAsBoolean())) {
+      return Optional.empty();
+    }
+    List<String> header =
+        table.getHeader().stream().map(field -> field.isEmpty() ? "" : "vertex").toList();
+    return Optional.of(new TextTable(head, table.getSeparator(), header, line.index()));
+  }
+
+  private void refuseIdAsTitle(HeadLine line) {
+    if (startsWithId(line.text())) {
+      throw head.createError(
+          line,
+          "the line may be a title or a row with an id or a missing value; write only the id, or start the line with '# '");
+    }
+  }
+
+  private static boolean startsWithId(String text) {
+    String word = FIRST_WORD.matcher(text).results().findFirst().map(MatchResult::group).orElse("");
+    return NumberParser.isNumeric(word) || NullMarkers.mayBeMissing(word);
   }
 
   private boolean isHeaderOfSeveralColumns(int contentIndex) {
@@ -160,7 +194,10 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         && table.getSample().getFirst().fields().size() == table.getHeader().size();
   }
 
-  private static Optional<Separator> findDelimiter(HeadLine line) {
+  private Optional<Separator> findDelimiter(HeadLine line) {
+    if (COMMENTED_ROW.matcher(line.text()).lookingAt() && !hasTextIds.getAsBoolean()) {
+      return Optional.empty();
+    }
     String unquoted =
         line.startsWithQuote() ? line.text().replaceAll("\"[^\"]*\"", "") : line.text();
     return Separator.DETECTABLE.stream()

@@ -338,7 +338,14 @@ final class TableDetector {
         row.separator() == Separator.WHITESPACE
             ? row.fields().size() == sample.fields().size()
             : row.countValues() >= 2;
-    return (sameShape && row.countNumbers() > 0) || 2 * best.countNumbers() > best.countValues();
+    // A remark may follow the numbers of a row, as in "17 (bridge)".
+    long leadingNumberCount =
+        Row.split(row.line(), Separator.WHITESPACE).fields().stream()
+            .takeWhile(NumberParser::isNumeric)
+            .count();
+    return (sameShape && row.countNumbers() > 0)
+        || 2 * best.countNumbers() > best.countValues()
+        || leadingNumberCount >= sample.countValues();
   }
 
   /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */

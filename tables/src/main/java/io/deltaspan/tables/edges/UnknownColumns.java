@@ -28,14 +28,17 @@ record UnknownColumns(Table table) {
   private static final int MAX_REVERSE_RATIO = 2;
 
   boolean mayHoldDirections(int index) {
-    if (!isUnknown(index)) {
-      return false;
-    }
-    List<String> values = readValues(index).stream().filter(value -> !value.isEmpty()).toList();
+    return isUnknown(index)
+        && mayBeDirections(
+            table.getHeader().get(index),
+            readValues(index).stream().filter(value -> !value.isEmpty()).toList());
+  }
+
+  static boolean mayBeDirections(String name, List<String> values) {
     Set<String> distinct = Set.copyOf(values);
     // One constant number, such as a count of 1, is no flag.
     return DirectionReader.areMixedDirections(values)
-        || (!ColumnNames.matchesName(ColumnNames.OTHER_FLAG, table.getHeader().get(index))
+        || (!ColumnNames.matchesName(ColumnNames.OTHER_FLAG, name)
             && distinct.stream().allMatch(FLAG.asMatchPredicate())
             && (distinct.size() > 1 || !distinct.stream().allMatch(NumberParser::isNumeric)));
   }

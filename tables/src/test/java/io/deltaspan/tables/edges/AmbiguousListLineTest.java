@@ -78,6 +78,34 @@ class AmbiguousListLineTest {
     assertThat(readIds("vertex,demand\n\"-\",4\nNA,5\n", null, true)).containsExactly("-", "NA");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ",17\n,42\n",
+        "\t17\n\t42\n",
+        ";;17;\n;;42;\n",
+        ",Hafen\n,17\n,42\n",
+        ",0\n0,17\n1,42\n",
+        "17 # Hamburg, DE\n42 # Oslo\n",
+        "Ports\n17 # north; main\n42\n"
+      })
+  void keepsTheFirstId(String text) throws IOException {
+    assertThat(readIds(text, null, false)).containsExactly("17", "42");
+  }
+
+  @Test
+  void keepsTheFirstTextIdAfterAnEmptyColumn() throws IOException {
+    assertThat(readIds(",A\n,B\n", null, true)).containsExactly("A", "B");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"17 #main", "17 (main)", "17 Hamburg", "17: Hamburg", "#N/A", "NULL", "nan"})
+  void skipsNoLeadingRowAsATitle(String row) {
+    assertThatThrownBy(() -> readIds("Hafen\n" + row + "\n42\n", null, false))
+        .hasMessageContaining("line 2: the line may be a title or a row");
+  }
+
   private List<String> readIds(String text, String idColumn, boolean hasTextIds)
       throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text);
