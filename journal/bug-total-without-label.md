@@ -3,6 +3,6 @@
 - **Found by** the independent tester of the input.
 - **Symptom.** The row of `frame.loc["Total"] = frame.sum()` loaded as an edge, from Python, Parquet or a CSV file without the index. So did any total in Parquet, and a label in another language.
 - **Cause.** The check started from a known word in the last line of text.
-- **Fix.** A label in an endpoint counts in any format. Without a label, a row is a total if its weight and its ids are the sums of five or more rows; one id may be text.
+- **Fix.** A label in an endpoint counts in any format. Without a label, a row is a total if its weight and its ids are the sums of five or more rows; one id may be text. From eight rows on the ids suffice, and joined text counts as a sum, as pandas computes it.
 - **Test.** `AmbiguousInputTest.refusesASumOfAllColumnsWithoutAKnownLabel`; `test_refuses_total_row_of_a_frame`.
 - **Cost.** The ids of each file's last chunk are read once more. An edge that does equal these sums must move to another row.

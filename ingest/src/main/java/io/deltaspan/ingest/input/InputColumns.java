@@ -71,6 +71,10 @@ final class InputColumns {
     return parts.stream().map(Part::layout).allMatch(ExportHeader::isExport);
   }
 
+  boolean hasLayout(Predicate<FileLayout> condition) {
+    return parts.stream().map(Part::layout).anyMatch(condition);
+  }
+
   boolean hasEdgeIds() {
     return findPart(part -> part.layout().hasEdgeIds()).isPresent();
   }

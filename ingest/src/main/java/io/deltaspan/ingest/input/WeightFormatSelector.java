@@ -5,9 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.edges.ExportHeader;
-import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.WeightColumn;
 import io.deltaspan.tables.edges.WeightOptions;
@@ -17,7 +15,6 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Predicate;
 
 /** Chooses the one weight format of a snapshot from the weights of all workers. */
 record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions options) {
@@ -26,14 +23,10 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
 
   /** Like {@link #selectFormat}, but an export of doubles stays one. A change follows its base. */
   WeightFormat selectLoadFormat(List<String> notes) {
-    return options.roundedDecimalCount() == null && hasLayout(ExportHeader::marksDoubles)
+    return options.roundedDecimalCount() == null
+            && input.getColumns().hasLayout(ExportHeader::marksDoubles)
         ? WeightFormat.FLOAT64
         : selectFormat(notes);
-  }
-
-  private boolean hasLayout(Predicate<FileLayout> condition) {
-    return Reductions.matchAny(
-        exchange, input.getOwnChunks().keySet().stream().map(input::getLayout).anyMatch(condition));
   }
 
   /**
@@ -64,7 +57,7 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
               + options.roundedDecimalCount()
               + " decimal(s)");
     }
-    boolean isMarked = hasLayout(ExportHeader::marksFixedPoint);
+    boolean isMarked = input.getColumns().hasLayout(ExportHeader::marksFixedPoint);
     if (range.fitsFixedPoint(
         isMarked ? new WeightOptions(false, WeightColumn.MAX_DECIMAL_COUNT) : options,
         input.getRowCount())) {

@@ -108,6 +108,7 @@ class ChangeSchemaTest {
         "# Weight changes/1 9",
         "# link,km/1,9",
         "# link weight/1 9",
+        "# Edge weights/1 9",
         "# Note: bridge repairs/1 9"
       })
   void skipsACommentAboveAnUpdate(String text) {
@@ -123,8 +124,6 @@ class ChangeSchemaTest {
         "# km osmid/1,901",
         "# km,link/1,901",
         "# km link/1 901",
-        "# Columns: osmid,km/1,9",
-        "# Format: osmid km/1 9",
         "# new,osmid/1 901",
         "# new osmid/1 901",
         "# osmid new/1,9",
@@ -142,6 +141,8 @@ class ChangeSchemaTest {
       value = {
         "UPDATE_WEIGHTS ! # link,length_m/1,9000",
         "UPDATE_WEIGHTS ! # link length_m/1 9000",
+        "UPDATE_WEIGHTS ! # Columns: osmid,km/1,9",
+        "UPDATE_WEIGHTS ! # Format: osmid km/1 9",
         "ADD_EDGES ! # von,nach,miles/3,4,9",
         "ADD_EDGES ! # von,nach,bridge/3,4,1"
       })

@@ -68,6 +68,16 @@ class AmbiguousInputTest extends LoadFixture {
           % von,nach,oneway/1,2,1 ! may be a header ! source,target,weight ! 0:1>2:1
           % from node to node oneway/1 2 1 ! may be a header ! source,target,weight ! 0:1>2:1
           u,v,km,km_retour/1,2,5,60 ! 'km_retour' may hold ! reverse_weight=km_retour ! 0:1>2:5/60
+          % Columns: km,source,target/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % The fields are km von nach/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % duration start_station_id end_station_id/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % fare origin zone code dest zone code/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % distance node_i node_j/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % weight: int, source: int, target: int/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % 1: weight, 2: source, 3: target/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % Column 1: weight/% Column 2: von/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          % km,von,nach,/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          u,v,km,km_retour/1,2,5,6/2,3,7,- ! 'km_retour' may hold ! reverse_weight=- ! 0:1>2:5
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           """)
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
@@ -94,8 +104,18 @@ class AmbiguousInputTest extends LoadFixture {
         "# Bremen, source: OSM, license: ODbL/1,2,5/2,3,7",
         "# Travel time, Bremen, 2026/1,2,5/2,3,7",
         "# Road network, Bremen, directed/1,2,5/2,3,7",
-        "# Columns: km,source,target/5,1,2/7,2,3",
-        "# The fields are target source km/2 1 5/3 2 7",
+        "# sorted by: weight, source, target/1,2,5/2,3,7",
+        "# u,v,km/# converted from: dst,src,weight/1,2,5/2,3,7",
+        "Distances in km,,/1,2,5/2,3,7",
+        "# i,j,v/1,2,5/2,3,7",
+        "# v_i,v_j,w_ij/1,2,5/2,3,7",
+        "# v,w,weight/1,2,5/2,3,7",
+        "# id,neighbor,distance/1,2,5/2,3,7",
+        "# src,dst,end_to_end_delay/1,2,5/2,3,7",
+        "% author: V. Eins, A. Zwei, M. Drei/1,2,5/2,3,7",
+        "# Column 1: source/# Column 2: target/# Column 3: km/1,2,5/2,3,7",
+        "# 0: source, 1: target, 2: km/1,2,5/2,3,7",
+        "# Format: distance in km/1,2,5/2,3,7",
         "from to travel time/1 2 5/2 3 7",
         "My road network/1,2,5/2,3,7",
         "u,v,km,toll,bridge,lanes/1,2,5,yes,0,1/2,3,7,no,1,2",
@@ -119,13 +139,11 @@ class AmbiguousInputTest extends LoadFixture {
 
   @Test
   void readsACommentedHeaderWithoutAWeight() {
-    assertThat(
-            List.of(
-                "# source,target,oneway/1,2,0",
-                "# oneway,u,v,id/0 1 2 0",
-                "# Columns: source,target,oneway/1,2,0"))
+    assertThat(List.of("# source,target,oneway/1,2,0", "# oneway,u,v,id/0 1 2 0"))
         .flatMap(text -> loadWithDefaultWeight(text).edges())
-        .containsExactly("0:1>2:9/9", "0:1>2:9/9", "0:1>2:9/9");
+        .containsExactly("0:1>2:9/9", "0:1>2:9/9");
+    assertThat(loadWithDefaultWeight("# Columns: source,target,oneway/1,2,0").error())
+        .contains("may be a header");
     assertThat(loadWithDefaultWeight("# source target edge_id/1 2 50").edges())
         .containsExactly("50:1>2:9");
     assertThat(loadText("# source,target,oneway/1,2,0", null).error()).contains("no weight column");
@@ -310,6 +328,38 @@ class AmbiguousInputTest extends LoadFixture {
   void refusesASumOfAllColumnsWithoutAKnownLabel(String lastRow, boolean isTotal) {
     assertThat(loadText("u,v,km/1,2,2/2,3,2/3,4,2/4,5,2/5,6,2/" + lastRow, null).error())
         .matches(isTotal ? ".*line 7: the row is a total.*" : "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "1,2,-1,3/3,4,5,1/ ! 16,24,16,16",
+        "-1,-2,1,1/-3,4,1,1/ ! -16,8,8,8",
+        "A,B,1,1/C,D,1,1/ ! ACACACAC,BDBDBDBD,8,8"
+      })
+  void refusesTheSumThatPandasAppends(String rows, String lastRow) {
+    assertThat(loadText("u,v,cost,reverse_cost/" + rows.repeat(4) + lastRow, null).error())
+        .contains("line 10: the row is a total");
+  }
+
+  @Test
+  void loadsAnExportOfDoublesThatMostlyEqualItsMarker() {
+    String text = "edge_id,source,target,weight,float64/0,1,2,1,1/1,2,3,1,1/2,3,4,2.5,1";
+    assertThat(loadText(text, null).edges()).hasSize(3);
+  }
+
+  @Test
+  void readsNamesInLatin9() {
+    Charset charset = Charset.forName("ISO-8859-15");
+    assertThat(load(upload("a", "u;v;km;km_rück\n1;2;5;60\n".getBytes(charset))).error())
+        .contains("may hold the weight");
+    assertThat(
+            load(
+                    upload("a", "u,v,cost (€)\n1,2,5\n".getBytes(charset)),
+                    upload("b", "u,v,cost (€)\n2,3,6\n"))
+                .edges())
+        .hasSize(2);
   }
 
   @Test

@@ -97,7 +97,7 @@ final class ColumnNames {
               + "|hazmat|hgv|truck|bike|bicycle|foot|wheelchair|electrified|codeshare|international|domestic"
               + "|active|enabled|valid|verified|public|private|lane|stop|transfer|count|speed|capacity|power"
               + "|layer|level|grade|slope|class|type|kind|category|mode|group|cluster|component|zone|region"
-              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version|fixedpoint).*"
+              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version|fixedpoint|float64).*"
               + "|.*(id|lat|lon)|(is|has)?(lit|key|row|[xyz][12]?)");
 
   /** The names of a direction column that may also hold bearings. */

@@ -42,7 +42,7 @@ public abstract sealed class DerivationColumnResolver extends ColumnResolver
   final boolean namesOtherUnit(String name) {
     List<String> baseNames = base.listNames(ColumnRole.WEIGHT);
     return ColumnNames.findRole(name) == ColumnRole.WEIGHT
-        && !ChangeRoles.isOwnName(ColumnRole.WEIGHT, name)
+        && !ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)
         && !baseNames.isEmpty()
         && baseNames.stream().noneMatch(each -> isSameWeight(each, name));
   }

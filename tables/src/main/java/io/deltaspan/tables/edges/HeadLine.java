@@ -28,6 +28,10 @@ record HeadLine(int index, int startOffset, int endOffset, String text) {
     return !Lines.isComment(text) && text.chars().anyMatch(Character::isLetterOrDigit);
   }
 
+  HeadLine withText(String otherText) {
+    return new HeadLine(index, startOffset, endOffset, otherText);
+  }
+
   boolean startsWithQuote() {
     return text.stripLeading().startsWith("\"");
   }

@@ -85,7 +85,8 @@ public final class Lines {
       char character = WINDOWS_1252.decode(input.slice(input.position(), 1)).get();
       output.put(REPLACEMENT);
       if (Character.getType(character) == Character.CURRENCY_SYMBOL) {
-        output.put(character);
+        // ISO 8859-15 has the euro sign in place of the generic one.
+        output.put(character == '¤' ? '€' : character);
       }
       input.position(input.position() + result.length());
     }

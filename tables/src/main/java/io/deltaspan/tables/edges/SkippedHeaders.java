@@ -6,6 +6,7 @@ import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,13 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
   /** What precedes the names, and the second words of names. */
   private static final Pattern FILLER =
       Pattern.compile("(?i)^.*:\\s|\\b(node|vertex|edge)([ ]id)?\\b");
+
+  private static final Pattern SORT_KEYS =
+      Pattern.compile("(?i)\\b(sort|order|group)(ed)? by\\b.*");
+
+  /** As in "Column 1: weight" and "1: weight, 2: source". */
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile("(?i)(?:^\\W*|[,;]\\s*|\\b(?:col|column|field)\\s*)([0-9])\\s*[:=]([^,;]+)");
 
   /**
    * Returns whether the row is 0, 1, 2 and so on, after the empty name of an index, above a row.
@@ -71,10 +79,23 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
 
   /** Throws if a title or a comment may name other columns than the default {@code roles}. */
   void refuseContradiction(List<ColumnRole> roles, ColumnResolver columns) {
-    for (HeadLine line : head.getLines().subList(0, firstRow.index())) {
+    List<HeadLine> lines = head.getLines().subList(0, firstRow.index());
+    int firstNumber =
+        lines.stream()
+                .anyMatch(
+                    line ->
+                        NUMBERED_NAME
+                            .matcher(line.text())
+                            .results()
+                            .anyMatch(match -> match.group(1).equals("0")))
+            ? 0
+            : 1;
+    for (HeadLine line : lines) {
+      HeadLine names = line.withText(SORT_KEYS.matcher(line.text()).replaceFirst(""));
       if (hasOtherSeparator(line)
-          || hasOtherName(line, roles, columns)
-          || namesOtherOrder(line, roles)) {
+          || hasOtherName(names, roles, columns)
+          || numbersOtherColumn(names, firstNumber, roles, columns)
+          || namesOtherOrder(names, roles)) {
         throw head.createError(
             line,
             "%s may be a header, but does not match the columns that the rows would have; write a header with one name for each field, or list the roles in the order of the columns, as in --columns %s"
@@ -104,10 +125,37 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
       HeadLine line, List<ColumnRole> roles, ColumnResolver columns) {
     return NameList.splitLine(line, roles.size()).stream()
         .filter(NameList::isDelimited)
+        .map(NameList::names)
         .anyMatch(
-            list ->
+            names ->
                 IntStream.range(0, roles.size())
-                    .anyMatch(i -> columns.contradictsRole(list.names().get(i), roles.get(i))));
+                    .filter(index -> !mentionsOtherColumn(names, index, roles))
+                    .anyMatch(
+                        index -> columns.contradictsRole(names.get(index), roles.get(index))));
+  }
+
+  /** In "src,dst,end_to_end_delay", the last name is no second target. */
+  private static boolean mentionsOtherColumn(
+      List<String> names, int index, List<ColumnRole> roles) {
+    ColumnRole role = NameList.findWordRole(names.get(index));
+    int otherIndex = roles.indexOf(role);
+    return role != ColumnNames.findRole(names.get(index))
+        && otherIndex >= 0
+        && otherIndex != index
+        && NameList.findWordRole(names.get(otherIndex)) == role;
+  }
+
+  private static boolean numbersOtherColumn(
+      HeadLine line, int firstNumber, List<ColumnRole> roles, ColumnResolver columns) {
+    return NUMBERED_NAME
+        .matcher(line.text())
+        .results()
+        .anyMatch(
+            match -> {
+              int index = Integer.parseInt(match.group(1)) - firstNumber;
+              return index < roles.size()
+                  && columns.contradictsRole(match.group(2).strip(), roles.get(index));
+            });
   }
 
   /** Among words, whose names may be anywhere, the order of two roles must contradict. */
@@ -122,7 +170,7 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
 
   private static boolean namesOtherOrder(String text, List<ColumnRole> roles) {
     List<String> words = removeEndpointQualifiers(NameList.listWords(text));
-    List<ColumnRole> named = ColumnNames.findRoles(words);
+    List<ColumnRole> named = words.stream().map(NameList::findWordRole).toList();
     if (!roles.contains(SOURCE)) {
       return roles.equals(List.of(EDGE_ID, WEIGHT))
           && Collections.indexOfSubList(named, roles.reversed()) >= 0;
@@ -148,7 +196,8 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
           roles.contains(WEIGHT)
               && !named.contains(WEIGHT)
               && named.size() == target + 2
-              && named.getLast() != ColumnRole.IGNORED;
+              && named.getLast() != ColumnRole.IGNORED
+              && !ColumnResolver.ENDPOINT_ROLES.contains(named.getLast());
       return target != roles.indexOf(TARGET) || endsWithOtherRole;
     }
     // Further words lead, as in "each line has source target weight".
@@ -156,20 +205,22 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
     return !hasDefaultOrder || target != source + 1 || (roles.size() > 2 && !hasWeightLast);
   }
 
-  /** Removes the word that the names of both endpoints share: "to_zone from_zone" is "to from". */
+  /** Removes the words that both endpoints' names share: "to zone from zone" is "to from". */
   private static List<String> removeEndpointQualifiers(List<String> words) {
-    for (List<String> parts : List.of(words, NameList.splitName(String.join(" ", words)))) {
-      for (int start = 0; start + 4 <= parts.size(); start++) {
-        for (int offset = 0; offset < 2; offset++) {
-          List<String> endpoints =
-              List.of(parts.get(start + offset), parts.get(start + offset + 2));
+    for (int length = 2; length <= 3; length++) {
+      for (int start = 0; start + 2 * length <= words.size(); start++) {
+        for (int offset = 0; offset < length; offset++) {
+          List<String> first = new ArrayList<>(words.subList(start, start + length));
+          List<String> second = new ArrayList<>(words.subList(start + length, start + 2 * length));
+          List<String> endpoints = List.of(first.remove(offset), second.remove(offset));
           // "from city to city" is a sentence.
-          boolean isProse = parts.equals(words) && endpoints.getFirst().equalsIgnoreCase("from");
-          if (!isProse
-              && ColumnResolver.recognizesEndpoints(endpoints)
-              && parts.get(start + 1 - offset).equalsIgnoreCase(parts.get(start + 3 - offset))) {
+          if (first.equals(second)
+              && !endpoints.getFirst().equalsIgnoreCase("from")
+              && ColumnResolver.recognizesEndpoints(endpoints)) {
             return Stream.of(
-                    parts.subList(0, start), endpoints, parts.subList(start + 4, parts.size()))
+                    words.subList(0, start),
+                    endpoints,
+                    words.subList(start + 2 * length, words.size()))
                 .flatMap(List::stream)
                 .toList();
           }

@@ -348,11 +348,17 @@ final class TableDetector {
         || leadingNumberCount >= sample.countValues();
   }
 
-  /** Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. */
+  /**
+   * Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. Names
+   * after a label may describe something else.
+   */
   private Optional<Row> findCommentedHeader(Row firstRow) {
     return findNamesAbove(
             firstRow,
-            list -> columns.recognizesComment(list.names(), list.separator(), firstRow.separator()))
+            list ->
+                list.label().isEmpty()
+                    && columns.recognizesComment(
+                        list.names(), list.separator(), firstRow.separator()))
         .map(list -> new Row(list.line(), firstRow.separator(), list.names()));
   }
 

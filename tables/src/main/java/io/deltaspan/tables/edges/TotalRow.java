@@ -24,6 +24,9 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   /** In a shorter file, an edge can equal the sum of the others by chance. */
   private static final int MIN_UNLABELLED_ROW_COUNT = 6;
 
+  /** From here on the ids suffice, since options and missing arcs change the weights' sum. */
+  private static final int MIN_UNWEIGHTED_ROW_COUNT = 9;
+
   /** A spreadsheet may print a sum with fewer digits. */
   private static final double WEIGHT_TOLERANCE = 0.01;
 
@@ -74,11 +77,28 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   }
 
   private static boolean mayEndWithSum(EndpointColumns endpoints, LongArrayList ids) {
-    long remainder = findInteger(endpoints, ids.topLong()).orElse(-1);
-    for (int row = ids.size() - 2; row >= 0 && remainder >= 0; row--) {
-      remainder -= findInteger(endpoints, ids.getLong(row)).orElse(Long.MAX_VALUE);
+    OptionalLong last = findInteger(endpoints, ids.topLong());
+    if (last.isEmpty()) {
+      return endsWithConcatenation(endpoints, ids);
     }
-    return remainder >= 0;
+    double limit = Math.abs((double) last.getAsLong());
+    double sum = 0;
+    // With ids of both signs, a partial sum may exceed the total.
+    for (int row = ids.size() - 2; row >= 0 && Math.abs(sum) <= 2 * limit; row--) {
+      OptionalLong id = findInteger(endpoints, ids.getLong(row));
+      sum += id.isPresent() ? (double) id.getAsLong() : Double.POSITIVE_INFINITY;
+    }
+    return Math.abs(sum) <= limit + ids.size() * Math.ulp(limit);
+  }
+
+  /** pandas sums text by joining it. */
+  private static boolean endsWithConcatenation(EndpointColumns endpoints, LongArrayList ids) {
+    String last = endpoints.formatId(ids.topLong());
+    StringBuilder joined = new StringBuilder();
+    for (int row = 0; row < ids.size() - 1 && joined.length() <= last.length(); row++) {
+      joined.append(endpoints.formatId(ids.getLong(row)));
+    }
+    return ids.size() > 2 && last.contentEquals(joined);
   }
 
   /** Returns whether the last row has half of the sums over the whole file. */
@@ -90,19 +110,24 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
       return matchesChange(sums, weightSum);
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
-    return hasLabel(endpoints)
-        ? matchesEndpoints(endpoints, sums)
-        : matchesWithoutLabel(endpoints, sums) && matchesWeights(weightSum);
+    return (hasLabel(endpoints) && matchesEndpoints(endpoints, sums))
+        || matchesWithoutLabel(endpoints, sums, weightSum);
   }
 
   /** Each id is a sum, or one is a sum and the other is text, which may be a label. */
-  private static boolean matchesWithoutLabel(EndpointColumns endpoints, long[] sums) {
+  private boolean matchesWithoutLabel(EndpointColumns endpoints, long[] sums, double weightSum) {
     List<LongArrayList> columns = listIdColumns(endpoints);
-    return IntStream.range(0, columns.size())
-        .allMatch(
-            index ->
-                findInteger(endpoints, columns.get(index).topLong()).stream()
-                    .allMatch(last -> last != 0 && sums[index] == 2 * last));
+    int sumCount = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      OptionalLong last = findInteger(endpoints, columns.get(index).topLong());
+      if (last.isPresent() && (last.getAsLong() == 0 || sums[index] != 2 * last.getAsLong())) {
+        return false;
+      }
+      sumCount += last.isPresent() || endsWithConcatenation(endpoints, columns.get(index)) ? 1 : 0;
+    }
+    long rowCount = sums[ROW_COUNT_INDEX];
+    return (sumCount == columns.size() && rowCount >= MIN_UNWEIGHTED_ROW_COUNT)
+        || (sumCount > 0 && rowCount >= MIN_UNLABELLED_ROW_COUNT && matchesWeights(weightSum));
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */

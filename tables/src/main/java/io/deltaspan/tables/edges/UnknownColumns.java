@@ -15,10 +15,12 @@ record UnknownColumns(Table table) {
 
   private static final Pattern NO_ARC = Pattern.compile("-[0-9.,]+|1000000([.,]0+)?");
 
-  /** The opposite direction in common languages, as in cost_retour. */
+  /**
+   * The opposite direction in common languages, as in cost_retour. Other encodings lose umlauts.
+   */
   private static final Pattern OPPOSITE =
       Pattern.compile(
-          "return|retour|(zu)?r(ü|ue?)ck(w(ä|ae)rts|weg|richtung)?|gegen(richtung)?|terug"
+          "return|retour|(zu)?r(ü|ue?)?ck(w(ä|ae)?rts|weg|richtung)?|gegen(richtung)?|terug"
               + "|vuelta|volta|ritorno|retorno|(in|re)vers[oa]");
 
   /** The longest addition to a name that is no word, as in b_cost and cost_21. */
@@ -55,14 +57,17 @@ record UnknownColumns(Table table) {
     String name = ColumnRole.normalizeName(table.getHeader().get(index));
     String weightName = ColumnRole.normalizeName(table.getHeader().get(weightIndex));
     List<String> values = readValues(index);
+    if (name.contains(weightName)
+        && OPPOSITE.matcher(name.replace(weightName, "")).matches()
+        && values.stream().anyMatch(NumberParser::isNumeric)) {
+      return true;
+    }
     if (values.isEmpty()
         || !values.stream().allMatch(value -> value.isEmpty() || NumberParser.isNumeric(value))) {
       return false;
     }
     boolean hasWeightName = weightName.length() > MAX_AFFIX_LENGTH && name.contains(weightName);
-    if ((hasWeightName && name.length() <= weightName.length() + MAX_AFFIX_LENGTH)
-        || (name.contains(weightName)
-            && OPPOSITE.matcher(name.replace(weightName, "")).matches())) {
+    if (hasWeightName && name.length() <= weightName.length() + MAX_AFFIX_LENGTH) {
       return true;
     }
     List<String> weights = readValues(weightIndex);
