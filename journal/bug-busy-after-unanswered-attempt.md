@@ -15,6 +15,4 @@
 **The same elsewhere.** Cancellations, drains, resumptions, rebuilds and server-side exports have no idempotency key, and still ended with `BUSY`. They now follow the rule:
 `FailoverTest.reportsUnknownOutcomeIfBusyFollowsUnansweredAction`, and the test of a cancellation in `test_blocked_calls.py`.
 
-**Open.** A call that has ended with `UNAVAILABLE` can take effect at any later time. A client that reaches no leader cannot withdraw its request. A deadline in the request would
-bound the delay, but only with agreeing clocks, and [a client's clock is not trusted](bug-prune-client-clock.md). Neither was built.
-`DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` is expected to fail.
+The unanswered attempt itself [now expires](bug-effect-after-unavailable.md) before the call ends.

@@ -37,7 +37,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
-| [A call takes effect after `UNAVAILABLE`](bug-busy-after-unanswered-attempt.md) | `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` | |
+| [An HTTP request without a deadline takes effect late](bug-effect-after-unavailable.md) | `DelayedRequestTest.deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` | Not the rebuild or the export |
 | [A one-source search waits for a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage` | A planted share |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |

@@ -108,7 +108,7 @@ def test_reports_unknown_outcome_if_duplicate_of_server_export_is_busy(server, m
     monkeypatch.setattr(connector, "_STALL_TIMEOUT_SECONDS", 0.5, raising=False)
     client = create_client(server, None, format_error(429, "BUSY"), busy_timeout=0)
     request = transport.create_post("/v1/jobs/j1/server-export?wait_millis=0", {})
-    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+    with pytest.raises(deltaspan.UnavailableError, match="may have taken effect"):
         call_with_timeout(lambda: client._transport.send_request(request))
 
 
@@ -152,13 +152,13 @@ def test_repeats_stalled_control_request(server, monkeypatch):
 
 def test_reports_unknown_outcome_if_busy_follows_unanswered_submission(server):
     client = create_client(server, b"", format_error(429, "BUSY"), busy_timeout=0)
-    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+    with pytest.raises(deltaspan.UnavailableError, match="may have taken effect"):
         client.submit_mst("roads")
 
 
 def test_reports_unknown_outcome_if_busy_follows_unanswered_cancellation(server):
     client = create_client(server, b"", format_error(429, "BUSY"), busy_timeout=0)
-    with pytest.raises(deltaspan.UnavailableError, match="may still take effect"):
+    with pytest.raises(deltaspan.UnavailableError, match="may have taken effect"):
         client.cancel_job("j1")
 
 

@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -111,6 +112,34 @@ def test_raises_persistent_error(server, status, code, error_class):
     with pytest.raises(error_class, match=f"scripted {code}") as raised:
         client.submit_mst("roads")
     assert raised.value.code == code
+
+
+class ClockHandler(ScriptedHandler):
+    """Reports the monotonic time as the leader's, and records the deadlines."""
+
+    def do_GET(self):
+        self.wfile.write(format_response(200, {"leader_time_millis": int(1000 * time.monotonic())}))
+
+    def do_DELETE(self):
+        self.server.deadlines.append(float(self.headers.get("Deltaspan-Deadline", "inf")) / 1000)
+        super().do_GET()
+
+
+@pytest.mark.parametrize("last_response", [b"", format_error(429, "BUSY")])
+def test_ends_change_only_after_its_unanswered_attempt_has_expired(server, last_response):
+    server.RequestHandlerClass, server.deadlines = ClockHandler, []
+    client = create_client(server, b"", last_response, retry_timeout=0.5, busy_timeout=0)
+    with pytest.raises(deltaspan.UnavailableError):
+        client.delete_job("j1")
+    assert server.deadlines[0 if last_response else -1] <= time.monotonic()
+
+
+def test_repeats_expired_attempt_with_more_time(server):
+    server.RequestHandlerClass, server.deadlines = ClockHandler, []
+    expiry = {"code": "UNAVAILABLE", "message": "Deltaspan-Deadline has passed: it is 1"}
+    responses = [format_response(503, expiry), format_response(200, {})]
+    create_client(server, *responses, retry_timeout=0).delete_job("j1")
+    assert server.deadlines[1] - server.deadlines[0] > 20
 
 
 def test_reports_missing_job_after_retry_with_one_request_id(server):

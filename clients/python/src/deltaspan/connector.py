@@ -69,6 +69,11 @@ class Request:
         return self.changes_catalog or bool(_ACTION_PATH.match(self.path))
 
     @property
+    def needs_deadline(self) -> bool:
+        """A server-side export is not in the catalog, so no leader could enforce its deadline."""
+        return self.has_side_effect and "/server-export?" not in self.path
+
+    @property
     def socket_timeout(self) -> float:
         """The longest silence of a live node, which is long only if it may read graph data."""
         is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
@@ -77,7 +82,7 @@ class Request:
     @property
     def stall_timeout(self) -> float:
         """The inactivity after which the request is duplicated."""
-        if self.has_side_effect and "/server-export?" not in self.path:
+        if self.needs_deadline:
             return math.inf  # Its socket timeout is short.
         is_upload = self.path.startswith("/v1/uploads")
         return _TRANSFER_STALL_TIMEOUT_SECONDS if is_upload else _STALL_TIMEOUT_SECONDS
@@ -112,6 +117,7 @@ class StallDetector:
 
 class _Health(Model):
     request_active: bool = True
+    leader_time_millis: int | None = None
 
 
 class NodeConnector:
@@ -214,11 +220,18 @@ class NodeConnector:
     def _probe_request(self, address: str, request: Request, timeout: float) -> bool:
         """Return whether ``request`` is active, which it is unless the node denies it."""
         path = f"/v1/health?request_id={request.headers[REQUEST_ID_HEADER]}"
+        return self._fetch_health(address, path, timeout).request_active
+
+    def fetch_leader_millis(self, address: str, timeout: float) -> int | None:
+        """Return the node's estimate of the leader's time, which an earlier release lacks."""
+        return self._fetch_health(address, "/v1/health", timeout).leader_time_millis
+
+    def _fetch_health(self, address: str, path: str, timeout: float) -> _Health:
         body = self._send(address, Request("GET", path), timeout).data
         try:
-            return _Health.model_validate_json(body).request_active
+            return _Health.model_validate_json(body)
         except ValidationError:  # A proxy may answer the probe itself.
-            return True
+            return _Health()
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
         response = self._get_pools().urlopen(

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import math
 import random
 import ssl
 import time
@@ -35,6 +36,10 @@ _SUSPICION_SECONDS = 20
 _MIN_PROBE_SECONDS = 2
 _MAX_PROBE_SECONDS = 10
 _MAX_BACKOFF_SECONDS = 0.5
+_MIN_LIFETIME_SECONDS = 2
+_EXTENDED_LIFETIME_SECONDS = 30
+_MAX_LIFETIME_SECONDS = 60
+_DEADLINE_HEADER = "Deltaspan-Deadline"
 _TLS_ALERT_PREFIX = "\x15\x03"
 _CHANGED_STREAM_MESSAGE = (
     "a repeated export differs from the bytes received before, as after an upgrade; export again"
@@ -73,6 +78,31 @@ class _Attempts:
     addresses_in_round: set[str] = field(default_factory=set)
     may_have_executed: bool = False
     node_error: str | None = None
+    min_lifetime: float = _MIN_LIFETIME_SECONDS
+    latest_expiry_time: float = -math.inf
+    failed_expiry_time: float = -math.inf
+
+    def add_deadline(self, request: Request, leader_millis: int, retry_timeout: float) -> Request:
+        """Make the leader refuse the attempt once the call may have ended."""
+        now = time.monotonic()
+        elapsed = 0 if self.first_failure_time is None else now - self.first_failure_time
+        lifetime = min(max(retry_timeout - elapsed, self.min_lifetime), _MAX_LIFETIME_SECONDS)
+        self.latest_expiry_time = now + lifetime
+        deadline = str(leader_millis + int(1000 * lifetime))
+        return replace(request, headers={**request.headers, _DEADLINE_HEADER: deadline})
+
+    def extend_lifetime(self, error: ErrorResponse) -> bool:
+        """Return whether ``error`` is the first expiry, after which attempts get more time."""
+        is_expiry = error.message.startswith(f"{_DEADLINE_HEADER} has passed")
+        if not is_expiry or self.min_lifetime == _EXTENDED_LIFETIME_SECONDS:
+            return False
+        self.min_lifetime = _EXTENDED_LIFETIME_SECONDS
+        return True
+
+    @property
+    def pending_seconds(self) -> float:
+        """For how long a failed attempt, which may wait in a paused node, can still take effect."""
+        return max(0, self.failed_expiry_time - time.monotonic())
 
     def add_request_id(self, request: Request) -> Request:
         return replace(request, headers={**request.headers, REQUEST_ID_HEADER: self.request_id})
@@ -156,7 +186,7 @@ class Transport:
                 raise DeadlineExceededError(attempts.node_error or "no node answered in time")
             address = self._select_address(attempts, preferred, rotation)
             try:
-                response = self._connector.send_attempt(address, request, attempts.probe_timeout)
+                response = self._send_attempt(address, request, attempts)
                 error = None if response.status < 300 else _read_error(response)
             except HTTPError as network_error:
                 self._record_network_failure(attempts, address, network_error)
@@ -171,9 +201,19 @@ class Transport:
             elif error.code == "UNAVAILABLE":
                 attempts.may_have_executed = True
                 attempts.node_error = f"the cluster is unavailable: {error.message}"
-                self._record_failure(attempts, address, attempts.node_error)
+                if not attempts.extend_lifetime(error):
+                    self._record_failure(attempts, address, attempts.node_error)
             else:
                 raise create_error(error.code, error.message)
+
+    def _send_attempt(
+        self, address: str, request: Request, attempts: _Attempts
+    ) -> BaseHTTPResponse:
+        if request.needs_deadline:
+            leader_millis = self._connector.fetch_leader_millis(address, attempts.probe_timeout)
+            if leader_millis is not None:
+                request = attempts.add_deadline(request, leader_millis, self._retry_timeout)
+        return self._connector.send_attempt(address, request, attempts.probe_timeout)
 
     def _select_address(self, attempts: _Attempts, preferred: Sequence[str], rotation: int) -> str:
         suspicion_start = time.monotonic() - _SUSPICION_SECONDS
@@ -212,7 +252,9 @@ class Transport:
         attempts.addresses_in_round.add(address)
         if attempts.first_failure_time is None:
             attempts.first_failure_time = now
+        attempts.failed_expiry_time = max(attempts.failed_expiry_time, attempts.latest_expiry_time)
         if now - attempts.first_failure_time >= self._retry_timeout:
+            time.sleep(attempts.pending_seconds)
             raise UnavailableError(attempts.node_error or message) from None
 
     def _wait_while_busy(
@@ -223,11 +265,13 @@ class Transport:
             attempts.first_busy_time = now
             if "Idempotency-Key" in request.headers and self._busy_timeout > 0:
                 logger.warning("%s; retrying for up to %g s", message, self._busy_timeout)
-        remaining_seconds = attempts.first_busy_time + self._busy_timeout - now
+        remaining_seconds = max(
+            attempts.first_busy_time + self._busy_timeout - now, attempts.pending_seconds
+        )
         if remaining_seconds <= 0:
             if request.has_side_effect and attempts.may_have_executed:
                 raise UnavailableError(
-                    "an earlier attempt got no answer and may still take effect; the last one was"
+                    "an earlier attempt got no answer and may have taken effect; the last one was"
                     f" refused: {message}"
                 )
             raise BusyError(message)

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestActive whether the node is receiving or executing the request with the query's
  *     {@code request_id}; absent without that parameter
+ * @param leaderTimeMillis the node's estimate of the leader's time since the Unix epoch, from which
+ *     a client computes its {@code Deltaspan-Deadline}
  */
-public record Health(String status, @Nullable Boolean requestActive) {
-  public static final Health OK = new Health("ok", null);
+public record Health(
+    String status, @Nullable Boolean requestActive, @Nullable Long leaderTimeMillis) {
+  public static final Health OK = new Health("ok", null, null);
 }

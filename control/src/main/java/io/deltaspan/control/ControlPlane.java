@@ -26,11 +26,21 @@ import org.jspecify.annotations.Nullable;
  * time across a fail-over, and then fail with {@code UNAVAILABLE}.
  */
 public interface ControlPlane {
+  long NO_DEADLINE = Long.MAX_VALUE;
+
   /**
    * Returns a view for one change that several nodes may attempt under {@code requestId}. The first
    * outcome is final: later attempts change nothing.
    */
   ControlPlane bindRequest(String requestId);
+
+  /**
+   * Returns a view whose changes the leader refuses once its clock reaches {@code deadlineMillis}.
+   */
+  ControlPlane bindDeadline(long deadlineMillis);
+
+  /** Returns the leader's time according to its latest probe, without a call; it may lag. */
+  long estimateLeaderMillis();
 
   /**
    * Makes {@code refusal} the outcome of {@code requestId} unless it has one. Returns only if an

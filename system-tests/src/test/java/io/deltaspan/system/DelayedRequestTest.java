@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.Token;
 import io.deltaspan.client.DeltaspanClient;
@@ -58,13 +59,46 @@ class DelayedRequestTest {
   }
 
   @Test
-  @ExpectedFailure("the status of the snapshot")
   void deletionHasNoEffectAfterItsCallHasEndedAsUnavailable() throws Exception {
     loadSnapshot(5);
     proxy.delayRequest("DELETE");
     DeltaspanClient client = proxy.createClient(Duration.ofNanos(-1));
     assertThatThrownBy(() -> client.deleteSnapshot(name)).hasMessageContaining("unavailable");
     assertThat(exportEdges(name)).endsWith("0,1,2,5");
+    proxy.sendDelayedRequest();
+    assertThat(cluster.run("snapshot", "show", name).exitCode())
+        .as("the status of the snapshot")
+        .isZero();
+  }
+
+  @Test
+  void submissionHasNoEffectAfterItsCallHasEndedAsUnavailable() throws Exception {
+    loadSnapshot(5);
+    proxy.delayRequest("POST /v1/jobs/mst");
+    DeltaspanClient client = proxy.createClient(Duration.ofNanos(-1));
+    assertThatThrownBy(() -> client.submitMst(new MstRequest(name)))
+        .hasMessageContaining("unavailable");
+    proxy.sendDelayedRequest();
+    assertThat(listJobKinds()).containsExactly("load", "index");
+  }
+
+  @Test
+  void repeatsAnExpiredAttemptWithoutARetryTimeout() {
+    loadSnapshot(5);
+    proxy.runBeforeRequest(
+        "DELETE",
+        () ->
+            new CompletableFuture<>().completeOnTimeout(true, 2100, TimeUnit.MILLISECONDS).join());
+    proxy.createClient(Duration.ofNanos(-1)).deleteSnapshot(name);
+    cluster.run("snapshot", "show", name).requireFailure(2, "does not exist");
+  }
+
+  @Test
+  @ExpectedFailure("the status of the snapshot")
+  void deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded() throws Exception {
+    loadSnapshot(5);
+    proxy.delayRequest("DELETE");
+    assertThat(proxy.sendPlainRequest("DELETE", "/v1/snapshots/" + name)).isEqualTo(503);
     proxy.sendDelayedRequest();
     assertThat(cluster.run("snapshot", "show", name).exitCode())
         .as("the status of the snapshot")

@@ -60,6 +60,17 @@ final class InterceptingProxy implements AutoCloseable {
     return new DeltaspanClient(ClientConfig.read(configFile), retryTimeout);
   }
 
+  /** Sends a request whose only header is the token, and returns the status of its response. */
+  int sendPlainRequest(String method, String path) throws IOException, InterruptedException {
+    ClientConfig config = ClientConfig.read(configFile);
+    return sendRequest(
+            HttpRequest.newBuilder(URI.create("http://" + config.addresses().getFirst() + path))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .header("Authorization", "Bearer " + config.token())
+                .build())
+        .statusCode();
+  }
+
   /** Holds the next matching request back, as a paused node would. */
   void delayRequest(String pattern) {
     delayedRequest = null;

@@ -70,6 +70,13 @@ final class FailedAttempts {
     return nowNanos - firstFailureNanos > duration.toNanos();
   }
 
+  /** Returns the least time until {@link #hasLasted} is true for {@code duration}. */
+  Duration getRemainingTime(Duration duration) {
+    return firstFailureNanos == null
+        ? duration
+        : duration.minusNanos(System.nanoTime() - firstFailureNanos);
+  }
+
   /** Returns true only on the first call. */
   boolean markReported() {
     boolean isFirst = !isReported;
@@ -77,12 +84,12 @@ final class FailedAttempts {
     return isFirst;
   }
 
-  /** {@code BUSY} says that nothing was accepted, but does not stop a delayed earlier attempt. */
+  /** {@code BUSY} says that nothing was accepted, but an earlier attempt may have been. */
   DeltaspanException describeBusyChange(DeltaspanException refusal) {
     return mayHaveExecuted
         ? new DeltaspanException(
             ErrorCode.UNAVAILABLE,
-            "an earlier attempt got no answer and may still take effect; the last one was refused: "
+            "an earlier attempt got no answer and may have taken effect; the last one was refused: "
                 + refusal.getMessage())
         : refusal;
   }

@@ -69,6 +69,7 @@ final class FailoverTransport {
   private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
       throws InterruptedException {
     FailedAttempts attempts = new FailedAttempts();
+    AttemptDeadlines deadlines = new AttemptDeadlines();
     String requestId = UUID.randomUUID().toString();
     rounds:
     for (int round = 0; ; round++) {
@@ -77,13 +78,25 @@ final class FailoverTransport {
       for (String address :
           orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
         try {
-          T response = connector.sendAttempt(address, call, requestId, probeTimeout);
+          Long leaderMillis =
+              call.needsDeadline() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
+          Long deadlineMillis =
+              leaderMillis == null
+                  ? null
+                  : deadlines.createDeadline(leaderMillis, attempts.getRemainingTime(retryTimeout));
+          T response =
+              connector.sendAttempt(address, call, requestId, deadlineMillis, probeTimeout);
           hasReachedCluster = true;
           failureNanosByAddress.remove(address);
           return response;
         } catch (DeltaspanException failure) {
           hasReachedCluster = true;
-          if (failure.getCode() == ErrorCode.BUSY && attempts.recordBusy(call.getBusyTimeout())) {
+          if (deadlines.extendLifetime(failure)) {
+            continue rounds;
+          }
+          if (failure.getCode() == ErrorCode.BUSY
+              && (attempts.recordBusy(call.getBusyTimeout())
+                  || deadlines.getPendingTime().isPositive())) {
             waitWhileBusy(failure, attempts.getBusyCount());
             continue rounds;
           }
@@ -98,7 +111,9 @@ final class FailoverTransport {
           attempts.recordNetworkError(address, failure);
         }
         failureNanosByAddress.put(address, System.nanoTime());
+        deadlines.recordFailure();
         if (attempts.hasLasted(retryTimeout)) {
+          Thread.sleep(deadlines.getPendingTime());
           throw attempts.describeOutage();
         }
       }

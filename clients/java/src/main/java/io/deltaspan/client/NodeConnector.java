@@ -1,6 +1,8 @@
 package io.deltaspan.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -74,10 +76,16 @@ final class NodeConnector {
   }
 
   /** Returns the response, or throws the node's error as a {@link DeltaspanException}. */
-  <T> T sendAttempt(String address, HttpCall<T> call, String requestId, Duration probeTimeout)
+  <T> T sendAttempt(
+      String address,
+      HttpCall<T> call,
+      String requestId,
+      @Nullable Long deadlineMillis,
+      Duration probeTimeout)
       throws IOException, InterruptedException {
     StallDetector detector = new StallDetector(call.getStallTimeout());
-    Callable<T> sender = () -> exchange(address, call, requestId, probeTimeout, detector);
+    Callable<T> sender =
+        () -> exchange(address, call, requestId, deadlineMillis, probeTimeout, detector);
     CompletionService<T> completions =
         new ExecutorCompletionService<>(selectThreadBuilder(call)::start);
     List<Future<T>> exchanges = new ArrayList<>();
@@ -132,10 +140,9 @@ final class NodeConnector {
   private boolean probeNode(
       String address, String requestId, Duration timeout, StallDetector detector) {
     try {
-      HttpURLConnection connection =
-          openConnection(address, "/v1/health?request_id=" + requestId, timeout, timeout);
-      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK
-          || readRequestActive(connection)) {
+      if (fetchHealth(address, "?request_id=" + requestId, timeout)
+          .path("request_active")
+          .asBoolean(true)) {
         detector.recordActivity();
       }
       return true;
@@ -144,12 +151,23 @@ final class NodeConnector {
     }
   }
 
-  private static boolean readRequestActive(HttpURLConnection probe) throws IOException {
-    try (InputStream input = probe.getInputStream()) {
-      return Json.MAPPER.readTree(input.readAllBytes()).path("request_active").asBoolean(true);
+  /** Returns the node's estimate of the leader's time, which an earlier release lacks. */
+  @Nullable Long fetchLeaderMillis(String address, Duration timeout) throws IOException {
+    JsonNode time = fetchHealth(address, "", timeout).path("leader_time_millis");
+    return time.isIntegralNumber() ? time.asLong() : null;
+  }
+
+  /** Returns no fields if a proxy answers the request itself. */
+  private JsonNode fetchHealth(String address, String query, Duration timeout) throws IOException {
+    HttpURLConnection connection = openConnection(address, "/v1/health" + query, timeout, timeout);
+    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+      connection.disconnect();
+      return MissingNode.getInstance();
+    }
+    try (InputStream input = connection.getInputStream()) {
+      return Json.MAPPER.readTree(input.readAllBytes());
     } catch (JsonProcessingException _) {
-      // A proxy may answer the probe itself.
-      return true;
+      return MissingNode.getInstance();
     }
   }
 
@@ -179,6 +197,7 @@ final class NodeConnector {
       String address,
       HttpCall<T> call,
       String requestId,
+      @Nullable Long deadlineMillis,
       Duration connectTimeout,
       StallDetector detector)
       throws IOException {
@@ -188,6 +207,9 @@ final class NodeConnector {
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setRequestProperty("Deltaspan-User", userName);
     connection.setRequestProperty("Deltaspan-Request-Id", requestId);
+    if (deadlineMillis != null) {
+      connection.setRequestProperty("Deltaspan-Deadline", deadlineMillis.toString());
+    }
     if (call.idempotencyKey() != null) {
       connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
     }
@@ -209,7 +231,7 @@ final class NodeConnector {
     int status = readStatus(connection);
     if (isStreamingMode && status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       // Streaming mode discards the body of this status, so a read fetches the node's message.
-      exchange(address, IDENTITY_CALL, requestId, connectTimeout, detector);
+      exchange(address, IDENTITY_CALL, requestId, null, connectTimeout, detector);
     }
     if (status / 100 != 2) {
       throw readError(connection, status);

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -227,6 +228,12 @@ class FailoverTest {
       Thread.startVirtualThread(
           new FutureTask<>(
               () -> {
+                try (Socket health = dying.accept()) {
+                  var _ = health.getInputStream().read(new byte[4096]);
+                  health
+                      .getOutputStream()
+                      .write("HTTP/1.0 200 OK\r\n\r\n{}".getBytes(StandardCharsets.US_ASCII));
+                }
                 try (Socket socket = dying.accept()) {
                   isDeleted.set(socket.getInputStream().read() == 'D');
                   dying.close();

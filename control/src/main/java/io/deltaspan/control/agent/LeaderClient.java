@@ -2,6 +2,7 @@ package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
@@ -39,6 +40,9 @@ public final class LeaderClient {
   /** Why a voter said that it cannot recover, since the latest message from a leader. */
   private volatile String refusalSuffix = "";
 
+  /** The leader's time minus the monotonic time. Before the first probe, the local time counts. */
+  private volatile long clockOffsetMillis = System.currentTimeMillis() - getMonotonicMillis();
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -74,12 +78,21 @@ public final class LeaderClient {
     return !refusalSuffix.isEmpty();
   }
 
+  long estimateLeaderMillis() {
+    return getMonotonicMillis() + clockOffsetMillis;
+  }
+
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   /** Records a message from the leader of {@code term}; returns false if a later one is known. */
-  synchronized boolean recordLeader(long term, String address) {
+  synchronized boolean recordLeader(long term, String address, long timeMillis) {
     if (term < leaderTerm) {
       return false;
     }
     leaderTerm = term;
+    clockOffsetMillis = timeMillis - getMonotonicMillis();
     refusalSuffix = "";
     probedAtNanos = System.nanoTime();
     setLeaderAddress(address);
@@ -118,6 +131,7 @@ public final class LeaderClient {
               Duration.ofNanos(Math.min(tryTimeout.toNanos(), deadlineNanos - System.nanoTime())));
         } catch (DeltaspanException failure) {
           if (failure.getCode() != ErrorCode.UNAVAILABLE
+              || ExpiredDeadline.matchesFailure(failure)
               || Thread.currentThread().isInterrupted()) {
             throw failure;
           }

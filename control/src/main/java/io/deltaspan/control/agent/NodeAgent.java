@@ -160,7 +160,8 @@ public final class NodeAgent {
           ErrorCode.CONFLICT,
           "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
     }
-    if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress())) {
+    if (!leader.recordLeader(
+        probe.fence().epoch().term(), probe.leaderAddress(), probe.timeMillis())) {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
     }
     probedAtNanos = System.nanoTime();

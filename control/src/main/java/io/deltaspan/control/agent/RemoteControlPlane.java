@@ -44,6 +44,7 @@ public final class RemoteControlPlane implements ControlPlane {
   private final LeaderClient leader;
   private final DetailsReader details;
   private final Supplier<String> requestIds;
+  private final long deadlineMillis;
 
   public RemoteControlPlane(LeaderClient leader, BlobClient blobs) {
     this(
@@ -51,19 +52,34 @@ public final class RemoteControlPlane implements ControlPlane {
         new DetailsReader(
             (id, length, holders) -> blobs.readRange(id, 0, length, holders),
             Runtime.getRuntime().maxMemory()),
-        () -> UUID.randomUUID().toString());
+        () -> UUID.randomUUID().toString(),
+        NO_DEADLINE);
   }
 
   private RemoteControlPlane(
-      LeaderClient leader, DetailsReader details, Supplier<String> requestIds) {
+      LeaderClient leader,
+      DetailsReader details,
+      Supplier<String> requestIds,
+      long deadlineMillis) {
     this.leader = leader;
     this.details = details;
     this.requestIds = requestIds;
+    this.deadlineMillis = deadlineMillis;
   }
 
   @Override
   public ControlPlane bindRequest(String requestId) {
-    return new RemoteControlPlane(leader, details, () -> requestId);
+    return new RemoteControlPlane(leader, details, () -> requestId, deadlineMillis);
+  }
+
+  @Override
+  public ControlPlane bindDeadline(long newDeadlineMillis) {
+    return new RemoteControlPlane(leader, details, requestIds, newDeadlineMillis);
+  }
+
+  @Override
+  public long estimateLeaderMillis() {
+    return leader.estimateLeaderMillis();
   }
 
   @Override
@@ -102,7 +118,9 @@ public final class RemoteControlPlane implements ControlPlane {
     if (LeaderProtocol.SpecReservation.isNeeded(spec.sizeBytes())) {
       leader.callLeader(LeaderProtocol.RESERVE_SPEC, spec);
     }
-    LeaderProtocol.Submission submission = leader.callLeader(LeaderProtocol.SUBMIT_JOB, request);
+    LeaderProtocol.Submission submission =
+        leader.callLeader(
+            LeaderProtocol.SUBMIT_JOB, new LeaderProtocol.TimedRequest(request, deadlineMillis));
     if (submission.refusal() != null) {
       throw submission.refusal().toException();
     }
@@ -280,6 +298,7 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   private JsonNode commitCommand(Command command) {
-    return leader.callLeader(LeaderProtocol.COMMIT_COMMAND, command);
+    return leader.callLeader(
+        LeaderProtocol.COMMIT_COMMAND, new LeaderProtocol.TimedCommand(command, deadlineMillis));
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
@@ -100,7 +101,8 @@ final class Leader implements AutoCloseable {
               if (awaitResumption()) {
                 scheduler.start();
                 detailMover.start();
-                new IndexRetrier(context, this::submitJob).start();
+                new IndexRetrier(context, request -> submitJob(request, ControlPlane.NO_DEADLINE))
+                    .start();
               }
             });
   }
@@ -143,15 +145,15 @@ final class Leader implements AutoCloseable {
     return true;
   }
 
-  LeaderProtocol.Submission submitJob(JobRequest request) {
+  LeaderProtocol.Submission submitJob(JobRequest request, long deadlineMillis) {
     try {
-      return admitJob(request);
+      return admitJob(request, deadlineMillis);
     } finally {
       specs.releaseBytes(request);
     }
   }
 
-  private LeaderProtocol.Submission admitJob(JobRequest request) {
+  private LeaderProtocol.Submission admitJob(JobRequest request, long deadlineMillis) {
     awaitReady();
     LeaderProtocol.Submission answer = answerWithoutCommit(request);
     if (answer != null) {
@@ -168,7 +170,8 @@ final class Leader implements AutoCloseable {
               request,
               () ->
                   Json.fromTree(
-                      context.commitCommand(new Command.SubmitJob(request)), JobStatus.class)),
+                      context.commitCommand(new Command.SubmitJob(request), deadlineMillis),
+                      JobStatus.class)),
           null);
     } catch (DeltaspanException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LOST) {
@@ -190,12 +193,12 @@ final class Leader implements AutoCloseable {
     return uploads.releaseChunk(chunkId);
   }
 
-  JsonNode commitCommand(Command command) {
+  JsonNode commitCommand(Command command, long deadlineMillis) {
     if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
       awaitReady();
       Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
     }
-    return context.commitCommand(command);
+    return context.commitCommand(command, deadlineMillis);
   }
 
   LeaderProtocol.JobReply awaitJob(LeaderProtocol.JobQuery query) {

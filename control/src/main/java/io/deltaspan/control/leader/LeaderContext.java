@@ -3,6 +3,7 @@ package io.deltaspan.control.leader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
@@ -64,6 +65,13 @@ record LeaderContext(
     } finally {
       commitTimedOut.complete(false);
     }
+  }
+
+  /** Commits a client's {@code command}, unless its call may have ended. */
+  JsonNode commitCommand(Command command, long deadlineMillis) {
+    checkLeading();
+    ExpiredDeadline.checkDeadline(deadlineMillis);
+    return commitCommand(command);
   }
 
   /** Makes the reads that follow linearizable. */

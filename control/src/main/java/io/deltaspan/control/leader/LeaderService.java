@@ -65,8 +65,12 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     log = startedLog;
     endpoint.register(LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command));
     endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
-    endpoint.register(LeaderProtocol.SUBMIT_JOB, request -> getLeader().submitJob(request));
-    endpoint.register(LeaderProtocol.COMMIT_COMMAND, command -> getLeader().commitCommand(command));
+    endpoint.register(
+        LeaderProtocol.SUBMIT_JOB,
+        timed -> getLeader().submitJob(timed.request(), timed.deadlineMillis()));
+    endpoint.register(
+        LeaderProtocol.COMMIT_COMMAND,
+        timed -> getLeader().commitCommand(timed.command(), timed.deadlineMillis()));
     endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
 
     endpoint.register(

@@ -415,7 +415,8 @@ final class Membership {
             peer.entry.registration().incarnation(),
             fences.getFence(),
             tombstoneCount,
-            directory);
+            directory,
+            System.currentTimeMillis());
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
     peer.probing = true;
     peer.sentProbeNanos = clockNanos;

@@ -23,6 +23,12 @@ public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
   public record Enrollment(String clusterId, int nodeId) {}
 
+  /** A submission that the leader does not append to its log from {@code deadlineMillis} on. */
+  public record TimedRequest(JobRequest request, long deadlineMillis) {}
+
+  /** A command that the leader does not append to its log from {@code deadlineMillis} on. */
+  public record TimedCommand(Command command, long deadlineMillis) {}
+
   /** A job, or a refusal. A refusal is a value so that it is not retried, whatever its code. */
   public record Submission(@Nullable JobStatus job, JobRecord.@Nullable Failure refusal) {}
 
@@ -58,12 +64,12 @@ public final class LeaderProtocol {
       RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
   public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
       RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);
-  public static final RpcMethod<JobRequest, Submission> SUBMIT_JOB =
-      RpcMethod.forJson("control.submit_job", JobRequest.class, Submission.class);
+  public static final RpcMethod<TimedRequest, Submission> SUBMIT_JOB =
+      RpcMethod.forJson("control.submit_job", TimedRequest.class, Submission.class);
 
   /** Commits a cancel, a delete, a drain or a change of tokens. */
-  public static final RpcMethod<Command, JsonNode> COMMIT_COMMAND =
-      RpcMethod.forJson("control.commit_command", Command.class, JsonNode.class);
+  public static final RpcMethod<TimedCommand, JsonNode> COMMIT_COMMAND =
+      RpcMethod.forJson("control.commit_command", TimedCommand.class, JsonNode.class);
 
   /** Returns the key's job, or none. */
   public static final RpcMethod<KeyQuery, JobStatus[]> FIND_SUBMISSION =

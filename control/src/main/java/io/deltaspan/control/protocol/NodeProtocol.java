@@ -51,6 +51,7 @@ public final class NodeProtocol {
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
+   * @param timeMillis the leader's time
    */
   public record Probe(
       String clusterId,
@@ -58,7 +59,8 @@ public final class NodeProtocol {
       String incarnation,
       Fence fence,
       long tombstoneCount,
-      Directory directory) {}
+      Directory directory,
+      long timeMillis) {}
 
   /**
    * A node's answer to a probe.

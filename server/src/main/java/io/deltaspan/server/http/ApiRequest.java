@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ApiRequest implements AutoCloseable {
   static final String REQUEST_ID_HEADER = "Deltaspan-Request-Id";
 
+  static final String DEADLINE_HEADER = "Deltaspan-Deadline";
   private static final int REQUEST_ID_BYTES = 16;
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_HEADER_LENGTH = 200;
@@ -180,7 +181,15 @@ final class ApiRequest implements AutoCloseable {
 
   /** Returns the query parameter {@code name}, the id that the request's target must have. */
   @Nullable Long findId(String name) {
-    String text = findQueryParameter(name).orElse(null);
+    return parseLong(name, findQueryParameter(name).orElse(null));
+  }
+
+  /** Returns the time on the leader's clock from which this attempt must change nothing. */
+  @Nullable Long findDeadlineMillis() {
+    return parseLong(DEADLINE_HEADER, exchange.getHead().headers().get(DEADLINE_HEADER));
+  }
+
+  private static @Nullable Long parseLong(String name, @Nullable String text) {
     if (text != null && !text.matches("\\d{1,18}")) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,

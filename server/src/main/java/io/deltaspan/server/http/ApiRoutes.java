@@ -46,7 +46,7 @@ public record ApiRoutes(
   static final int MAX_LISTING_COUNT = 4;
 
   private interface Submission<T> {
-    JobRecord submitJob(Caller caller, T request);
+    JobRecord submitJob(JobSubmitter submitter, Caller caller, T request);
   }
 
   public List<Route> listRoutes() {
@@ -90,17 +90,17 @@ public record ApiRoutes(
                 .serveAction(this::releaseUpload),
             declareSubmission("Load", "Loads files as a snapshot.")
                 .serveJson(
-                    LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitLoad)),
+                    LoadRequest.class, BodyLimit.FILES, createHandler(JobSubmitter::submitLoad)),
             declareSubmission(
                     "Derive",
                     "Derives a snapshot from a base and files of changes. The job has the kind load.")
                 .serveJson(
-                    LoadRequest.class, BodyLimit.FILES, createHandler(submitter::submitDerive)),
+                    LoadRequest.class, BodyLimit.FILES, createHandler(JobSubmitter::submitDerive)),
             declareSubmission("Generate", "Generates a snapshot.")
                 .serveJson(
                     GenerateRequest.class,
                     BodyLimit.SMALL,
-                    createHandler(submitter::submitGenerate)),
+                    createHandler(JobSubmitter::submitGenerate)),
             declareSubmission(
                     "Sssp", "[snapshot_id]", "Computes all distances from 1 to 20000 sources.")
                 .serveJson(SsspRequest.class, BodyLimit.SOURCES, this::submitSssp),
@@ -108,7 +108,9 @@ public record ApiRoutes(
                 .serveJson(MstRequest.class, BodyLimit.SMALL, this::submitMst),
             declareSubmission("Verify", "Checks a result by certificate.")
                 .serveJson(
-                    VerifyRequest.class, BodyLimit.SOURCES, createHandler(submitter::submitVerify)),
+                    VerifyRequest.class,
+                    BodyLimit.SOURCES,
+                    createHandler(JobSubmitter::submitVerify)),
             declare(
                     READER,
                     "GET /v1/jobs?[state]&[kind]&[snapshot]&[user]&[search]&[after]&[before]&[limit]",
@@ -195,7 +197,9 @@ public record ApiRoutes(
                     "Builds a snapshot's index again, or returns the build that is under way. For its owner or an administrator.")
                 .withResponse(Job.class)
                 .withIdempotencyKey()
-                .serve(request -> mutations.runIdempotent(request, _ -> reindexSnapshot(request))),
+                .serve(
+                    request ->
+                        mutations.runIdempotent(request, bound -> reindexSnapshot(bound, request))),
             declare(
                     ANALYST,
                     "DELETE /v1/snapshots/{name}?[snapshot_id]",
@@ -233,22 +237,26 @@ public record ApiRoutes(
   }
 
   private Object submitSssp(ApiRequest request, SsspRequest body) throws IOException {
-    return createHandler(submitter::submitSssp)
+    return createHandler(JobSubmitter::submitSssp)
         .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
   }
 
   private Object submitMst(ApiRequest request, MstRequest body) throws IOException {
-    return createHandler(submitter::submitMst)
+    return createHandler(JobSubmitter::submitMst)
         .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
   }
 
-  private Job reindexSnapshot(ApiRequest request) {
+  private Job reindexSnapshot(ControlPlane control, ApiRequest request) {
     return JobViews.describeJob(
-        submitter.submitReindex(
-            request.getCaller(),
-            new ReindexRequest(
-                request.getPathParameter(), request.findId("snapshot_id"), request.findPriority()),
-            snapshot -> checkOwner(request, snapshot)));
+        submitter
+            .withControl(control)
+            .submitReindex(
+                request.getCaller(),
+                new ReindexRequest(
+                    request.getPathParameter(),
+                    request.findId("snapshot_id"),
+                    request.findPriority()),
+                snapshot -> checkOwner(request, snapshot)));
   }
 
   /** The command has the id of the snapshot whose owner was checked. */
@@ -280,7 +288,10 @@ public record ApiRoutes(
     MutationRunner mutations = new MutationRunner(node.getControlPlane());
     return (request, body) ->
         mutations.runSubmission(
-            request, () -> JobViews.describeJob(submission.submitJob(request.getCaller(), body)));
+            request,
+            bound ->
+                JobViews.describeJob(
+                    submission.submitJob(submitter.withControl(bound), request.getCaller(), body)));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {

@@ -35,12 +35,12 @@ record MutationRunner(ControlPlane control) {
    * Runs a submission. The request that created a job gets it as queued in every attempt, so a
    * failed, cancelled or deleted job in a response is always that of an earlier request.
    */
-  Job runSubmission(ApiRequest request, Supplier<Job> submission) {
+  Job runSubmission(ApiRequest request, Function<ControlPlane, Job> submission) {
     return runIdempotent(
         request,
-        _ -> {
+        bound -> {
           try {
-            Job job = submission.get();
+            Job job = submission.apply(bound);
             return job.hasFinished() && !job.state().equals("complete") && hasOutcome(request)
                 ? JobViews.describeAsQueued(job)
                 : job;
@@ -79,6 +79,8 @@ record MutationRunner(ControlPlane control) {
 
   private ControlPlane bindControl(ApiRequest request) {
     String requestId = request.findRequestId();
-    return requestId == null ? control : control.bindRequest(requestId);
+    Long deadlineMillis = request.findDeadlineMillis();
+    ControlPlane bound = requestId == null ? control : control.bindRequest(requestId);
+    return deadlineMillis == null ? bound : bound.bindDeadline(deadlineMillis);
   }
 }

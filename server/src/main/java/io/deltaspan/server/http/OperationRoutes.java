@@ -58,7 +58,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 "getHealth",
                 "Succeeds while the process serves. request_active tells whether the node is receiving or executing the request with that Deltaspan-Request-Id.")
             .withResponse(Health.class)
-            .serve(OperationRoutes::describeHealth),
+            .serve(this::describeHealth),
         declarePublic(
                 "GET /v1/ready", "getReadiness", "Succeeds while the node hears from a leader.")
             .withResponse(Health.class)
@@ -187,13 +187,14 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
     return rebuildCatalog(false);
   }
 
-  private static Health describeHealth(ApiRequest request) {
+  private Health describeHealth(ApiRequest request) {
     return new Health(
         Health.OK.status(),
         request
             .findQueryParameter("request_id")
             .map(request.getOpenExchanges()::isRequestActive)
-            .orElse(null));
+            .orElse(null),
+        node.getControlPlane().estimateLeaderMillis());
   }
 
   private Health checkReady() {

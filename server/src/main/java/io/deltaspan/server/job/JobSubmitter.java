@@ -118,6 +118,10 @@ public record JobSubmitter(
     }
   }
 
+  public JobSubmitter withControl(ControlPlane boundControl) {
+    return new JobSubmitter(boundControl, resolver, results, imports);
+  }
+
   public JobRecord submitLoad(Caller caller, LoadRequest request) {
     return submitOnce(
         caller,

@@ -1,0 +1,24 @@
+package io.deltaspan.common;
+
+/** The refusal of a change that reached the leader too late, which clients can recognize. */
+public final class ExpiredDeadline {
+  private static final String PREFIX = "Deltaspan-Deadline has passed";
+
+  private ExpiredDeadline() {}
+
+  /**
+   * Fails with {@code UNAVAILABLE} once this process's clock has reached {@code deadlineMillis}.
+   */
+  public static void checkDeadline(long deadlineMillis) {
+    long nowMillis = System.currentTimeMillis();
+    if (nowMillis >= deadlineMillis) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          PREFIX + ": it is " + deadlineMillis + ", and the leader's time is " + nowMillis);
+    }
+  }
+
+  public static boolean matchesFailure(DeltaspanException failure) {
+    return failure.getCode() == ErrorCode.UNAVAILABLE && failure.getMessage().startsWith(PREFIX);
+  }
+}
