@@ -10,3 +10,11 @@ A segment that is renamed between the scrubber's own check and that call also ha
 **Test.** `VoterDiskFaultTest.readingSegmentsChangesNoFile` pins that for an empty open segment. It does not show the race.
 
 **Cost.** The project now depends on the layout of a segment, which every recovery test exercises.
+
+## A term that was being stored counted as damage
+
+**Found by** a developer, from the code. Ratis replaces `raft-meta` before it updates its copy of the term. A thread that stalls in between made the voter give up its intact log.
+
+**Fix.** A later term in the file is no damage. `VoterRedundancyTest.termThatIsBeingStoredIsNoDamage` plants that state.
+
+**Lead.** A stall between a truncation and the update of the flushed index may do the same; that was not reproduced.

@@ -35,6 +35,7 @@ final class LogScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(LogScrubber.class);
   private static final int MIN_CHECKS_PER_PASS = 10;
   private static final long PASS_BYTES_PER_CHECK = 4 << 20;
+  private static final String TERM_PREFIX = "term=";
   private static final int MAX_ATTEMPT_COUNT = 10;
   private static final int CONFIRMING_FAILURE_COUNT = 3;
 
@@ -155,7 +156,12 @@ final class LogScrubber {
   private void verifyTerm() throws IOException {
     long term = division.getRaftStorage().getMetadataFile().getMetadata().getTerm();
     Path file = directory.getSegmentDirectory().resolve("raft-meta");
-    require(Files.readAllLines(file).contains("term=" + term), file + " lacks term " + term);
+    // Ratis replaces the file before it updates its copy of the term.
+    require(
+        Files.readAllLines(file).stream()
+            .filter(line -> line.startsWith(TERM_PREFIX))
+            .anyMatch(line -> Long.parseLong(line.substring(TERM_PREFIX.length())) >= term),
+        file + " lacks term " + term);
   }
 
   private void verifySnapshot(

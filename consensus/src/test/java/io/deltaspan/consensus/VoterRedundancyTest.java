@@ -4,9 +4,11 @@ import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -77,6 +79,19 @@ final class VoterRedundancyTest {
     cluster.commitCommands(3);
     waitUntil("redundancy is full", cluster::hasFullRedundancy);
     assertSurvivesRestartWithout(3, 4);
+  }
+
+  /** Ratis replaces the file before it updates its copy of the term. */
+  @Test
+  void termThatIsBeingStoredIsNoDamage() throws IOException {
+    int index = (cluster.awaitLeader().index() + 1) % VOTERS.length;
+    List<Object> expected = identifyLog(index);
+    Path metadata = findFile(index, "raft-meta");
+    String content = Files.readString(metadata).replace("term=", "term=1");
+    DurableFiles.writeFile(metadata, content.getBytes(StandardCharsets.UTF_8));
+    cluster.commitCommands(1);
+    waitUntil("redundancy is full", cluster::hasFullRedundancy);
+    assertThat(identifyLog(index)).isEqualTo(expected);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -62,7 +63,7 @@ public final class BlobStore {
 
   private volatile boolean hung;
 
-  /** The writes in progress. A second write of a blob waits for the first. */
+  /** The writes and the repetitions of failed reads in progress. A later write waits for them. */
   private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new ConcurrentHashMap<>();
 
   /** Opens or creates the store, and removes the files of unfinished writes. */
@@ -97,7 +98,7 @@ public final class BlobStore {
       if (previous != null) {
         previous.join();
       }
-      Optional<byte[]> stored = findContent(id);
+      Optional<byte[]> stored = findContent(id, () -> readOrUnlist(id, 0, Integer.MAX_VALUE));
       if (stored.isEmpty()) {
         writeFile(id, content);
       } else if (!Arrays.equals(stored.get(), content)) {
@@ -115,12 +116,16 @@ public final class BlobStore {
 
   /** Returns the whole content, if this node has a listed copy that is intact on the device. */
   Optional<byte[]> findContent(BlobId id) {
+    return findContent(id, () -> readRange(id, 0, Integer.MAX_VALUE));
+  }
+
+  private Optional<byte[]> findContent(BlobId id, Supplier<byte[]> reader) {
     if (!containsBlob(id)) {
       return Optional.empty();
     }
     try {
       evictBlob(id);
-      return Optional.of(readRange(id, 0, Integer.MAX_VALUE));
+      return Optional.of(reader.get());
     } catch (DeltaspanException _) {
       return Optional.empty();
     }
@@ -148,13 +153,34 @@ public final class BlobStore {
 
   /** Returns verified content; fails with {@code DATA_LOST} if this node has no intact copy. */
   public byte[] readRange(BlobId id, int offset, int length) {
+    try {
+      return BlobFile.readRange(resolveFile(id, ""), id, offset, length);
+    } catch (IOException failure) {
+      // The file may have been written since it was opened, so only a read between writes counts.
+      CompletableFuture<Void> check = new CompletableFuture<>();
+      if (!(blobs.containsBlob(id) || unreadableBlobs.containsBlob(id))
+          || pendingWrites.putIfAbsent(id, check) != null) {
+        throw describeReadFailure(id, failure);
+      }
+      try {
+        return readOrUnlist(id, offset, length);
+      } finally {
+        pendingWrites.remove(id, check);
+        check.complete(null);
+      }
+    }
+  }
+
+  /** The caller holds the blob's entry of {@link #pendingWrites}. */
+  private byte[] readOrUnlist(BlobId id, int offset, int length) {
     Path file = resolveFile(id, "");
     try {
       return BlobFile.readRange(file, id, offset, length);
     } catch (IOException failure) {
-      if (!(failure instanceof BlobFile.DamagedException) && !Files.notExists(file)) {
+      DeltaspanException error = describeReadFailure(id, failure);
+      if (error.getCode() != ErrorCode.DATA_LOST) {
         markUnreadable(id, failure.toString());
-        throw describeFailure("read " + id + " from", failure);
+        throw error;
       }
       boolean wasListed = blobs.removeBlob(id);
       if (wasListed || unreadableBlobs.removeBlob(id)) {
@@ -166,8 +192,14 @@ public final class BlobStore {
           lossCount.incrementAndGet();
         }
       }
-      throw new DeltaspanException(ErrorCode.DATA_LOST, "no intact copy: " + failure.getMessage());
+      throw error;
     }
+  }
+
+  private DeltaspanException describeReadFailure(BlobId id, IOException failure) {
+    return failure instanceof BlobFile.DamagedException || Files.notExists(resolveFile(id, ""))
+        ? new DeltaspanException(ErrorCode.DATA_LOST, "no intact copy: " + failure.getMessage())
+        : describeFailure("read " + id + " from", failure);
   }
 
   /** Makes the next read of the copy go to the device. */

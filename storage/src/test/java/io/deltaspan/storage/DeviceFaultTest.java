@@ -3,16 +3,24 @@ package io.deltaspan.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.testing.TestDevice;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +108,51 @@ class DeviceFaultTest {
     assertThatThrownBy(() -> store.readRange(ID, 0, 1)).hasMessageStartingWith("cannot read");
     assertThat(store.listBlobs()).containsExactly(OTHER_ID);
     assertThat(store.getListingVersion()).isNotEqualTo(version);
+  }
+
+  /** The slow reader has opened a damaged file, which a repair replaces before the read fails. */
+  @Test
+  void lateReadFailureKeepsTheRepairedCopy() throws Exception {
+    var _ = TestDevice.hangFile(file);
+    FutureTask<byte[]> read = new FutureTask<>(() -> store.readRange(ID, 0, 1));
+    Path pipe = Files.createLink(root.resolve("pipe"), file);
+    Thread reader = Thread.ofPlatform().start(read);
+    waitUntil(() -> Arrays.toString(reader.getStackTrace()).contains("RandomAccessFile.open0"));
+    Files.delete(file);
+    store.findDeletedFiles();
+    store.writeBlob(ID, content);
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      reader.join();
+    }
+    assertThat(store.listBlobs()).containsExactly(ID, OTHER_ID);
+    assertThat(read.get()).containsExactly(content[0]);
+  }
+
+  @Test
+  void readsOfAMissingCopyDoNotDiscardItsWrite() throws Exception {
+    AtomicReference<BlobId> nextId = new AtomicReference<>(ID);
+    Runnable reader =
+        () -> {
+          for (BlobId id; (id = nextId.get()) != null; ) {
+            try {
+              var _ = store.readRange(id, 0, 1);
+            } catch (DeltaspanException _) {
+              Thread.onSpinWait();
+            }
+          }
+        };
+    try (ExecutorService readers = Executors.newCachedThreadPool()) {
+      try {
+        Collections.nCopies(4, reader).forEach(readers::execute);
+        for (int part = 0; part < 200; part++) {
+          nextId.set(new BlobId(9, part));
+          store.writeBlob(nextId.get(), new byte[1]);
+        }
+      } finally {
+        nextId.set(null);
+      }
+    }
+    assertThat(store.getLossCount()).isZero();
   }
 
   @Test
