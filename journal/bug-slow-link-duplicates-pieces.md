@@ -11,3 +11,6 @@
 **Tests.** `test_does_not_duplicate_slowly_arriving_response` and `test_stops_reading_abandoned_response`.
 
 **Cost.** More, smaller reads; not measured.
+
+**The same in Java.** An abandoned attempt, such as the loser of a hedged piece, read its response to the end, since an interrupt does not close the socket of a platform thread.
+It now stops at its next read: `FailoverTest.stopsReadingTheResponseOfAnAbandonedAttempt`.

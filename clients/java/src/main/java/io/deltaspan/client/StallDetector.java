@@ -3,6 +3,7 @@ package io.deltaspan.client;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Measures how long a request has had neither response bytes nor activity on its node. */
@@ -32,11 +33,17 @@ final class StallDetector {
     return true;
   }
 
-  /** Returns a view of {@code input} whose block reads count as activity. */
+  /**
+   * Returns a view of {@code input} whose block reads count as activity, and fail after an
+   * interrupt, which the socket of a platform thread ignores.
+   */
   InputStream monitorStream(InputStream input) {
     return new FilterInputStream(input) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("the attempt was abandoned");
+        }
         int count = in.read(bytes, offset, length);
         recordActivity();
         return count;

@@ -8,12 +8,14 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -257,6 +259,42 @@ class FailoverTest {
           ErrorCode.NOT_FOUND,
           () -> transport.send(call, List.of("127.0.0.1:" + dying.getLocalPort()), 0));
       assertThat(isDeleted).isTrue();
+    }
+  }
+
+  /** A hedged download interrupts the attempt that has lost. */
+  @Test
+  void stopsReadingTheResponseOfAnAbandonedAttempt() throws Exception {
+    CompletableFuture<Thread> caller = new CompletableFuture<>();
+    CompletableFuture<Boolean> isWhole = new CompletableFuture<>();
+    StubNode.Handler handler =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 256L << 20);
+          caller.get().interrupt();
+          caller.get().join();
+          try {
+            for (int index = 0; index < 256; index++) {
+              exchange.getResponseBody().write(new byte[1 << 20]);
+            }
+            isWhole.complete(true);
+          } finally {
+            isWhole.complete(false);
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      FailoverTransport transport =
+          new FailoverTransport(
+              new ClientConfig(List.of(node.getAddress()), "token", null), Duration.ZERO, "user");
+      HttpCall<Long> call =
+          new HttpCall<>(
+              "GET",
+              "/v1/piece",
+              null,
+              null,
+              HttpCall.DATA_TIMEOUT,
+              input -> input.transferTo(OutputStream.nullOutputStream()));
+      caller.complete(Thread.ofPlatform().start(new FutureTask<>(() -> transport.send(call))));
+      assertThat(isWhole.get()).isFalse();
     }
   }
 
