@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -213,6 +214,41 @@ class NettyEndpointTest {
       assertFailure(callEcho(cluster, 1), ErrorCode.UNAVAILABLE, "cannot reach");
 
       assertThat(callEcho(cluster, bulkLength).join()).hasSize(bulkLength);
+    }
+  }
+
+  /** Node 2 shows that new connections work, while node 1 only gets no processor time. */
+  @Test
+  void keepsTheConnectionToAPausedPeerWhenAnotherPeerConnects() throws InterruptedException {
+    try (TestCluster cluster = new TestCluster(3, 1, false)) {
+      cluster.getEndpoint(0).register(ECHO, request -> request);
+      cluster.getEndpoint(1).register(ECHO, request -> request);
+      callEcho(cluster, 1).join();
+      Thread.sleep(500);
+      CompletableFuture<Void> resumption = new CompletableFuture<>();
+      var _ = cluster.getEndpoint(1).getNetwork().scheduleOnce(resumption::join, Duration.ZERO);
+      CompletableFuture<byte[]> call;
+      try {
+        Thread.sleep(500);
+        call = callEcho(cluster, 1);
+        var _ = cluster.getEndpoint(2).call(cluster.getAddress(0), ECHO, new byte[1], TIMEOUT);
+        Thread.sleep(1000);
+      } finally {
+        resumption.complete(null);
+      }
+      assertThat(call.join()).hasSize(1);
+    }
+  }
+
+  @Test
+  void urgentCallOvertakesQueuedCalls() {
+    try (TestCluster cluster = startCluster(false)) {
+      RpcMethod<byte[], byte[]> urgent =
+          new RpcMethod<>(ECHO.name(), ECHO.requestCodec(), ECHO.responseCodec(), true);
+      cluster.getEndpoint(0).setLinkFaults(new LinkFaults(Set.of(), Map.of(), 1_000_000, 0, 0));
+      var calls = Stream.generate(() -> callEcho(cluster, 100_000)).limit(200).toList();
+      cluster.getEndpoint(0).call(cluster.getAddress(1), urgent, new byte[1], TIMEOUT).join();
+      assertThat(calls.getLast()).isNotDone();
     }
   }
 

@@ -40,6 +40,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   public String peerAddress;
 
   boolean isAuthenticated;
+  Runnable onAuthentication = () -> {};
   final long createdAtNanos = System.nanoTime();
   volatile long readAtNanos = createdAtNanos;
   private final LinkFaults.Sender faultState = new LinkFaults.Sender();
@@ -77,6 +78,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   final void markAuthenticated() {
     isAuthenticated = true;
     network.getDropDetector().addConnection(this);
+    onAuthentication.run();
   }
 
   /** Queues {@code message} without blocking. A closed connection drops it. */

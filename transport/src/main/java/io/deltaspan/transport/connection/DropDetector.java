@@ -51,12 +51,17 @@ final class DropDetector {
               .limit(MAX_PING_COUNT)
               .toList();
       idle.forEach(OutboundConnection::sendPing);
-      boolean awaitsResponse = streamOlder(cutoffNanos).anyMatch(Connection::isSilent);
+      List<String> silentAddresses =
+          Stream.concat(idle.stream(), streamOlder(cutoffNanos).filter(Connection::isSilent))
+              .map(each -> each.peerAddress)
+              .distinct()
+              .limit(MAX_PING_COUNT)
+              .toList();
       Runnable verdict =
           () -> {
             isPinging.set(false);
-            if ((awaitsResponse || !idle.isEmpty()) && isSilentSince(cutoffNanos)) {
-              closeOlder(cutoffNanos);
+            if (isSilentSince(cutoffNanos)) {
+              confirmDrop(silentAddresses, cutoffNanos);
             }
           };
       // One peer may be paused, and TCP retransmits after as long again as the silence has lasted.
@@ -64,6 +69,29 @@ final class DropDetector {
       long delayNanos = scaleDuration(hasSeveralPeers ? PING_TIMEOUT : MIN_SILENCE);
       var _ = network.scheduleOnce(verdict, Duration.ofNanos(delayNanos));
     }
+  }
+
+  /**
+   * Silence may be a lack of processor time at either end. It shows a drop only once a silent peer
+   * has answered a later connection, and the local I/O threads have read their sockets since.
+   */
+  private void confirmDrop(List<String> silentAddresses, long cutoffNanos) {
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    Runnable verdict =
+        () -> {
+          if (isSilentSince(cutoffNanos)) {
+            closeOlder(cutoffNanos);
+          }
+        };
+    Runnable answerHandler =
+        () -> {
+          if (!isAnswered.getAndSet(true)) {
+            network.runAfterPoll(verdict);
+          }
+        };
+    network.runAfterPoll(
+        () ->
+            silentAddresses.forEach(address -> network.openTestConnection(address, answerHandler)));
   }
 
   void removeConnection(Connection connection) {
@@ -80,7 +108,7 @@ final class DropDetector {
     if (wasEstablished
         && nowNanos - previousNanos > scaleDuration(PING_TIMEOUT)
         && testedAtNanos.compareAndSet(previousNanos, nowNanos)) {
-      network.openTestConnection(peerAddress);
+      network.openTestConnection(peerAddress, () -> {});
     }
   }
 

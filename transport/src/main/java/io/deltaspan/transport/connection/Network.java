@@ -18,9 +18,13 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -41,7 +45,8 @@ public final class Network implements AutoCloseable {
   public enum TrafficClass {
     CONTROL,
     BULK,
-    EXCHANGE
+    EXCHANGE,
+    URGENT
   }
 
   public record Route(String address, TrafficClass trafficClass) {}
@@ -139,11 +144,26 @@ public final class Network implements AutoCloseable {
   }
 
   /** Opens a connection that has no user, and closes it soon after. */
-  void openTestConnection(String peerAddress) {
+  void openTestConnection(String peerAddress, Runnable onAuthentication) {
     OutboundConnection connection =
         new OutboundConnection(this, loops.next(), new Route(peerAddress, TrafficClass.CONTROL));
+    connection.onAuthentication = onAuthentication;
     startConnection(connection);
     connection.scheduleTask(() -> connection.close("the test has ended"), getTickInterval());
+  }
+
+  /** Runs {@code task} once every I/O thread has run its queued tasks and served its sockets. */
+  void runAfterPoll(Runnable task) {
+    List<CompletableFuture<?>> polls = new ArrayList<>();
+    for (EventExecutor loop : loops) {
+      // A timer task runs after the loop has served its sockets.
+      Executor timer =
+          poll -> {
+            var _ = loop.schedule(poll, 1, TimeUnit.MILLISECONDS);
+          };
+      polls.add(CompletableFuture.runAsync(() -> {}, timer).thenRunAsync(() -> {}, timer));
+    }
+    var _ = CompletableFuture.allOf(polls.toArray(CompletableFuture<?>[]::new)).thenRun(task);
   }
 
   private void startConnection(OutboundConnection connection) {

@@ -54,7 +54,7 @@ public final class RpcClient {
       byte[] payload = method.requestCodec().encoder().apply(request);
       Future<?> timer = network.scheduleOnce(() -> call.expire(method.name(), timeout), timeout);
       var _ = call.response.whenComplete((_, _) -> timer.cancel(false));
-      sendRequest(call, method.name(), RpcServer.checkPayloadSize(method.name(), payload));
+      sendRequest(call, method, RpcServer.checkPayloadSize(method.name(), payload));
     } catch (RuntimeException failure) {
       call.response.completeExceptionally(failure);
     }
@@ -78,7 +78,8 @@ public final class RpcClient {
     }
   }
 
-  private void sendRequest(PendingCall call, String methodName, byte[] payload) {
+  private void sendRequest(PendingCall call, RpcMethod<?, ?> method, byte[] payload) {
+    String methodName = method.name();
     if (call.address.equals(network.getAddress())) {
       // The copies isolate the caller's and the handler's arrays, as a socket does.
       localServer.invokeHandler(
@@ -93,8 +94,9 @@ public final class RpcClient {
       throw new IllegalArgumentException("the method name is too long: " + methodName);
     }
     boolean isBulk = payload.length > RpcServer.MAX_CONTROL_PAYLOAD_BYTES;
+    TrafficClass smallClass = method.isUrgent() ? TrafficClass.URGENT : TrafficClass.CONTROL;
     call.sendMessage(
-        isBulk ? TrafficClass.BULK : TrafficClass.CONTROL,
+        isBulk ? TrafficClass.BULK : smallClass,
         new Message(Message.Type.REQUEST, header, payload));
   }
 
