@@ -10,4 +10,12 @@
 
 **Cost.** A node that answers everything but probes is down after 12 s instead of 4.
 
-**Still open.** A longer delay, or a leader that receives nothing from a node, still marks it down. `keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` is expected to fail.
+## Longer queues
+
+**Fix.** A probe that is unanswered after a quarter of the timeout is repeated on a connection that no other call uses.
+
+**Tests.** `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued`, which now lasts five timeouts instead of fifteen, and `NettyEndpointTest.urgentCallOvertakesQueuedCalls`.
+
+**Cost.** One more connection to each late node, until it has been idle for a minute.
+
+**What cannot be fixed.** A node from which nothing arrives on any connection for the timeout looks like one that is cut off, which must be marked down.

@@ -6,10 +6,10 @@
 
 **Cause.** The snapshot's latest build was deleted between the read of the snapshot and that of the build.
 
-**Fix.** The request starts over, on the same snapshot id, as it now also does if a build was submitted meanwhile. It still fails if its own build is deleted before the response.
+**Fix.** The request starts over, on the same snapshot id, as it now also does if a build was submitted meanwhile. If the build that it has joined is deleted before the response, it returns that build as it was at the join.
 
 **What failed.** A system test with varying delays passed without the fix, so the test scripts the catalog's answers.
 
-**Test.** `JobSubmitterTest`.
+**Test.** `JobSubmitterTest` and `LeaderViewTest.returnsAJoinedJobThatIsDeletedBeforeItIsRead`.
 
 **Cost.** None.

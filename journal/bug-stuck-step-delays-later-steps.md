@@ -12,5 +12,13 @@
 
 **Cost.** None.
 
-**Open.** Each step finds the stuck machine anew, so each further server-side load takes 60 s longer: `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob`.
-No fix was tried. Excluding the machine from all jobs would take its memory from those that never read the directory. The stuck step also keeps its share of the node's memory, which its thread may still reference.
+## Each step found the stuck machine anew
+
+**Symptom.** Each further server-side load took 60 s longer, and left one more stuck worker with its memory.
+
+**Fix.** A node reports the blocked workers of aborted steps too. All steps leave its machine out while it does and for 60 s more, if the others have the machines and the memory.
+A new leader learns it from the first heartbeat.
+
+**Test.** `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob`.
+
+**Cost.** Jobs that would never read the hung directory also run without that machine.

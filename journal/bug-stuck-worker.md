@@ -12,6 +12,6 @@ so a file system that hangs for all nodes keeps the old bound.
 
 **Test.** `UnreliableNodesTest.leavesOutANodeWithAStuckWorker` and `BlockedWorkerMonitorTest`. On five processes, with one node's import directory on a stopped `bindfs`, a load completed after 80 s.
 
-**Cost.** A heartbeat has one more field. Each step finds the stuck machine anew, and the stuck thread keeps its memory until it returns.
+**Cost.** A heartbeat has one more field. The stuck thread keeps its memory until it returns.
 
 **Not covered.** A worker that loops uses processor time, and is found only by the 10 minutes [without progress](bug-false-stall.md).

@@ -40,11 +40,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [An HTTP request without a deadline takes effect late](bug-effect-after-unavailable.md) | `DelayedRequestTest.deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` | Not the rebuild or the export |
 | [A one-source search waits for a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage` | A planted share |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
-| [Each step finds a stuck worker anew](bug-stuck-step-delays-later-steps.md) | `UnreliableNodesTest.leavesANodeWithAStuckWorkerOutOfTheNextJob` | The repeated attempt, not the memory |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
-| [Healthy nodes are marked down](bug-late-probes.md) | `LeaderViewTest.keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued` | Late probes. The overload itself was not reproduced on one host |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |
 | [A pending change of voters](bug-rare-consensus-failures.md) | `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` | An injected error |

@@ -41,6 +41,13 @@ public final class SpillStore implements AutoCloseable {
 
   private static final int MAX_RETAINED_ENCODER_BYTES = 1 << 20;
 
+  /** A failure of the local file. Other nodes receive it as a plain {@link DeltaspanException}. */
+  public static final class FileException extends DeltaspanException {
+    private FileException(String message, IOException cause) {
+      super(ErrorCode.UNAVAILABLE, message, cause);
+    }
+  }
+
   /** The bytes of one page on the heap. */
   private static final class Frame {
     private final byte[] array;
@@ -240,8 +247,7 @@ public final class SpillStore implements AutoCloseable {
   }
 
   private DeltaspanException createFileError(IOException failure) {
-    return new DeltaspanException(
-        ErrorCode.UNAVAILABLE, "the spill file in " + directory + " failed: " + failure, failure);
+    return new FileException("the spill file in " + directory + " failed: " + failure, failure);
   }
 
   @Override

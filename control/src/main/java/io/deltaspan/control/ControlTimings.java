@@ -41,6 +41,13 @@ public record ControlTimings(
           Duration.ofMinutes(1),
           System::nanoTime);
 
+  private static final int STUCK_FACTOR = 3;
+
+  /** A worker that is blocked for this long waits for no call, and is stuck. */
+  public Duration getStuckTimeout() {
+    return callTimeout.multipliedBy(STUCK_FACTOR);
+  }
+
   /** Returns the wall-clock time, which is as far ahead as {@link #nanoClock}. */
   public long getMillis() {
     return System.currentTimeMillis() + Math.round((getNanos() - System.nanoTime()) / 1e6);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
@@ -15,12 +16,12 @@ import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What the leader and the nodes know of each other when probes are late or the leader changes. */
 class LeaderViewTest {
   private static final String PROBE = "control.probe";
+  private static final Set<String> PROBES = Set.of(PROBE, "control.urgent_probe");
 
   @TempDir Path directory;
   private TestCluster cluster;
@@ -101,7 +103,7 @@ class LeaderViewTest {
     CompletableFuture<Void> probesReleased = new CompletableFuture<>();
     cluster.network.setDeliveryHook(
         (destination, method) -> {
-          if (method.equals(PROBE) && destination.equals(getAddress(1))) {
+          if (PROBES.contains(method) && destination.equals(getAddress(1))) {
             probesReleased.join();
           } else if (method.equals(LeaderProtocol.REGISTER_NODE.name())) {
             registrationCount.incrementAndGet();
@@ -126,14 +128,19 @@ class LeaderViewTest {
 
   /** The node answers every other request at once. */
   @Test
-  @ExpectedFailure("states of the nodes")
   void keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued() {
     cluster = TestCluster.start(directory, 3, 1, TIMINGS);
     int leader = cluster.getLeaderIndex();
     ControlPlane control = cluster.getNode(leader).control().getControlPlane();
     String address = getAddress((leader + 1) % 3);
-    delayProbes(TestCluster.TIMEOUT, 1, address::equals, cluster.network::setDeliveryHook);
-    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (method.equals(PROBE) && destination.equals(address)) {
+            LockSupport.parkNanos(TestCluster.TIMEOUT.toNanos());
+          }
+        });
+    // Other responses keep a node up for three timeouts.
+    long deadlineNanos = System.nanoTime() + 5 * TIMINGS.probeTimeout().toNanos();
     waitUntil(
         "the probes have been late for many timeouts",
         () -> {
@@ -198,6 +205,53 @@ class LeaderViewTest {
   }
 
   @Test
+  void keepsThePreemptionCountOfAStageUnderANewLeader() {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    StepGate gate = new StepGate(step -> step.job().request().user().equals("ana"));
+    cluster.setHook(gate);
+    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    Supplier<JobRecord> urgentSubmitter =
+        () ->
+            cluster
+                .getControlPlane()
+                .submitJob(
+                    createQuery("cy", snapshot, 1, memoryBytes, 0).withPriority(Priority.HIGH));
+    cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
+    for (int preemptionCount = 0; preemptionCount < 2; preemptionCount++) {
+      gate.waitUntilHeld(1);
+      assertThat(cluster.awaitJob(urgentSubmitter.get()).state()).isEqualTo(JobState.COMPLETE);
+    }
+    gate.waitUntilHeld(1);
+    cluster.getNode(0).control().close();
+    cluster.killNode(0);
+    gate.waitUntilHeld(0);
+    cluster.startNode(0);
+    gate.waitUntilHeld(1);
+    String jobId = urgentSubmitter.get().jobId();
+    assertThat(cluster.getControlPlane().awaitJob(jobId, Duration.ofSeconds(1)).state())
+        .isEqualTo(JobState.QUEUED);
+  }
+
+  @Test
+  void returnsAJoinedJobThatIsDeletedBeforeItIsRead() {
+    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    cluster.setHook(new StepGate(_ -> true));
+    ControlPlane control = cluster.getControlPlane();
+    String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
+    cluster.network.setSendHook(
+        (_, method) -> {
+          if (method.equals(LeaderProtocol.GET_JOB.name())) {
+            cluster.network.setSendHook((_, _) -> {});
+            var _ = control.cancelJob(jobId);
+            control.deleteJob(jobId);
+          }
+        });
+    assertThat(control.joinBuild("ana", "key", 1, jobId).jobId()).isEqualTo(jobId);
+  }
+
+  @Test
   void keepsTheMemoryBackoffOfAJobUnderANewLeader() {
     cluster = TestCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
@@ -259,7 +313,7 @@ class LeaderViewTest {
     AtomicInteger seenCount = new AtomicInteger();
     hookSetter.accept(
         (destination, method) -> {
-          if (method.equals(PROBE) && addressFilter.test(destination)) {
+          if (PROBES.contains(method) && addressFilter.test(destination)) {
             seenCount.incrementAndGet();
             LockSupport.parkNanos(delay.toNanos());
           }

@@ -6,11 +6,11 @@ import static io.deltaspan.control.TestCluster.waitUntil;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
-import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -84,7 +84,6 @@ class UnreliableNodesTest {
   }
 
   @Test
-  @ExpectedFailure("attempts of the second job")
   void leavesANodeWithAStuckWorkerOutOfTheNextJob() {
     var _ = blockWorker(new AtomicInteger());
     assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
@@ -92,6 +91,23 @@ class UnreliableNodesTest {
     assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).attemptCount())
         .as("attempts of the second job")
         .isEqualTo(1);
+  }
+
+  /** The failed attempt frees its spill file, so the node's disk never looks full. */
+  @Test
+  void leavesOutANodeThatCannotSpill(@TempDir Path directory) {
+    String address = getAddress(nonVoterIndexes.getFirst());
+    cluster.setHook(
+        (step, rank, _) -> {
+          if (step.participants().get(rank).node().address().equals(address)) {
+            try (SpillStore store = new SpillStore(directory.resolve("missing"))) {
+              store.setHeapLimit(0);
+              var _ = store.storeLongs(new long[] {1});
+            }
+          }
+        });
+    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    assertThat(job.state()).isEqualTo(JobState.COMPLETE);
   }
 
   @Test

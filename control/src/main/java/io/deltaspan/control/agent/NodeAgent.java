@@ -80,6 +80,7 @@ public final class NodeAgent {
 
   public void start(ReplicatedLog log, TaskGroup tasks) {
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
+    endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
     endpoint.register(
         NodeProtocol.FIND_LEADER,
         _ -> leader.getHint(log.findLeaderAddress(), log.getRefusalReason()));

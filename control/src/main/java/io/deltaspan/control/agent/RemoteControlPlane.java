@@ -2,6 +2,7 @@ package io.deltaspan.control.agent;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
 import io.deltaspan.common.Priority;
@@ -109,7 +110,16 @@ public final class RemoteControlPlane implements ControlPlane {
   @Override
   public JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId) {
     JsonNode job = commitCommand(new Command.JoinBuild(user, idempotencyKey, requestDigest, jobId));
-    return getJob(Json.fromTree(job, JobStatus.class).jobId());
+    JobStatus build = Json.fromTree(job, JobStatus.class);
+    try {
+      return getJob(build.jobId());
+    } catch (DeltaspanException failure) {
+      // The join has succeeded, even if the build has ended and been deleted since.
+      if (failure.getCode() != ErrorCode.NOT_FOUND || build.state() == JobState.COMPLETE) {
+        throw failure;
+      }
+      return new JobRecord(build, JobDetails.fromStatus(build));
+    }
   }
 
   @Override

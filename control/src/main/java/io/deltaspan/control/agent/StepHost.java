@@ -3,6 +3,7 @@ package io.deltaspan.control.agent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StepAssignment;
@@ -65,7 +66,7 @@ public final class StepHost {
       StepDriver.RunningStep step = startStep(decoder.apply(request), request.continuedId());
       StepResult result = Futures.awaitResult(step.getResult());
       continues = result.continues();
-      return new StepOutcome(result, null, null);
+      return new StepOutcome(result, null, null, false);
     } catch (RuntimeException failure) {
       DeltaspanException cause = DeltaspanException.from(failure);
       if (cause.getCode() == ErrorCode.INTERNAL) {
@@ -75,7 +76,11 @@ public final class StepHost {
           cause instanceof PeerUnreachableException peer && !peer.isRelayed()
               ? peer.getPeerAddress()
               : null;
-      return new StepOutcome(null, JobRecord.Failure.fromThrowable(cause), peerAddress);
+      return new StepOutcome(
+          null,
+          JobRecord.Failure.fromThrowable(cause),
+          peerAddress,
+          cause instanceof SpillStore.FileException);
     } finally {
       endStep(artifactId, continues);
     }

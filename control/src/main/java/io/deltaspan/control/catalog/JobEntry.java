@@ -40,9 +40,13 @@ public record JobEntry(
    *
    * @param blockedMillis for how long no attempt has been able to start
    * @param stallCount the attempts that ended because no node reported progress
+   * @param preemptionCount the attempts that gave their memory to a job of a higher priority
    */
-  public record Waits(long blockedMillis, int stallCount) {
-    public static final Waits NONE = new Waits(0, 0);
+  public record Waits(
+      long blockedMillis,
+      int stallCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int preemptionCount) {
+    public static final Waits NONE = new Waits(0, 0, 0);
   }
 
   /**

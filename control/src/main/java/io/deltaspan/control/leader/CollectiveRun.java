@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The calls to the participants of a collective stage, which any fault aborts. */
@@ -32,9 +33,6 @@ final class CollectiveRun {
 
   /** The probe timeouts within which a request or a response must be delivered. */
   private static final int LOST_CALL_FACTOR = 5;
-
-  /** A worker that is blocked for this many call timeouts waits for no call, and is stuck. */
-  private static final int STUCK_FACTOR = 3;
 
   private final StepAttempt.Services services;
   private final LeaderContext context;
@@ -71,8 +69,14 @@ final class CollectiveRun {
     return stalled;
   }
 
+  /** Returns the nodes whose workers were stuck, or could not use their spill files. */
   List<Member> getStuckNodes() {
-    return stuckNodes;
+    return Stream.concat(
+            stuckNodes.stream(),
+            outcomes.entrySet().stream()
+                .filter(entry -> entry.getValue().spillFailed())
+                .map(entry -> plan.participants().get(entry.getKey())))
+        .toList();
   }
 
   Optional<JobRecord.Progress> findProgress() {
@@ -123,7 +127,7 @@ final class CollectiveRun {
 
   /** A failed call counts against the node alone. */
   private static StepOutcome describeCallFailure(String address, Throwable failure) {
-    return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address);
+    return new StepOutcome(null, JobRecord.Failure.fromThrowable(failure), address, false);
   }
 
   private void recordOutcome(int participantIndex, StepOutcome outcome) {
@@ -185,7 +189,10 @@ final class CollectiveRun {
       Member stuck = stuckNodes.getFirst();
       return Optional.of(
           "a worker of node %d at %s has been blocked for %d s"
-              .formatted(stuck.getId(), stuck.getAddress(), getStuckTimeout().toSeconds()));
+              .formatted(
+                  stuck.getId(),
+                  stuck.getAddress(),
+                  context.timings().getStuckTimeout().toSeconds()));
     }
     if (hasLostCall()) {
       return Optional.of(
@@ -208,7 +215,7 @@ final class CollectiveRun {
 
   /** Returns the participants with a stuck worker, if the next attempt can do without them. */
   private List<Member> findStuckNodes() {
-    long timeoutMillis = getStuckTimeout().toMillis();
+    long timeoutMillis = context.timings().getStuckTimeout().toMillis();
     List<Member> stuck =
         plan.participants().stream()
             .filter(
@@ -219,10 +226,6 @@ final class CollectiveRun {
     return stuck.isEmpty() || services.planner().canAvoidStuckNodes(request, plan, stuck)
         ? stuck
         : List.of();
-  }
-
-  private Duration getStuckTimeout() {
-    return context.timings().callTimeout().multipliedBy(STUCK_FACTOR);
   }
 
   /** Detects a lost request or response, which the call's own timeout is too long to bound. */

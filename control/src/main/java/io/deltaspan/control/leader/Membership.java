@@ -11,6 +11,7 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Directory;
 import io.deltaspan.control.protocol.NodeProtocol.Heartbeat;
 import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,9 @@ final class Membership {
     long unansweredSinceNanos = Long.MAX_VALUE;
 
     int lateProbeCount;
+
+    /** Until when it counts as having a stuck worker. */
+    long stuckUntilNanos;
 
     /** Until when its return waits for a check of its link, which may be why it was down. */
     long probationEndNanos;
@@ -243,6 +248,14 @@ final class Membership {
         .map(peer -> peer.heartbeat.progress().get(artifactId));
   }
 
+  /** Returns the machines that have a stuck worker in any step, aborted or not, or just had one. */
+  synchronized Set<String> listStuckMachines() {
+    return peers.values().stream()
+        .filter(peer -> peer.stuckUntilNanos > clockNanos)
+        .map(peer -> peer.entry.getMachine())
+        .collect(Collectors.toSet());
+  }
+
   /** Returns for how long a worker of the node has been blocked in the stage. */
   synchronized long getBlockedMillis(int nodeId, long artifactId) {
     return Optional.ofNullable(peers.get(nodeId))
@@ -299,8 +312,8 @@ final class Membership {
   }
 
   /**
-   * A pending probe is repeated: its connection may have been replaced since, or this process may
-   * have lost it for lack of memory.
+   * A pending probe is repeated: it may be queued, its connection may have been replaced since, or
+   * this process may have lost it for lack of memory.
    */
   private boolean isProbeDue(Peer peer) {
     return peer.probing
@@ -418,6 +431,8 @@ final class Membership {
             directory,
             System.currentTimeMillis());
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
+    RpcMethod<NodeProtocol.Probe, Heartbeat> method =
+        peer.probing ? NodeProtocol.URGENT_PROBE : NodeProtocol.PROBE;
     peer.probing = true;
     peer.sentProbeNanos = clockNanos;
     peer.nextProbeNanos =
@@ -431,7 +446,7 @@ final class Membership {
       var _ =
           context
               .endpoint()
-              .call(address, NodeProtocol.PROBE, probe, context.timings().probeTimeout())
+              .call(address, method, probe, context.timings().probeTimeout())
               .whenComplete((heartbeat, _) -> recordOutcome(peer, probe, sentAtNanos, heartbeat));
     };
   }
@@ -446,6 +461,7 @@ final class Membership {
     if (heartbeat != null && heartbeat.incarnation().equals(probe.incarnation())) {
       if (sentAtNanos >= peer.answeredProbeNanos) {
         peer.heartbeat = heartbeat;
+        recordStuckWorker(peer);
         peer.answeredProbeNanos = sentAtNanos;
       }
       peer.detector.recordAnswer(clockNanos);
@@ -470,6 +486,16 @@ final class Membership {
     }
     if (repeats || wasLive != peer.detector.isLive()) {
       probeRequests.notifyChange();
+    }
+  }
+
+  /** A worker that its step's abort has released would get stuck again, so the report lasts. */
+  private void recordStuckWorker(Peer peer) {
+    Duration timeout = context.timings().getStuckTimeout();
+    Map<Long, Long> blockedMillis = peer.heartbeat.blockedMillis();
+    if (blockedMillis != null
+        && blockedMillis.values().stream().anyMatch(millis -> millis >= timeout.toMillis())) {
+      peer.stuckUntilNanos = clockNanos + timeout.toNanos();
     }
   }
 

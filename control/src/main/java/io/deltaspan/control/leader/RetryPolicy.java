@@ -36,6 +36,7 @@ final class RetryPolicy {
       new JobRecord.Failure(ErrorCode.UNAVAILABLE, "the leader changed");
   private int failureCount;
   private int stallCount;
+  private int preemptionCount;
   private int dataLossCount;
   private int inputLossCount;
   private boolean exclusive;
@@ -57,6 +58,7 @@ final class RetryPolicy {
     retryAtNanos = createdAtNanos;
     inheritedNanos = Duration.ofMillis(inherited.blockedMillis()).toNanos();
     stallCount = inherited.stallCount();
+    preemptionCount = inherited.preemptionCount();
   }
 
   /** Starts with the memory that the job's earlier attempts have shown it to need. */
@@ -71,12 +73,13 @@ final class RetryPolicy {
     long blockedMillis = Duration.ofNanos(blockedNanos).toMillis();
     boolean isCurrent =
         stallCount == recorded.stallCount()
+            && preemptionCount == recorded.preemptionCount()
             && blockedMillis >= recorded.blockedMillis()
             && blockedMillis - recorded.blockedMillis()
                 < timings.blockedTimeout().toMillis() / RECORDS_PER_BOUND;
     return isCurrent
         ? Optional.empty()
-        : Optional.of(new JobEntry.Waits(blockedMillis, stallCount));
+        : Optional.of(new JobEntry.Waits(blockedMillis, stallCount, preemptionCount));
   }
 
   /** A new leader may start an attempt before it finds out that the step is still blocked. */
@@ -122,6 +125,14 @@ final class RetryPolicy {
                 lastFailure.code(),
                 "%d attempts at one step failed; the last because %s"
                     .formatted(attemptCount, lastFailure.message())));
+  }
+
+  int getPreemptionCount() {
+    return preemptionCount;
+  }
+
+  void recordPreemption() {
+    preemptionCount++;
   }
 
   void recordUnblocked() {

@@ -64,7 +64,6 @@ final class Scheduler {
     long remainingDiskBytes;
 
     long servedAtNanos;
-    int preemptionCount;
 
     /** Ahead of the catalog's until the next attempt has committed it. */
     JobEntry.Backoff backoff = JobEntry.Backoff.NONE;
@@ -451,7 +450,7 @@ final class Scheduler {
       if (attempt != null
           && getGrant(other).memoryShare() > 0
           && request.priority().exceeds(attempt.getRequest().priority())
-          && other.preemptionCount < MAX_PREEMPTIONS) {
+          && other.retryPolicy.getPreemptionCount() < MAX_PREEMPTIONS) {
         grants.remove(getGrant(other));
         preemptions.add(attempt::preempt);
         if (findGrant.apply(grants).isPresent()) {
@@ -540,7 +539,6 @@ final class Scheduler {
     if (failure == null) {
       task.retryPolicy = new RetryPolicy(context.timings(), JobEntry.Waits.NONE);
       task.retryPolicy.applyBackoff(task.backoff);
-      task.preemptionCount = 0;
       context
           .catalog()
           .findJob(job.jobId())
@@ -548,7 +546,7 @@ final class Scheduler {
           .ifPresent(entry -> task.remainingDiskBytes = estimateRemainingBytes(entry.job()));
     } else if (attempt.wasPreempted()) {
       LOG.info("an attempt of {} gave its memory to a job of a higher priority", job.jobId());
-      task.preemptionCount++;
+      task.retryPolicy.recordPreemption();
       task.restartCause = "a job of a higher priority needed its memory";
     } else {
       LOG.info(

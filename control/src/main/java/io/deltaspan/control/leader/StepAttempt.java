@@ -145,7 +145,7 @@ final class StepAttempt {
     return hasStalled.getAsBoolean();
   }
 
-  /** Returns the nodes whose stuck workers have ended the attempt. */
+  /** Returns the nodes whose stuck workers or spill files have ended the attempt. */
   List<Member> getStuckNodes() {
     return stuckNodes.get();
   }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,13 @@ final class StepPlanner {
     ReplicaView view = inventories.getView(members);
     JobRequest request = job.request();
     List<Member> usable = selectCandidates(request, members.values());
-    List<Member> candidates = removeUnreliable(request, usable, demand, unreliable);
+    Set<String> stuckMachines = membership.listStuckMachines();
+    List<Member> candidates =
+        removeUnreliable(
+            request,
+            removeUnreliable(request, usable, demand, unreliable::containsNode),
+            demand,
+            member -> stuckMachines.contains(member.entry().getMachine()));
     List<ArtifactRecord> artifacts = new ArrayList<>(getInputs(job).artifacts());
     // The leader reads the details of the input job before it opens the stage.
     long detailsId =
@@ -132,7 +139,8 @@ final class StepPlanner {
   boolean canAvoidStuckNodes(JobRequest request, Plan plan, List<Member> stuckNodes) {
     UnreliableNodes unreliable = plan.unreliable().addStuckNodes(stuckNodes);
     return plan.unreliable().allowsStuckAttempt()
-        && removeUnreliable(request, plan.participants(), plan.demand(), unreliable).stream()
+        && removeUnreliable(request, plan.participants(), plan.demand(), unreliable::containsNode)
+            .stream()
             .noneMatch(unreliable::containsNode);
   }
 
@@ -141,10 +149,9 @@ final class StepPlanner {
       JobRequest request,
       List<Member> candidates,
       WorkerAllocation.Demand demand,
-      UnreliableNodes unreliable) {
+      Predicate<Member> isUnreliable) {
     int replicaCount = catalog.getSettings().countReplicas();
-    List<Member> reliable =
-        candidates.stream().filter(member -> !unreliable.containsNode(member)).toList();
+    List<Member> reliable = candidates.stream().filter(isUnreliable.negate()).toList();
     boolean suffices =
         reliable.size() < candidates.size()
             && !demand.needsAllMemory()

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * The nodes that have failed attempts at one step although they pass every check: they keep going
- * down and returning, or one of their workers is stuck. Further attempts leave them out.
+ * down and returning, or one of their workers is stuck or cannot spill. Further attempts leave them
+ * out.
  *
  * @param failedLiveTimes by node id, each {@link Member#liveSinceNanos} that it had in a failed
  *     attempt

@@ -99,11 +99,13 @@ public final class NodeProtocol {
    * A result or a failure.
    *
    * @param unreachableAddress the peer that the node could not send to or write to
+   * @param spillFailed whether the failure is that of the node's own spill file
    */
   public record StepOutcome(
       @Nullable StepResult result,
       JobRecord.@Nullable Failure failure,
-      @Nullable String unreachableAddress) {}
+      @Nullable String unreachableAddress,
+      boolean spillFailed) {}
 
   /** Addresses one process, which refuses a deletion once it has seen a later {@code epoch}. */
   public record RepairFence(String incarnation, Epoch epoch) {}
@@ -180,6 +182,11 @@ public final class NodeProtocol {
 
   public static final RpcMethod<Probe, Heartbeat> PROBE =
       RpcMethod.forJson("control.probe", Probe.class, Heartbeat.class);
+
+  /** Overtakes a probe that waits behind other calls. */
+  public static final RpcMethod<Probe, Heartbeat> URGENT_PROBE =
+      new RpcMethod<>("control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true);
+
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
       RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);
   public static final RpcMethod<LeaderHint, Boolean> ANNOUNCE_LEADER =

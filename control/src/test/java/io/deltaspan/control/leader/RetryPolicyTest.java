@@ -45,17 +45,18 @@ class RetryPolicyTest {
 
   @Test
   void continuesAnInheritedWaitAfterABriefAttempt() {
-    policy = new RetryPolicy(timings, new JobEntry.Waits(170_000, 2));
+    policy = new RetryPolicy(timings, new JobEntry.Waits(170_000, 2, 0));
     policy.recordUnblocked();
     assertThat(failsAt(5, false)).isFalse();
     assertThat(failsAt(15, false)).isFalse();
-    assertThat(policy.findNewWaits(JobEntry.Waits.NONE)).contains(new JobEntry.Waits(180_000, 2));
+    assertThat(policy.findNewWaits(JobEntry.Waits.NONE))
+        .contains(new JobEntry.Waits(180_000, 2, 0));
     assertThat(failsAt(16, false)).isTrue();
   }
 
   @Test
   void dropsAnInheritedWaitOnceTheStepRuns() {
-    JobEntry.Waits inherited = new JobEntry.Waits(170_000, 0);
+    JobEntry.Waits inherited = new JobEntry.Waits(170_000, 0, 0);
     policy = new RetryPolicy(timings, inherited);
     assertThat(policy.findNewWaits(inherited)).isEmpty();
     nanos.set(Duration.ofSeconds(31).toNanos());
