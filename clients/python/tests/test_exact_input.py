@@ -15,6 +15,8 @@ import pytest
 
 import deltaspan
 from deltaspan import loading
+from deltaspan.parts import PartFiles
+from deltaspan.tables import write_parquet
 
 
 def create_graph(weights):
@@ -163,6 +165,17 @@ def test_refuses_graph_attribute_that_the_base_used_as_direction(client, snapsho
     columns = {"source": "source", "target": "target"}
     with pytest.raises(deltaspan.InvalidInputError, match="set direction in columns"):
         client.derive_snapshot(base, snapshot_name + "-derived", add_edges=items, columns=columns)
+
+
+@pytest.mark.parametrize("id_type", [pa.string(), pa.string_view()])
+def test_bounds_row_groups_of_long_ids(tmp_path, id_type):
+    ids = pa.array([f"{index:01000}" for index in range(40_000)], id_type)
+    path = tmp_path / "edges.parquet"
+    write_parquet("edges", pa.table({"source": ids}), path, PartFiles(False, False))
+    metadata = pq.read_metadata(path)
+    sizes = [metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups)]
+    assert (len(sizes), max(sizes) < 17 << 20) == (4, True)
+    assert pq.read_table(path)["source"].to_pylist() == ids.to_pylist()
 
 
 def test_refuses_total_row_of_a_frame(client, snapshot_name):

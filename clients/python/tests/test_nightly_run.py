@@ -48,6 +48,13 @@ def test_documented_script_refuses_wrong_input(cluster, client, tmp_path):
         run_script(headerless, "lacks its header")
     for encoding in ("utf-8", "utf-16", "utf-16-be"):
         run_script(times[:-2], "may be cut", encoding)
+    for encoding in ("utf-8-sig", "utf-16"):
+        # The script checks the depots after it has accepted the closures.
+        (tmp_path / "closures.txt").write_bytes("".encode(encoding))
+        (tmp_path / "depots.txt").write_text("1")
+        run_script(times, "depots.txt has no final newline")
+    (tmp_path / "closures.txt").write_text("")
+    (tmp_path / "depots.txt").write_text("1\n")
     run_script(times)
     assert sorted(pd.read_parquet(tmp_path / "nearest-2026-01-31.parquet").distance) == [
         0,

@@ -22,6 +22,7 @@ RANGE_INDEX_CAUSE = (
     " columns={'edge_id': None}"
 )
 _ROW_GROUP_SIZE = 1 << 18
+_MAX_COLUMN_CHUNK_BYTES = 16 << 20
 _CONVERSION_ERRORS = (ValueError, TypeError, OverflowError, NotImplementedError)
 _ENDPOINT_NAMES = ("source", "target")
 _NANOSECONDS_PER_DAY = 86_400 * 10**9
@@ -80,7 +81,8 @@ def _write_batches(reader: pa.RecordBatchReader, path: Path, causes: dict[str, s
         path, empty.schema, compression="none", use_dictionary=False, write_statistics=False
     ) as writer:
         for batches in _group_batches(converted):
-            writer.write_table(pa.Table.from_batches(batches), _ROW_GROUP_SIZE)
+            for table in _split_table(pa.Table.from_batches(batches)):
+                writer.write_table(table, _ROW_GROUP_SIZE)
     causes.update(late_causes)
     return bool(late_causes)
 
@@ -102,6 +104,26 @@ def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.Record
             group, row_count = [], 0
     if row_count > 0:
         yield group
+
+
+def _split_table(table: pa.Table, row_count: int = _ROW_GROUP_SIZE) -> Iterator[pa.Table]:
+    """Yield the row groups. A node holds a whole column of a group in one worker's memory."""
+    for start in range(0, table.num_rows, row_count):
+        group = table.slice(start, row_count)
+        if group.num_rows > 1 and any(
+            _measure_column(column) > _MAX_COLUMN_CHUNK_BYTES for column in group.columns
+        ):
+            yield from _split_table(group, (group.num_rows + 1) // 2)
+        else:
+            yield group
+
+
+def _measure_column(column: pa.ChunkedArray) -> int:
+    """The ``nbytes`` of a slice of views counts the buffers of the whole array."""
+    import pyarrow as pa
+
+    has_views = pa.types.is_string_view(column.type) or pa.types.is_binary_view(column.type)
+    return int((column.cast(pa.large_binary()) if has_views else column).nbytes)
 
 
 def _open_batches(
