@@ -178,6 +178,12 @@ def test_bounds_row_groups_of_long_ids(tmp_path, id_type):
     assert pq.read_table(path)["source"].to_pylist() == ids.to_pylist()
 
 
+def test_refuses_multiple_of_a_date_offset(client, snapshot_name):
+    frame = create_frame([pd.DateOffset(n=3, hours=2)])
+    with pytest.raises(deltaspan.InvalidInputError, match="convert it to a Timedelta"):
+        client.load_snapshot(snapshot_name, frame, directed=True)
+
+
 def test_refuses_total_row_of_a_frame(client, snapshot_name):
     frame = pd.DataFrame({"u": range(1, 9), "v": range(2, 10), "km": 1.5})
     frame.loc["Total"] = frame.sum()

@@ -9,6 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 import deltaspan
+from deltaspan.transport import create_post
 
 JOB = {
     "job_id": "j1",
@@ -86,6 +87,26 @@ def create_client(server, *responses, **options):
 def create_result(server, *responses, **options):
     setup_responses = [format_response(200, JOB), format_response(200, SNAPSHOT)]
     return create_client(server, *setup_responses, *responses, **options).get_mst_result("j1")
+
+
+def test_repeated_stream_is_no_outage_while_bytes_arrive(server, monkeypatch):
+    content = bytes(6 << 20)
+    cut = format_stream(content[: 5 << 20], False)
+    client = create_client(server, cut, cut, format_stream(content, True), retry_timeout=0.2)
+    read_block = client._transport._connector.read_block
+
+    def read_block_slowly(*arguments):
+        block = read_block(*arguments)
+        time.sleep(0.3)
+        return block
+
+    monkeypatch.setattr(client._transport._connector, "read_block", read_block_slowly)
+    request = create_post("/v1/jobs/j1/export", {}, streamed=True)
+    assert sum(map(len, client._transport.stream_response(request))) == len(content)
+    monkeypatch.undo()
+    server.responses = [cut]
+    with pytest.raises(deltaspan.UnavailableError):
+        list(client._transport.stream_response(request))
 
 
 def test_keeps_idempotency_key_through_all_retries(server):

@@ -33,6 +33,8 @@ def convert_column(column: Any) -> tuple[pa.Array, bool]:
     if len(kinds) > 1:
         names = sorted(value_type.__name__ for value_type in types)
         raise TypeError(f"it mixes the types {', '.join(names)}")
+    if pd.DateOffset in types and any(getattr(value, "n", 1) != 1 for value in values):
+        raise TypeError("Arrow drops the multiple of a pandas offset; convert it to a Timedelta")
     if kinds == {"duration"} and types != {timedelta}:
         nanoseconds = [None if value is None else pd.Timedelta(value).value for value in values]
         return pa.array(nanoseconds, pa.duration("ns")), False

@@ -41,6 +41,8 @@ _EXTENDED_LIFETIME_SECONDS = 30
 _MAX_LIFETIME_SECONDS = 60
 _DEADLINE_HEADER = "Deltaspan-Deadline"
 _TLS_ALERT_PREFIX = "\x15\x03"
+# So many repetitions of a stream may skip known bytes without that time counting as an outage.
+_MAX_UNTIMED_REPETITIONS = 10
 _CHANGED_STREAM_MESSAGE = (
     "a repeated export differs from the bytes received before, as after an upgrade; export again"
 )
@@ -75,6 +77,7 @@ class _Attempts:
     first_failure_time: float | None = None
     first_busy_time: float | None = None
     round_count: int = 0
+    response_count: int = 0
     addresses_in_round: set[str] = field(default_factory=set)
     may_have_executed: bool = False
     node_error: str | None = None
@@ -150,8 +153,11 @@ class Transport:
                 detector,
             )
             position = checksum = 0
+            attempts.response_count += 1
             try:
                 while block := read_block(attempts.probe_timeout):
+                    if attempts.response_count <= _MAX_UNTIMED_REPETITIONS:
+                        attempts.first_failure_time = None
                     skipped_size = min(len(block), yielded_size - position)
                     checksum = zlib.crc32(block[:skipped_size], checksum)
                     position += len(block)

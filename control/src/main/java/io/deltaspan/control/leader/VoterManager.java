@@ -145,6 +145,17 @@ final class VoterManager {
             .filter(member -> member.entry().isActive() && !member.overdue())
             .toList();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
+    // A change adds before it removes, so a move within a machine briefly gives it two votes.
+    Set<String> votingMachines =
+        allMembers.stream()
+            .map(Member::entry)
+            .filter(node -> voters.contains(node.getAddress()))
+            .map(NodeEntry::getMachine)
+            .collect(Collectors.toSet());
+    List<Member> preferred =
+        candidates.stream()
+            .filter(member -> !votingMachines.contains(member.entry().getMachine()))
+            .toList();
     int minority = Math.max(1, voterCount / 2);
     List<NodeEntry> nodes = new ArrayList<>();
     // A move enlarges the majority, so it waits while a voter is down.
@@ -157,7 +168,10 @@ final class VoterManager {
       if (zoneLimit == minority + 1) {
         addVoters(nodes, fitVoters, voterCount, voterCount);
       }
-      addVoters(nodes, candidates, zoneLimit, voterCount);
+      addVoters(nodes, preferred, zoneLimit, voterCount);
+      if (zoneLimit >= minority) {
+        addVoters(nodes, candidates, zoneLimit, voterCount);
+      }
     }
     List<String> selected = new ArrayList<>(nodes.stream().map(NodeEntry::getAddress).toList());
     Set<String> liveAddresses =

@@ -3,6 +3,8 @@ package io.deltaspan.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +35,28 @@ class VoterManagerTest {
         .containsExactlyInAnyOrderElementsOf(VOTERS);
     assertThat(selectWith(TestMembers.createDown(3, true), 1, 2, 4))
         .containsExactly("address1", "address2", "address4");
+  }
+
+  @Test
+  void movesAVoteToAnUnusedMachine() {
+    List<Member> members = TestMembers.createUp(1, 2, 3, 13, 4);
+    assertThat(VoterManager.selectVoters(VOTERS, members, Set.of("address3"), 3))
+        .containsExactly("address1", "address2", "address4");
+  }
+
+  /** The change passes through the union of the old and the new voters. */
+  @Test
+  @ExpectedFailure("machines of the votes during the change")
+  void movesAVoteWithinTheLastMachineWithoutGivingItTwo() {
+    List<Member> members = TestMembers.createUp(1, 2, 3, 13);
+    List<String> selected = VoterManager.selectVoters(VOTERS, members, Set.of("address3"), 3);
+    assertThat(members)
+        .map(Member::entry)
+        .filteredOn(
+            node -> VOTERS.contains(node.getAddress()) || selected.contains(node.getAddress()))
+        .map(NodeEntry::getMachine)
+        .as("machines of the votes during the change")
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -26,19 +26,23 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
     long[] candidates = exchange.allReduce(ownCandidates, Exchange.Reducer.SUM);
     for (int fileIndex = 0; fileIndex < candidates.length; fileIndex++) {
       if (candidates[fileIndex] > 0) {
-        refuseTotalRow(fileIndex);
+        refuseTotalRow(fileIndex, fileIndex);
+        // The last part of a file that was split has the total of all parts.
+        if (fileIndex > 0 && fileIndex == candidates.length - 1) {
+          refuseTotalRow(0, fileIndex);
+        }
       }
     }
   }
 
-  private void refuseTotalRow(int fileIndex) {
+  private void refuseTotalRow(int firstFileIndex, int fileIndex) {
     long[] ownSums = new long[TotalRow.SUM_COUNT];
     DoubleAdder ownWeights = new DoubleAdder();
     input
         .getOwnChunks()
         .forEach(
             (chunk, parsed) -> {
-              if (chunk.fileIndex() == fileIndex) {
+              if (chunk.fileIndex() >= firstFileIndex && chunk.fileIndex() <= fileIndex) {
                 TotalRow row = new TotalRow(parsed, input.getLayout(chunk));
                 row.addIds(ownSums);
                 ownWeights.add(row.sumWeights());
@@ -69,6 +73,9 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
   private boolean mayEndWithTotal(Chunk chunk, ParsedChunk parsed) {
     return input.hasLastRowOfFile(chunk)
         && new TotalRow(parsed, input.getLayout(chunk))
-            .mayBeTotal(input.countRowsOfFile(chunk.fileIndex()));
+            .mayBeTotal(
+                chunk.fileIndex() == input.getFileCount() - 1
+                    ? input.getRowCount()
+                    : input.countRowsOfFile(chunk.fileIndex()));
   }
 }

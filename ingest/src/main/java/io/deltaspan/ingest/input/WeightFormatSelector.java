@@ -21,10 +21,13 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
   static final String EXACT_SUM_NOTE =
       " A distance is then the exact sum of its doubles, rounded once.";
 
-  /** Like {@link #selectFormat}, but an export of doubles stays one. A change follows its base. */
+  /**
+   * Like {@link #selectFormat}, but exports of doubles alone stay doubles. A change follows its
+   * base.
+   */
   WeightFormat selectLoadFormat(List<String> notes) {
     return options.roundedDecimalCount() == null
-            && input.getColumns().hasLayout(ExportHeader::marksDoubles)
+            && !input.getColumns().hasLayout(layout -> !ExportHeader.marksDoubles(layout))
         ? WeightFormat.FLOAT64
         : selectFormat(notes);
   }

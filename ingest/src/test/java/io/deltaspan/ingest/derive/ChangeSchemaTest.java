@@ -141,6 +141,8 @@ class ChangeSchemaTest {
       value = {
         "UPDATE_WEIGHTS ! # link,length_m/1,9000",
         "UPDATE_WEIGHTS ! # link length_m/1 9000",
+        "UPDATE_WEIGHTS ! # link,new_length_m/1,9000",
+        "UPDATE_WEIGHTS ! # road miles/1 9",
         "UPDATE_WEIGHTS ! # Columns: osmid,km/1,9",
         "UPDATE_WEIGHTS ! # Format: osmid km/1 9",
         "ADD_EDGES ! # von,nach,miles/3,4,9",

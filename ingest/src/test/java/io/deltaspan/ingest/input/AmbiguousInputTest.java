@@ -321,6 +321,8 @@ class AmbiguousInputTest extends LoadFixture {
         "15,20,10 ! true",
         "15.0,20.0,10.0 ! true",
         "Totaal,20,10 ! true",
+        "All,All,10 ! true",
+        "a,a,2 ! false",
         "15,20,3 ! false",
         "15,21,10 ! false",
         "a,b,10 ! false"
@@ -347,6 +349,31 @@ class AmbiguousInputTest extends LoadFixture {
   void loadsAnExportOfDoublesThatMostlyEqualItsMarker() {
     String text = "edge_id,source,target,weight,float64/0,1,2,1,1/1,2,3,1,1/2,3,4,2.5,1";
     assertThat(loadText(text, null).edges()).hasSize(3);
+  }
+
+  @Test
+  void refusesTheTotalOfAllPartsInTheLast() {
+    assertThat(
+            load(upload("a", "u,v,km\n1,2,5\n2,3,4\n"), upload("b", "3,4,1\nTotal,9,10\n")).error())
+        .contains("b, line 2: the row is a total");
+  }
+
+  @Test
+  void roundsNoOtherFileBesideAnExportOfDoubles() {
+    assertThat(
+            load(
+                    upload("a", "edge_id,source,target,weight,float64\n0,1,2,1,1\n"),
+                    upload("b", "edge_id,source,target,weight\n1,2,3,9007199254740993\n"))
+                .edges())
+        .contains("1:2>3:9007199254740993");
+  }
+
+  @Test
+  void readsNoSizeLineOfAMatrixAsAnEdge() {
+    String rest = " matrix coordinate real general/3 3 1/1 2 5";
+    assertThat(loadText("%%Matrix Market" + rest, null).error()).contains("line 1: ");
+    assertThat(loadText("% license/".repeat(120) + "%%MatrixMarket" + rest, null).edges())
+        .containsExactly("0:1>2:5");
   }
 
   @Test

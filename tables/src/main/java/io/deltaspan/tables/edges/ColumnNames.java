@@ -110,8 +110,7 @@ final class ColumnNames {
 
   /** Words that may name the key of an edge, beside a weight in a comment. */
   static final Pattern EDGE_KEY =
-      Pattern.compile(
-          "(edge|link|arc|segment|way)(no|nr|number|key)?|(osm|way|segment|road)id|key");
+      Pattern.compile("(edge|link|arc|segment|way|road|route)(id|no|nr|number|key)?|osmid|key");
 
   /** In a list, the column that holds vertex ids whatever the other columns are. */
   static final Pattern VERTEX = Pattern.compile("(vertex|vertice|node)s?(ids?)?");

@@ -38,8 +38,9 @@ public abstract sealed class DerivationColumnResolver extends ColumnResolver
             || (role == ColumnRole.WEIGHT && namesOtherUnit(name)));
   }
 
-  /** Returns whether {@code name} is a specific weight, and another than the base's. */
-  final boolean namesOtherUnit(String name) {
+  /** Returns whether {@code columnName} is a specific weight, and another than the base's. */
+  final boolean namesOtherUnit(String columnName) {
+    String name = columnName.replaceFirst("(?i)^(new|updated)[_ ]?", "");
     List<String> baseNames = base.listNames(ColumnRole.WEIGHT);
     return ColumnNames.findRole(name) == ColumnRole.WEIGHT
         && !ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)

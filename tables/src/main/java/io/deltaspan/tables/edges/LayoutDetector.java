@@ -2,7 +2,6 @@ package io.deltaspan.tables.edges;
 
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +29,8 @@ public record LayoutDetector(
   private static final Pattern MATRIX_BANNER =
       Pattern.compile(
           "(?i)\\s*%%?MatrixMarket\\s+matrix\\s+coordinate\\s+(real|double|integer|pattern)\\s+(general|symmetric)\\s*");
+  private static final Pattern POSSIBLE_BANNER =
+      Pattern.compile("(?i)%matrixmarket|%\\W*matrix\\W*market\\s+matrix\\s+(coordinate|array)");
   private static final Pattern MATRIX_SIZE =
       Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
 
@@ -56,8 +57,8 @@ public record LayoutDetector(
     // Below a blank line or a title, a missed banner would turn the size line into an edge.
     Optional<HeadLine> banner =
         head.getLines().stream()
-            .limit(FileHead.MAX_PREAMBLE_LINE_COUNT)
-            .filter(line -> line.text().toLowerCase(Locale.ROOT).contains("%matrixmarket"))
+            .limit(Math.max(FileHead.MAX_PREAMBLE_LINE_COUNT, first.map(HeadLine::index).orElse(0)))
+            .filter(line -> POSSIBLE_BANNER.matcher(line.text()).find())
             .findFirst();
     if (banner.isPresent()) {
       return detectMatrix(head, banner.get(), first.orElse(banner.get()));

@@ -86,8 +86,14 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         boolean wordsAbove =
             content.subList(0, i).stream()
                 .noneMatch(above -> above.text().matches("\\S*[0-9]\\S*"));
+        // A line without a letter or a digit, such as *, may be a text id.
+        boolean mayHaveIdsAbove =
+            head.getLines().subList(0, line.index()).stream()
+                    .anyMatch(above -> !above.text().isBlank() && !Lines.isComment(above.text()))
+                && hasTextIds.getAsBoolean();
         return isSingle
-            ? Optional.of(createColumn(List.of(), wordsAbove ? line.index() : 0))
+            ? Optional.of(
+                createColumn(List.of(), wordsAbove && !mayHaveIdsAbove ? line.index() : 0))
             : Optional.empty();
       }
     }

@@ -66,7 +66,17 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return hasLabel(endpoints)
         || (fileRowCount >= MIN_UNLABELLED_ROW_COUNT
-            && listIdColumns(endpoints).stream().anyMatch(ids -> mayEndWithSum(endpoints, ids)));
+            && (endsWithTextLoop(endpoints)
+                || listIdColumns(endpoints).stream()
+                    .anyMatch(ids -> mayEndWithSum(endpoints, ids))));
+  }
+
+  /** A pivot table repeats its label, such as All, in both id columns. */
+  private boolean endsWithTextLoop(EndpointColumns endpoints) {
+    List<Long> ids = listIdColumns(endpoints).stream().map(LongArrayList::topLong).toList();
+    return !ExportHeader.isExport(layout)
+        && findInteger(endpoints, ids.getFirst()).isEmpty()
+        && endpoints.formatId(ids.getFirst()).equals(endpoints.formatId(ids.getLast()));
   }
 
   /** Of Parquet, only the columns with a role are read. */
@@ -127,7 +137,9 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     }
     long rowCount = sums[ROW_COUNT_INDEX];
     return (sumCount == columns.size() && rowCount >= MIN_UNWEIGHTED_ROW_COUNT)
-        || (sumCount > 0 && rowCount >= MIN_UNLABELLED_ROW_COUNT && matchesWeights(weightSum));
+        || ((sumCount > 0 || endsWithTextLoop(endpoints))
+            && rowCount >= MIN_UNLABELLED_ROW_COUNT
+            && matchesWeights(weightSum));
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */

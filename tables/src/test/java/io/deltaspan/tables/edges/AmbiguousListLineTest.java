@@ -94,6 +94,11 @@ class AmbiguousListLineTest {
   }
 
   @Test
+  void keepsAFirstTextIdWithoutLettersOrDigits() throws IOException {
+    assertThat(readIds("\"*\"\n17\n", null, true)).containsExactly("*", "17");
+  }
+
+  @Test
   void keepsTheFirstTextIdAfterAnEmptyColumn() throws IOException {
     assertThat(readIds(",A\n,B\n", null, true)).containsExactly("A", "B");
   }

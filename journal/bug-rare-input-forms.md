@@ -1,0 +1,14 @@
+# Rare forms of input that were misread
+
+**Found by** the independent testers of the clients and of the input, as leads.
+
+| Input | Cause | Fix | Test |
+|---|---|---|---|
+| A list lost the text id `*` above a number | A line without letters or digits was no content | Among text ids it is one | `keepsAFirstTextIdWithoutLettersOrDigits` |
+| A matrix's size line became an edge below `%%Matrix Market`, or after 100 comment lines | The banner was not found | It is sought in all leading comments, and a misspelled one is refused | `readsNoSizeLineOfAMatrixAsAnEdge` |
+| The total of a split file became an edge | Only its own part was summed | The last part is also compared with all | `refusesTheTotalOfAllPartsInTheLast` |
+| A pivot table's `All,All,44` became an edge | The label was unknown | A last self-loop of text that sums the weights is a total | `refusesASumOfAllColumnsWithoutAKnownLabel` |
+| An export of doubles rounded the other files of its load | One marker selected the format | All files must have it | `roundsNoOtherFileBesideAnExportOfDoubles` |
+| `DateOffset(n=3, hours=2)` loaded as two hours | Arrow drops the multiple | Refused | `test_refuses_multiple_of_a_date_offset` |
+
+**Cost.** None.

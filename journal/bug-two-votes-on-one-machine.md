@@ -1,0 +1,9 @@
+# A moving vote gave one machine two
+
+- **Found by** the independent tester of the operator's tools.
+- **Symptom.** While a drained voter was replaced by a node of its own machine, the loss of that machine and one more left no leader. The window was 135 ms.
+- **Cause.** A change adds before it removes. Six voters need four votes, and the two machines had three.
+- **Fix.** A vote moves to a machine without any voter, if the zones allow one.
+- **Test.** `VoterManagerTest.movesAVoteToAnUnusedMachine`.
+- **Cost.** None.
+- **Open.** Without such a machine no order of single changes is safe: removing first leaves four voters, of which two may fail. A swap in one change is unsafe in Ratis, and refusing the move would block the drain. `movesAVoteWithinTheLastMachineWithoutGivingItTwo` is expected to fail.
