@@ -90,9 +90,10 @@ def create_result(server, *responses, **options):
 
 
 def test_repeated_stream_is_no_outage_while_bytes_arrive(server, monkeypatch):
-    content = bytes(6 << 20)
+    content = bytes(10 << 20)
     cut = format_stream(content[: 5 << 20], False)
-    client = create_client(server, cut, cut, format_stream(content, True), retry_timeout=0.2)
+    responses = [format_stream(content[: 9 << 20], False), cut, format_stream(content, True)]
+    client = create_client(server, *responses, retry_timeout=0.2)
     read_block = client._transport._connector.read_block
 
     def read_block_slowly(*arguments):
