@@ -11,11 +11,13 @@
 
 **Fix,** of the first cause. `DetailsReader` asks all holders for the first 512 KiB only. A larger blob is read with one hedged call, by one reader per 256 MiB of heap at a time.
 
-**Test.** `DetailsReaderTest`.
+Of the second: `DecodedJobCache` holds all decoded results and job descriptions of a node, weighed by their decoded size. A request pins its job until its response is sent, and a holder until its task ends.
+A value of 512 KiB or more is decoded only if it fits beside the pinned ones. A request waits 5 s for that, without the details; a holder refuses at once, and the read moves to another holder or to the node that has the request.
+The former cache weighed deflated details, so it kept 64 results with compressible ids. The workers of a verification now share one result, and a finished server-side export keeps none.
 
-**Cost.** Details of 512 KiB or more take a second read, which may wait for others.
+**Test.** `DetailsReaderTest`, `DecodedJobCacheTest` and `LongSourceListTest.servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap`.
+In the first case, 15 s each of distances, paths, jobs, traces, exports and verifications of four jobs left no `OutOfMemoryError` in any log. Of 200 distances, 21 were refused as `BUSY`, on an overloaded host.
 
-**Open.** The second cause. `LongSourceListTest.servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap` is expected to fail.
+**Cost.** Details of 512 KiB or more take a second read, which may wait for others, and holders ask the leader for them. On a small node, a long export or a slow client of one such job makes reads of another `BUSY`.
 
 **What failed.** Decoding and encoding one result at a time in `ResultCatalog` still exhausted the heap in both runs. The four results take about 48 MiB, beside 20 MiB of cached log entries and 15 MiB of assignments.
-A fix must reserve a result's memory for as long as a request uses it, also on the holders.

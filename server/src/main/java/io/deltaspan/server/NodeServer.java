@@ -21,6 +21,7 @@ import io.deltaspan.server.http.ResultRoutes;
 import io.deltaspan.server.http.Route;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.metrics.NodeMetrics;
+import io.deltaspan.server.query.DecodedJobCache;
 import io.deltaspan.server.query.DistanceQuery;
 import io.deltaspan.server.query.ExportPlanner;
 import io.deltaspan.server.query.PieceService;
@@ -184,7 +185,14 @@ public final class NodeServer implements AutoCloseable {
     ScatterGather holders = new ScatterGather(endpoint, locator::findLiveAddresses);
     ReadResources resources = closeOnShutdown(ReadResources.create(executor, config.memoryBytes()));
     VertexResolver resolver = new VertexResolver(holders, artifacts, resources);
-    ResultCatalog results = new ResultCatalog(control, endpoint, locator, artifacts, resolver);
+    ResultCatalog results =
+        new ResultCatalog(
+            control,
+            endpoint,
+            locator,
+            artifacts,
+            resolver,
+            new DecodedJobCache(config.memoryBytes()));
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
     ExportPlanner planner =
         new ExportPlanner(

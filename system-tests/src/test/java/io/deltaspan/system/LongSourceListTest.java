@@ -11,7 +11,6 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -70,7 +69,6 @@ class LongSourceListTest {
   /** Each response holds 6 MB of ids until its client reads it; 14 of them exceed the heap. */
   @Test
   @Timeout(400)
-  @ExpectedFailure("responses")
   void servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap() throws IOException {
     List<String> ids =
         IntStream.range(0, 6000).mapToObj(index -> "d".repeat(1000) + index).toList();
@@ -92,15 +90,28 @@ class LongSourceListTest {
       cluster.getLauncher().kill();
       cluster.startNodes("--memory-per-node=80m");
 
+      List<CompletableFuture<String>> responses = new ArrayList<>();
       for (String jobId : jobIds) {
         Socket socket = new Socket();
         sockets.add(socket);
         socket.setReceiveBufferSize(4096);
         socket.setSoTimeout(30_000);
-        assertThat(readResponseStart(socket, jobId, cluster.getClientConfig()))
-            .as("responses")
-            .startsWith("HTTP/1.1")
-            .doesNotContain("short of memory", "exceeded its memory");
+        responses.add(
+            CompletableFuture.supplyAsync(
+                () -> readResponseStart(socket, jobId, cluster.getClientConfig()),
+                Thread::startVirtualThread));
+      }
+      assertThat(responses.stream().map(CompletableFuture::join))
+          .anyMatch(response -> response.startsWith("HTTP/1.1 200"))
+          .allMatch(
+              response ->
+                  response.startsWith("HTTP/1.1 200")
+                      || response.contains("memory for lists of sources"));
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+      for (String jobId : jobIds) {
+        assertThat(client.getJob(jobId).summary().sources()).hasSameSizeAs(ids);
       }
     } finally {
       for (Socket socket : sockets) {

@@ -10,6 +10,7 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.job.Caller;
+import io.deltaspan.server.query.DecodedJobCache;
 import io.deltaspan.server.query.ServerExports;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class ApiRequest implements AutoCloseable {
   private final Map<String, List<String>> query;
   private final Authenticator authenticator;
   private final OpenExchanges openExchanges;
-  private final List<MemoryPool.Reservation> reservations = new ArrayList<>();
+  private final List<Runnable> releases = new ArrayList<>();
 
   ApiRequest(
       HttpExchange exchange,
@@ -220,12 +221,17 @@ final class ApiRequest implements AutoCloseable {
 
   /** Keeps {@code reservation} until the response is sent. */
   MemoryPool.Reservation holdReservation(MemoryPool.Reservation reservation) {
-    reservations.add(reservation);
+    releases.add(reservation::close);
     return reservation;
+  }
+
+  /** Keeps {@code pin} until the response is sent. */
+  void holdPin(DecodedJobCache.Pin pin) {
+    releases.add(pin::close);
   }
 
   @Override
   public void close() {
-    reservations.forEach(MemoryPool.Reservation::close);
+    releases.forEach(Runnable::run);
   }
 }

@@ -22,6 +22,7 @@ import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.server.auth.Authenticator;
@@ -33,8 +34,10 @@ import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
 import io.deltaspan.server.job.ReindexRequest;
+import io.deltaspan.server.query.DecodedJobCache;
 import io.deltaspan.server.upload.UploadService;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -51,7 +54,8 @@ public record ApiRoutes(
 
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
-    JobDescriber jobs = new JobDescriber(control);
+    DecodedJobCache cache = submitter.results().getCache();
+    JobDescriber jobs = new JobDescriber(control, cache);
     MutationRunner mutations = new MutationRunner(control);
     List<Route> routes =
         List.of(
@@ -142,7 +146,7 @@ public record ApiRoutes(
                 .serve(
                     request ->
                         mutations.runIdempotent(
-                            request, bound -> cancelJob(bound, getOwnedJobId(request)))),
+                            request, bound -> cancelJob(bound, jobs, getOwnedJobId(request)))),
             declare(
                     ANALYST,
                     "DELETE /v1/jobs/{job_id}",
@@ -208,7 +212,20 @@ public record ApiRoutes(
                 .serveAction(
                     request ->
                         mutations.runAction(request, bound -> deleteSnapshot(bound, request))));
-    return Stream.concat(routes.stream(), results.listRoutes().stream()).toList();
+    return Stream.concat(routes.stream(), results.listRoutes().stream())
+        .map(
+            route ->
+                route.template().startsWith("/v1/jobs/{job_id}") ? pinJob(route, cache) : route)
+        .toList();
+  }
+
+  /** Returns a route that pins the job in its path until the response is sent. */
+  private static Route pinJob(Route route, DecodedJobCache cache) {
+    return route.withHandler(
+        (request, body) -> {
+          request.holdPin(cache.pinJobInTurn(request.getPathParameter()));
+          return route.handler().handleRequest(request, body);
+        });
   }
 
   private String getOwnedJobId(ApiRequest request) {
@@ -220,8 +237,11 @@ public record ApiRoutes(
     return jobId;
   }
 
-  private static Job cancelJob(ControlPlane control, String jobId) {
-    return JobViews.describeJob(control.cancelJob(jobId));
+  private static Job cancelJob(ControlPlane control, JobDescriber jobs, String jobId) {
+    JobRecord job = control.cancelJob(jobId);
+    return job.state() == JobState.COMPLETE
+        ? jobs.awaitJob(jobId, Duration.ZERO)
+        : JobViews.describeJob(job);
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {

@@ -56,6 +56,10 @@ public record Route(
   /** A response of unknown length, which is sent while {@code writer} produces it. */
   record StreamedContent(String contentType, ContentWriter writer) {}
 
+  Route withHandler(BodyHandler<Object> newHandler) {
+    return new Route(method, template, path, role, description, body, permits, newHandler);
+  }
+
   /** Writes the body of a response. */
   interface ContentWriter {
     void writeTo(OutputStream output) throws IOException;

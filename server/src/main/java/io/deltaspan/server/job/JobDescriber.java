@@ -1,13 +1,16 @@
 package io.deltaspan.server.job;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.server.query.DecodedJobCache;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 
 /**
  * Describes single jobs in bounded memory. A job's details take megabytes with many sources, so a
@@ -17,31 +20,36 @@ import java.util.concurrent.Semaphore;
 public final class JobDescriber {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Of a finished job, only the user can change. */
-  private record Key(String jobId, String user) {}
-
   private final ControlPlane control;
   private final Semaphore permits = new Semaphore(4, true);
-  private final Cache<Key, Job> finishedJobs =
-      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+  private final DecodedJobCache cache;
 
-  public JobDescriber(ControlPlane control) {
+  public JobDescriber(ControlPlane control, DecodedJobCache cache) {
+    this.cache = cache;
     this.control = control;
   }
 
   /** Returns as soon as the job has finished, or in its current state after {@code timeout}. */
   public Job awaitJob(String jobId, Duration timeout) {
     JobStatus status = control.awaitJobStatus(jobId, timeout);
-    return status.state().isTerminal()
-        ? finishedJobs.get(new Key(jobId, status.user()), _ -> readJob(jobId))
-        : readJob(jobId);
+    if (status.state() != JobState.COMPLETE) {
+      return readJob(jobId, _ -> {});
+    }
+    // A complete job can change its user, and a rebuilt catalog can complete it again.
+    return cache.getOrLoad(
+        new DecodedJobCache.Key<>(
+            jobId, Job.class, List.of(status.user(), status.finishedAtMillis())),
+        DecodedJobCache.REQUEST_TIMEOUT,
+        reserveBytes -> readJob(jobId, reserveBytes));
   }
 
-  private Job readJob(String jobId) {
+  private Job readJob(String jobId, LongConsumer reserveBytes) {
     MemoryPool.acquirePermits(
         permits, 1, QUEUE_TIMEOUT, "this node is reading too many large jobs");
     try {
-      return JobViews.describeJob(control.getJob(jobId));
+      JobRecord job = control.getJob(jobId);
+      reserveBytes.accept(DecodedJobCache.estimateBytes(job));
+      return JobViews.describeJob(job);
     } finally {
       permits.release();
     }

@@ -173,7 +173,15 @@ public record JobSubmitter(
 
   public JobRecord submitVerify(Caller caller, VerifyRequest request) {
     return submitOnce(
-        caller, JobKind.VERIFY, request, submission -> prepareVerify(submission, request));
+        caller,
+        JobKind.VERIFY,
+        request,
+        submission -> {
+          String jobId = requireField("job_id", request.jobId());
+          try (var _ = results.getCache().pinJobInTurn(jobId)) {
+            return prepareVerify(submission, request, results.openResult(jobId));
+          }
+        });
   }
 
   /**
@@ -410,8 +418,8 @@ public record JobSubmitter(
         snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
   }
 
-  private JobRequest prepareVerify(Submission submission, VerifyRequest request) {
-    ResultCatalog.Result result = results.openResult(requireField("job_id", request.jobId()));
+  private static JobRequest prepareVerify(
+      Submission submission, VerifyRequest request, ResultCatalog.Result result) {
     DistanceResult distances = result.distances();
     VerifySpec spec =
         new VerifySpec(

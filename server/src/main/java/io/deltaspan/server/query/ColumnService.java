@@ -55,10 +55,12 @@ final class ColumnService {
 
   private <T> CompletableFuture<T> submitLookup(
       Column column, Function<ResultCatalog.Result, T> reader) {
-    ResultCatalog.Result result = results.loadResult(column.result());
-    return resources
-        .lookups()
-        .submitTask(0, results.guardRead(column.result(), () -> reader.apply(result)));
+    return results.startRead(
+        column.result(),
+        result ->
+            resources
+                .lookups()
+                .submitTask(0, results.guardRead(column.result(), () -> reader.apply(result))));
   }
 
   private long[] readDistances(ResultCatalog.Result result, VertexLookup lookup) {

@@ -7,6 +7,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.server.query.ScatterGather.Request;
+import io.deltaspan.storage.BlobId;
 import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,7 +55,8 @@ final class ExportRun {
 
   final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  private final ResultCatalog.Result result;
+  private final String jobId;
+  private final long artifactId;
   private final ExportDirectory directory;
   private final ExportPlan plan;
   private final long maxSizeBytes;
@@ -69,7 +71,9 @@ final class ExportRun {
       ExportDirectory directory,
       ExportPlan plan,
       long maxSizeBytes) {
-    this.result = result;
+    // A run outlives the pin of its job, so it must not keep the result.
+    jobId = reference.jobId();
+    artifactId = result.getBlobId(0).artifactId();
     this.directory = directory;
     this.plan = plan;
     this.maxSizeBytes = maxSizeBytes;
@@ -106,7 +110,7 @@ final class ExportRun {
   }
 
   /** Refuses an export that would exceed its limit or the disk, by the size of some pieces. */
-  void checkEstimatedSize(PieceService pieces) throws IOException {
+  void checkEstimatedSize(ResultCatalog.Result result, PieceService pieces) throws IOException {
     long pieceCount = plan.countPieces();
     long availableBytes = getAvailableBytes() + directory.measureStagedParts().getSum();
     // Quotes may double the size of CSV.
@@ -170,7 +174,8 @@ final class ExportRun {
         shuffled.iterator(),
         () -> windowSize,
         call ->
-            writer.apply(List.of(new Request<>(result.getBlobId(call.firstPiece().cell()), call))),
+            writer.apply(
+                List.of(new Request<>(new BlobId(artifactId, call.firstPiece().cell()), call))),
         written -> {
           // The run of another node may have failed meanwhile.
           directory.markRunning();
@@ -179,8 +184,7 @@ final class ExportRun {
           checkSize("takes at least", writtenBytes, writtenBytes + getAvailableBytes());
         });
     directory.commitParts(
-        result.job().jobId(),
-        parts.stream().sorted(Comparator.comparing(ExportDirectory.Part::name)).toList());
+        jobId, parts.stream().sorted(Comparator.comparing(ExportDirectory.Part::name)).toList());
   }
 
   ServerExport describeProgress() {

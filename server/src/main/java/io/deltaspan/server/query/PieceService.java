@@ -62,15 +62,16 @@ public final class PieceService {
     RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
     encoding =
         holders.registerService(
-            new RpcMethod<>("export.encode", codec, RpcMethod.Codec.BYTES), this::submitEncoding);
+            new RpcMethod<>("export.encode", codec, RpcMethod.Codec.BYTES),
+            task -> results.startRead(task.result(), result -> submitEncoding(result, task)));
     measuring =
         holders.registerService(
             new RpcMethod<>("export.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
-            this::submitMeasurement);
+            task -> results.startRead(task.result(), result -> submitMeasurement(result, task)));
   }
 
-  private CompletableFuture<byte[]> submitEncoding(Task task) {
-    ExportSelection selection = parseTask(task);
+  private CompletableFuture<byte[]> submitEncoding(ResultCatalog.Result result, Task task) {
+    ExportSelection selection = ExportSelection.parsePiece(result, task.piece());
     ExportPiece piece = task.piece();
     List<ExportPiece.CellTargets> batch = piece.batch();
     return resources.submitRead(
@@ -84,13 +85,10 @@ public final class PieceService {
                     : PieceEncoder.encodeBatch(selection, artifacts, piece, task.maxRowBytes())));
   }
 
-  private CompletableFuture<CellSize> submitMeasurement(Task task) {
-    PieceEncoder encoder = new PieceEncoder(parseTask(task), artifacts, task.piece());
+  private CompletableFuture<CellSize> submitMeasurement(ResultCatalog.Result result, Task task) {
+    PieceEncoder encoder =
+        new PieceEncoder(ExportSelection.parsePiece(result, task.piece()), artifacts, task.piece());
     return resources.tables().submitTask(0, results.guardRead(task.result(), encoder::measureCell));
-  }
-
-  private ExportSelection parseTask(Task task) {
-    return ExportSelection.parsePiece(results.loadResult(task.result()), task.piece());
   }
 
   /** Returns whether a node was late recently, or is excluded, so that clients should avoid it. */

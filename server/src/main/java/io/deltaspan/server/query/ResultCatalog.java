@@ -26,9 +26,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class ResultCatalog {
    * @param cells the snapshot's parts
    * @param names null if the vertex ids are integers
    * @param distances null for a forest
+   * @param memoryBytes the estimated memory of {@code job} and {@code distances}
    */
   public record Result(
       JobRecord job,
@@ -51,7 +54,8 @@ public final class ResultCatalog {
       SnapshotLayout layout,
       PartSource cells,
       VertexResolver.@Nullable NameSource names,
-      @Nullable DistanceResult distances) {
+      @Nullable DistanceResult distances,
+      long memoryBytes) {
 
     DistanceResult requireDistances() {
       if (distances == null) {
@@ -76,8 +80,17 @@ public final class ResultCatalog {
     }
   }
 
-  /** Names a result in a call, with the node that has checked it and can describe it. */
-  record Reference(String jobId, long finishedAtMillis, String address) {}
+  /**
+   * Names a result in a call, with the node that has checked it and can describe it.
+   *
+   * @param hasLargeDetails whether a holder must read the job's blob instead of a description
+   */
+  record Reference(
+      String jobId,
+      long finishedAtMillis,
+      String address,
+      long memoryBytes,
+      boolean hasLargeDetails) {}
 
   private record Description(
       JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
@@ -87,8 +100,8 @@ public final class ResultCatalog {
           "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Deflated; decoded details take up to ten times as much. */
-  private static final int MAX_CACHED_DETAIL_BYTES = 4 << 20;
+  /** Both ends of a description hold several copies of the job's deflated details. */
+  private static final int MAX_DESCRIBED_DETAIL_BYTES = 512 << 10;
 
   private final ControlPlane control;
   private final JobChecker checker;
@@ -101,19 +114,7 @@ public final class ResultCatalog {
   /** The details of a job with many sources take megabytes while they are decoded. */
   private final Semaphore decoders = new Semaphore(4, true);
 
-  private final Cache<String, Result> results =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_DETAIL_BYTES)
-          .weigher(
-              (String _, Result result) ->
-                  Math.clamp(
-                      result.job().details().countBytes(),
-                      MAX_CACHED_DETAIL_BYTES / 64,
-                      MAX_CACHED_DETAIL_BYTES / 2))
-          .expireAfterAccess(Duration.ofMinutes(10))
-          .build();
-
-  private final SingleFlight<String, Result> loads = new SingleFlight<>();
+  private final DecodedJobCache cache;
   private final SingleFlight<String, byte[]> encodings = new SingleFlight<>();
   private final Cache<String, byte[]> descriptions =
       Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
@@ -123,7 +124,9 @@ public final class ResultCatalog {
       RpcEndpoint endpoint,
       CatalogLocator locator,
       ArtifactReader artifacts,
-      VertexResolver resolver) {
+      VertexResolver resolver,
+      DecodedJobCache cache) {
+    this.cache = cache;
     this.control = control;
     checker = new JobChecker(this::checkJob);
     this.endpoint = endpoint;
@@ -133,6 +136,11 @@ public final class ResultCatalog {
     endpoint.register(
         DESCRIBE,
         jobId -> encodings.getOrLoad(descriptions.asMap(), jobId, () -> encodeDescription(jobId)));
+  }
+
+  /** Returns the cache in which a caller pins a job for as long as it uses the job's result. */
+  public DecodedJobCache getCache() {
+    return cache;
   }
 
   /** Returns how often this node has decoded the distances of one source in one cell for a read. */
@@ -149,7 +157,7 @@ public final class ResultCatalog {
 
   /** Like {@link #openResult}, but runs {@code reader} while the leader answers. */
   <T> T readResult(String jobId, Function<Result, T> reader) {
-    Result cached = results.getIfPresent(jobId);
+    Result cached = findResult(jobId);
     Supplier<T> read = () -> checker.runChecked(jobId, () -> reader.apply(loadResult(jobId)));
     try {
       T value = read.get();
@@ -164,16 +172,24 @@ public final class ResultCatalog {
     return read.get();
   }
 
+  private static DecodedJobCache.Key<Result> createKey(String jobId) {
+    return new DecodedJobCache.Key<>(jobId, Result.class, List.of());
+  }
+
+  private @Nullable Result findResult(String jobId) {
+    return cache.findValue(createKey(jobId));
+  }
+
   private boolean isCached(Result result) {
-    Result current = results.getIfPresent(result.job().jobId());
+    Result current = findResult(result.job().jobId());
     return current != null && getFinishTime(current) == getFinishTime(result);
   }
 
   /** A rebuilt catalog may have lost a job's completion, and the job then has a second result. */
   private void dropOtherResult(String jobId, long finishedAtMillis) {
-    Result cached = results.getIfPresent(jobId);
+    Result cached = findResult(jobId);
     if (cached != null && getFinishTime(cached) != finishedAtMillis) {
-      results.invalidate(jobId);
+      cache.invalidateValue(createKey(jobId));
       descriptions.invalidate(jobId);
     }
   }
@@ -199,22 +215,51 @@ public final class ResultCatalog {
 
   /** Like {@link #openResult}, for a later part of a request; it checks only an unknown job. */
   Result loadResult(String jobId) {
-    return loads.getOrLoad(results.asMap(), jobId, () -> fetchResult(jobId));
+    return cache.getOrLoad(
+        createKey(jobId),
+        DecodedJobCache.REQUEST_TIMEOUT,
+        reserveBytes -> fetchResult(jobId, reserveBytes));
   }
 
   Reference createReference(Result result) {
-    return new Reference(result.job().jobId(), getFinishTime(result), endpoint.getAddress());
+    return new Reference(
+        result.job().jobId(),
+        getFinishTime(result),
+        endpoint.getAddress(),
+        result.memoryBytes(),
+        result.job().details().countBytes() > MAX_DESCRIBED_DETAIL_BYTES);
   }
 
-  Result loadResult(Reference reference) {
+  /**
+   * Starts a holder's part of a read, and pins the job until that ends. A holder without memory for
+   * the result refuses at once, since the node that has the request can read any replica itself.
+   */
+  <T> CompletableFuture<T> startRead(
+      Reference reference, Function<Result, CompletableFuture<T>> reader) {
+    DecodedJobCache.Pin pin = cache.pinJob(reference.jobId());
+    try {
+      CompletableFuture<T> read = reader.apply(loadResult(reference));
+      var _ = read.whenComplete((_, _) -> pin.close());
+      return read;
+    } catch (RuntimeException | Error failure) {
+      pin.close();
+      throw failure;
+    }
+  }
+
+  private Result loadResult(Reference reference) {
     if (reference.address().equals(endpoint.getAddress())) {
       return loadResult(reference.jobId());
     }
     dropOtherResult(reference.jobId(), reference.finishedAtMillis());
-    return loads.getOrLoad(
-        results.asMap(),
-        reference.jobId(),
-        () -> {
+    return cache.getOrLoad(
+        createKey(reference.jobId()),
+        Duration.ZERO,
+        reserveBytes -> {
+          reserveBytes.accept(reference.memoryBytes());
+          if (reference.hasLargeDetails()) {
+            return fetchResult(reference.jobId(), reserveBytes);
+          }
           byte[] content =
               Futures.awaitResult(
                   endpoint.call(
@@ -229,7 +274,7 @@ public final class ResultCatalog {
   private byte[] encodeDescription(String jobId) {
     // Waiting for a load here could wait for the caller's, if that node is asked in turn.
     Result result =
-        Objects.requireNonNullElseGet(results.getIfPresent(jobId), () -> fetchResult(jobId));
+        Objects.requireNonNullElseGet(findResult(jobId), () -> fetchResult(jobId, _ -> {}));
     return Json.encode(
         PackedJson.pack(
             new Description(
@@ -238,11 +283,12 @@ public final class ResultCatalog {
                 locator.exportPlacements(result.listArtifactIds()))));
   }
 
-  private Result fetchResult(String jobId) {
+  private Result fetchResult(String jobId, LongConsumer reserveBytes) {
     checkJob(jobId);
     decoders.acquireUninterruptibly();
     try {
       JobRecord job = control.getJob(jobId);
+      reserveBytes.accept(DecodedJobCache.estimateBytes(job));
       Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
       // From here on, a read of the result needs the leader only for its check.
       var _ = locator.exportPlacements(result.listArtifactIds());
@@ -265,7 +311,8 @@ public final class ResultCatalog {
         resolver.openNames(snapshot),
         job.request().kind() == JobKind.SSSP
             ? new DistanceResult(job, layout, artifacts, decodedColumnCount)
-            : null);
+            : null,
+        DecodedJobCache.estimateBytes(job));
   }
 
   /** If {@code read} finds blobs missing because the job was deleted, its failure says so. */

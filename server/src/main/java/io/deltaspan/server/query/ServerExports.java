@@ -91,7 +91,11 @@ public final class ServerExports {
         holders.registerService(
             RpcMethod.forJson("export.write-part", PartCall.class, ExportDirectory.Part.class),
             call ->
-                CompletableFuture.supplyAsync(() -> writePart(call), ServerExports::startThread));
+                results.startRead(
+                    call.result(),
+                    result ->
+                        CompletableFuture.supplyAsync(
+                            () -> writePart(result, call), ServerExports::startThread)));
   }
 
   /** A writer waits for tasks and for the disk, so it is not a task itself. */
@@ -325,7 +329,7 @@ public final class ServerExports {
             planner.planExport(result, export),
             maxSizeBytes);
     try {
-      run.checkEstimatedSize(pieces);
+      run.checkEstimatedSize(result, pieces);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
       if (!isResumed) {
         createStaging(directory, result.job().jobId(), run.countParts(), requester);
@@ -335,7 +339,7 @@ public final class ServerExports {
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
-    startThread(() -> executeRun(directory, run));
+    startThread(() -> executeRun(result.job().jobId(), directory, run));
     return run;
   }
 
@@ -360,8 +364,8 @@ public final class ServerExports {
     }
   }
 
-  private void executeRun(ExportDirectory directory, ExportRun run) {
-    try {
+  private void executeRun(String jobId, ExportDirectory directory, ExportRun run) {
+    try (var _ = results.getCache().pinJob(jobId)) {
       // Two parts per thread, so that a node encodes one while it syncs another.
       int windowSize = 2 * knownNodes.get().stream().mapToInt(NodeRecord::threadCount).sum();
       ScatterGather.Read read = holders.startRead(ScatterGather.Workload.BULK);
@@ -377,9 +381,8 @@ public final class ServerExports {
         .execute(() -> runs.remove(directory, run));
   }
 
-  private ExportDirectory.Part writePart(PartCall call) {
+  private ExportDirectory.Part writePart(ResultCatalog.Result result, PartCall call) {
     ExportDirectory directory = openDirectory(call.name(), call.fingerprint());
-    ResultCatalog.Result result = results.loadResult(call.result());
     TableFormat format = TableFormat.parse(call.firstPiece().export().format());
     String partName =
         String.format(

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a stored result, and its summary, by certificate: a forest, or the next group of sources.
@@ -39,6 +40,7 @@ final class VerifyProgram implements StepProgram {
   private final StepContext context;
   private final AssignedSnapshot snapshot;
   private final JobRecord inputJob;
+  private @Nullable DistanceResult distances;
 
   VerifyProgram(StepContext context) {
     this.context = context;
@@ -68,6 +70,15 @@ final class VerifyProgram implements StepProgram {
     return createOutcome(worker, 0, result.verdict(), mismatches, true);
   }
 
+  /** The workers share one result, since its list of sources can take megabytes. */
+  private synchronized DistanceResult openDistances() {
+    if (distances == null) {
+      distances =
+          new DistanceResult(inputJob, snapshot.layout(), context.getReader(), new LongAdder());
+    }
+    return distances;
+  }
+
   private Outcome verifyDistances(Worker worker) {
     int[] allIndexes =
         context.getJob().request().spec().unpackStrictly(VerifySpec.class).sourceIndexes();
@@ -79,8 +90,7 @@ final class VerifyProgram implements StepProgram {
         WORK_PER_WORKER * worker.getExchange().getWorkerCount() / snapshot.layout().edgeCount();
     int count = Math.clamp(Long.highestOneBit(capacity), 1, allIndexes.length - doneCount);
     int[] indexes = Arrays.copyOfRange(allIndexes, doneCount, doneCount + count);
-    DistanceResult stored =
-        new DistanceResult(inputJob, snapshot.layout(), context.getReader(), new LongAdder());
+    DistanceResult stored = openDistances();
     DistanceVerifier.Result result =
         DistanceVerifier.verifyDistances(
             worker,
