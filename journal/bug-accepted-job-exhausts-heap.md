@@ -45,10 +45,9 @@ The test is `AcceptedJobsTest.completesTheReindexOfARasterInASmallHeap`, whose c
 A developer who did not write the change reviewed its move from `raster-19` in 112 MiB to `raster-20` in 152 MiB. That alone dropped a failing case, although it added a check for retries.
 `completesTheReindexOfARasterInTheLeastHeap` restores the case in the least accepted heap, so the two together are as strict.
 
+The reindex of `raster-19` in three cells still failed in 105 MiB, the least heap that accepted it, and sometimes ended the node in 112 MiB. `ArcLists.pack` held the old and the new arrays, the cell's decoded edges stayed
+referenced, and a fifth of so small a heap does not cover the node's own objects. The lists are now packed in place with less spare room, the edges are freed, and the estimate has a margin of a quarter, up to 16 MiB per worker.
+Packing in place alone did not help, since shrinking the arrays copies them too. The test is `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap`.
+
 **Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again. Its layout equals that of a snapshot with small weights,
 so a higher estimate would refuse searches that those releases complete. `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` is expected to fail.
-
-The reindex of `raster-19` in three cells, on one node of two threads and 112 MiB, still ended the node in one of two runs; before, it did in both.
-Six later runs completed there. In 110 MiB the scrubber ran out of memory, in 106 MiB the job failed, and in 102 MiB it was refused.
-Heap dumps show the peak in `ArcLists.pack`, which holds the old and the new arrays: the cell then takes about its whole estimate of 83 MiB, and the fifth of the heap beyond the budget
-does not cover the node's own objects and the collector's unused space. `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap` is expected to fail.

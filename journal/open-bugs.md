@@ -27,8 +27,6 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|---|
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` | The estimate, not the failed job |
-| [A raster's reindex in the least heap](bug-accepted-job-exhausts-heap.md) | `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap` | The exhausted heap, not the node's exit |
-| [Concurrent reads of different jobs with long source lists](bug-long-source-list-reads.md) | `LongSourceListTest.servesOrRefusesReadsOfDifferentJobsWithoutExhaustingTheHeap` | Slow clients make the reads overlap |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A crash right after a rebuild needs a second one](bug-repeated-lossless-rebuild.md) | `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself` | |

@@ -79,9 +79,8 @@ class AcceptedJobsTest {
     }
   }
 
-  /** One cell's contraction fills the budget, and the node needs more than the remaining heap. */
+  /** The estimate for one cell's contraction is the whole budget. */
   @Test
-  @ExpectedFailure("log of the node")
   void completesTheReindexOfARasterInTheLeastHeap() {
     try (TestCluster cluster = startNode("least-raster-heap", "2g", "raster", 19)) {
       cluster.getLauncher().kill();

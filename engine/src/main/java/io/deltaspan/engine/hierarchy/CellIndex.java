@@ -10,6 +10,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.snapshot.CellLayout;
 import java.util.BitSet;
 
 /**
@@ -33,12 +34,14 @@ public record CellIndex(CoreCell core, SweepProgram program) {
       boolean directed,
       ContractionOptions options,
       Runnable checkAborted) {
+    // No later use of cell, so that its edges are freed during the contraction.
+    CellLayout layout = cell.layout();
     ContractedCell contracted =
         CellContractor.contractCell(
             cell, blockedVertices, arithmetic, directed, options, checkAborted);
     return new CellIndex(
-        CoreCell.extract(cell.layout(), contracted),
-        SweepCompiler.compileProgram(cell.layout(), directed, contracted));
+        CoreCell.extract(layout, contracted),
+        SweepCompiler.compileProgram(layout, directed, contracted));
   }
 
   /** Completes a cell's {@code part}, which has its core. */

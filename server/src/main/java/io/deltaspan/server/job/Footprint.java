@@ -30,6 +30,10 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
 
   private static final long INDEX_MEMORY_PER_EDGE = 15;
   private static final long INDEX_BYTES_PER_EDGE = 10;
+
+  /** In a small heap, the node's own objects and the gaps between large arrays exceed a fifth. */
+  private static final long MAX_CONTRACTION_MARGIN_BYTES = 16 << 20;
+
   private static final long FOREST_MEMORY_PER_EDGE = 15;
   private static final long FOREST_MEMORY_PER_CUT_EDGE = 36;
 
@@ -76,10 +80,11 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
 
   static Footprint estimateIndex(SnapshotLayout layout) {
     Footprint total = estimateIndex(layout.edgeCount());
-    long workerBytes =
+    long cellBytes =
         IndexBuilder.isWorthBuilding(layout)
             ? CellContractionTasks.estimateCellBytes(layout, findMax(layout.cellEdgeCounts()))
             : 0;
+    long workerBytes = cellBytes + Math.min(cellBytes / 4, MAX_CONTRACTION_MARGIN_BYTES);
     return new Footprint(total.memoryBytes, workerBytes, total.diskBytes);
   }
 

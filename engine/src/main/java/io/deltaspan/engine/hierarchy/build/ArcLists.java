@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * One direction of a mutable graph: an unordered list of arcs per vertex, in shared arrays. A full
- * list moves to the end of the arrays; when they are full, all lists are packed in vertex order.
- * {@link #append} may replace {@link #neighbors} and {@link #weights}.
+ * list moves to the end of the arrays; when they are full, all lists are packed in place. {@link
+ * #append} may replace {@link #neighbors} and {@link #weights}.
  */
 final class ArcLists {
   private static final int SPARE_CAPACITY = 2;
@@ -89,9 +89,7 @@ final class ArcLists {
       if (usedLength + capacity > neighbors.length) {
         pack(capacity);
       }
-      System.arraycopy(neighbors, starts[vertex], neighbors, usedLength, size);
-      System.arraycopy(weights, starts[vertex], weights, usedLength, size);
-      starts[vertex] = usedLength;
+      moveList(vertex, usedLength);
       capacities[vertex] = capacity;
       usedLength += capacity;
     }
@@ -106,18 +104,46 @@ final class ArcLists {
     weights = new long[0];
   }
 
+  /** A second pair of arrays would be the peak of a cell's memory, so the lists move in place. */
   private void pack(int extraLength) {
-    int[] oldStarts = starts.clone();
-    int length = assignRanges(sizes) + extraLength;
-    int[] packedNeighbors = new int[length];
-    long[] packedWeights = new long[length];
+    long[] keys = new long[sizes.length];
+    int listCount = 0;
     for (int vertex = 0; vertex < sizes.length; vertex++) {
-      int oldStart = oldStarts[vertex];
-      System.arraycopy(neighbors, oldStart, packedNeighbors, starts[vertex], sizes[vertex]);
-      System.arraycopy(weights, oldStart, packedWeights, starts[vertex], sizes[vertex]);
+      if (sizes[vertex] > 0) {
+        keys[listCount++] = (long) starts[vertex] << 32 | vertex;
+      } else {
+        starts[vertex] = 0;
+        capacities[vertex] = 0;
+      }
     }
-    neighbors = packedNeighbors;
-    weights = packedWeights;
+    Arrays.sort(keys, 0, listCount);
+    int arcCount = 0;
+    for (int list = 0; list < listCount; list++) {
+      moveList((int) keys[list], arcCount);
+      arcCount += sizes[(int) keys[list]];
+    }
+    usedLength = arcCount + SPARE_CAPACITY * listCount;
+    int spareLength = computeSpareLength();
+    int freeLength = neighbors.length - usedLength - extraLength;
+    if (freeLength < spareLength / 2 || freeLength > 4 * spareLength) {
+      weights = Arrays.copyOf(weights, usedLength + extraLength + spareLength);
+      neighbors = Arrays.copyOf(neighbors, weights.length);
+    }
+    for (int list = listCount - 1; list >= 0; list--) {
+      int vertex = (int) keys[list];
+      moveList(vertex, starts[vertex] + SPARE_CAPACITY * list);
+      capacities[vertex] = sizes[vertex] + SPARE_CAPACITY;
+    }
+  }
+
+  private void moveList(int vertex, int start) {
+    System.arraycopy(neighbors, starts[vertex], neighbors, start, sizes[vertex]);
+    System.arraycopy(weights, starts[vertex], weights, start, sizes[vertex]);
+    starts[vertex] = start;
+  }
+
+  private int computeSpareLength() {
+    return (usedLength + sizes.length) / 8;
   }
 
   /** Lays out the lists and returns an array length that leaves room for them to grow. */
@@ -128,6 +154,6 @@ final class ArcLists {
       capacities[vertex] = degrees[vertex] == 0 ? 0 : degrees[vertex] + SPARE_CAPACITY;
       usedLength += capacities[vertex];
     }
-    return usedLength + usedLength / 4 + degrees.length;
+    return usedLength + computeSpareLength();
   }
 }
