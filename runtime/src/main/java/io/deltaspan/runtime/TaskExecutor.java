@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,6 +40,9 @@ public final class TaskExecutor implements AutoCloseable {
 
   /** A task yields to those of its own priority only if they are this many times shorter. */
   private static final int SHORTER_FACTOR = 4;
+
+  private static final long FULL_HEAP_DELAY_NANOS = 10_000_000;
+  private static final int MAX_REPORT_ATTEMPT_COUNT = 500;
 
   private record Entry<T>(
       Queue queue,
@@ -259,8 +263,8 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     void execute() {
-      resumedNanos = nanoClock.getAsLong();
       try {
+        resumedNanos = nanoClock.getAsLong();
         T value;
         try (var _ =
             reservation != null ? reservation : entry.reserveMemory(memory, MEMORY_TIMEOUT)) {
@@ -274,7 +278,22 @@ public final class TaskExecutor implements AutoCloseable {
         }
         entry.result().complete(value);
       } catch (RuntimeException | Error failure) {
-        entry.result().completeExceptionally(DeltaspanException.from(failure));
+        reportFailure(failure);
+      }
+    }
+
+    /** Other tasks may keep the heap full for a while. After the last attempt, the node exits. */
+    private void reportFailure(Throwable failure) {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          entry.result().completeExceptionally(DeltaspanException.from(failure));
+          return;
+        } catch (OutOfMemoryError exhaustion) {
+          if (attempt == MAX_REPORT_ATTEMPT_COUNT) {
+            throw exhaustion;
+          }
+          LockSupport.parkNanos(FULL_HEAP_DELAY_NANOS);
+        }
       }
     }
 
@@ -311,13 +330,28 @@ public final class TaskExecutor implements AutoCloseable {
     @Override
     public void run() {
       try {
-        for (run = takeRun(); run != null; run = takeRun()) {
-          run.execute();
+        while (runNextTask()) {
           run = null;
         }
       } catch (InterruptedException _) {
         interrupt();
       }
+    }
+
+    /** Returns false once the executor is closed. */
+    private boolean runNextTask() throws InterruptedException {
+      try {
+        run = takeRun();
+      } catch (OutOfMemoryError _) {
+        // The task is still in its queue.
+        LockSupport.parkNanos(FULL_HEAP_DELAY_NANOS);
+        return true;
+      }
+      if (run == null) {
+        return false;
+      }
+      run.execute();
+      return true;
     }
   }
 }

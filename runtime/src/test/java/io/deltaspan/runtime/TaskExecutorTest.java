@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,31 @@ class TaskExecutorTest {
     submitTasks("high", Priority.HIGH, 1000, 10);
     runAllTasks();
     assertThat(Collections.frequency(order.subList(0, 1000), "low")).isBetween(3, 5);
+  }
+
+  @Test
+  void keepsItsThreadIfTheHeapIsFullWhileItReportsAFailure() {
+    AtomicBoolean isHeapFull = new AtomicBoolean(true);
+    @SuppressWarnings("serial")
+    RuntimeException failure =
+        new IllegalStateException("injected") {
+          @Override
+          public synchronized Throwable getCause() {
+            if (isHeapFull.getAndSet(false)) {
+              throw new OutOfMemoryError("injected");
+            }
+            return super.getCause();
+          }
+        };
+    TaskExecutor.Queue queue = executor.createQueue(Priority.NORMAL);
+    CompletableFuture<?> failed =
+        queue.submitTask(
+            0,
+            () -> {
+              throw failure;
+            });
+    assertThat(queue.submitTask(0, () -> true)).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(failed).isCompletedExceptionally();
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
+import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -117,14 +118,16 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private void maintainReserve() {
+    Runnable iteration =
+        new PeriodicTask(
+            "the maintenance of the disk reserve",
+            () -> {
+              inodeReserve.maintainCount(reserve.hasLog());
+              reserve.maintainSize();
+            });
     try {
       while (true) {
-        try {
-          inodeReserve.maintainCount(reserve.hasLog());
-          reserve.maintainSize();
-        } catch (OutOfMemoryError _) {
-          // A job has exhausted the heap; the next round continues.
-        }
+        iteration.run();
         Thread.sleep(RESERVE_INTERVAL);
       }
     } catch (InterruptedException _) {

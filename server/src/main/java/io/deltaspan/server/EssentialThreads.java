@@ -15,7 +15,9 @@ public final class EssentialThreads {
   static final int EXIT_CODE = 3;
 
   /** An array, since the handler must not allocate. */
-  private static final String[] NAME_PREFIXES = {"http-io", "voter", "control-", "scrubber"};
+  private static final String[] NAME_PREFIXES = {
+    "http-io", "voter", "control-", "scrubber", "leadership", "task-", "reserve", "timer"
+  };
 
   /** The JDK's timers of futures and of virtual threads, their unblocker, and Ratis's threads. */
   private static final String[] NAME_INFIXES = {

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.ingest.input.ImportDirectories;
@@ -120,7 +121,12 @@ public final class NodeServer implements AutoCloseable {
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);
-    var _ = timer.scheduleWithFixedDelay(credentialsScrubber::scrubFile, 2, 2, TimeUnit.SECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            new PeriodicTask("the check of the credentials", credentialsScrubber::scrubFile),
+            2,
+            2,
+            TimeUnit.SECONDS);
     ControlNode.Settings settings =
         new ControlNode.Settings(
             directory,
@@ -204,7 +210,13 @@ public final class NodeServer implements AutoCloseable {
             new ServerExports(
                 config.exportDirectory(), control, planner, holders, node::getKnownNodes),
             new SnapshotExporter(control, locator, artifacts, holders, resources));
-    scheduleHourly(resultRoutes.serverExports()::deleteAbandonedExports);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            new PeriodicTask(
+                "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedExports),
+            0,
+            1,
+            TimeUnit.HOURS);
     return new ApiRoutes(
         node,
         new JobSubmitter(control, resolver, results, inputs.imports()),
@@ -226,19 +238,6 @@ public final class NodeServer implements AutoCloseable {
             config.tls() ? credentials : null,
             HttpListener.Limits.forNode(config.threadCount(), config.memoryBytes()),
             new ApiServer(allRoutes, authenticator, metrics, config.memoryBytes())));
-  }
-
-  /** Runs {@code cleanup} now and every hour. An uncaught exception would cancel the later runs. */
-  private void scheduleHourly(Runnable cleanup) {
-    Runnable task =
-        () -> {
-          try {
-            cleanup.run();
-          } catch (RuntimeException failure) {
-            LOG.warn("a cleanup failed, and runs again in an hour", failure);
-          }
-        };
-    var _ = timer.scheduleWithFixedDelay(task, 0, 1, TimeUnit.HOURS);
   }
 
   /** Returns the HTTP address of the node at {@code address}: the next port. */

@@ -31,6 +31,8 @@ class EssentialThreadsTest {
   @CsvSource({
     "http-io-1, 3",
     "control-scheduler, 3",
+    "leadership, 3",
+    "task-0, 3",
     "ForkJoinPool.commonPool-delayScheduler, 3",
     "ForkJoinPool-1-delayScheduler, 3",
     "VirtualThread-unblocker, 3",

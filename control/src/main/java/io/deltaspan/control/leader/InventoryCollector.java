@@ -233,10 +233,8 @@ final class InventoryCollector {
       Entry entry = entries.get(member.getId());
       boolean isDue =
           entry == null || !isFresh(entry, member) || hasElapsed(entry.timeNanos(), maxAge);
-      if (member.live() && isDue && listingIds.add(member.getId())) {
-        context
-            .tasks()
-            .startVirtualTask(() -> listCopies(member), () -> listingIds.remove(member.getId()));
+      if (member.live() && isDue) {
+        context.tasks().startExclusiveTask(listingIds, member.getId(), () -> listCopies(member));
       }
     }
   }

@@ -304,14 +304,13 @@ final class Reconciler {
     NodeProtocol.Epoch epoch = new NodeProtocol.Epoch(context.term(), ++sequence);
     for (NodeStatus node : view.listNodesWith(Inventory::surplus)) {
       Member member = membership.getMembers().get(node.node().id());
-      if (member != null && deletingIds.add(member.getId())) {
+      if (member != null) {
         Stream<BlobId> blobIds =
             SurplusCopies.streamRedundant(placements, view, node, movingGroups);
         context
             .tasks()
-            .startVirtualTask(
-                () -> deleteCopies(member, blobIds, epoch),
-                () -> deletingIds.remove(member.getId()));
+            .startExclusiveTask(
+                deletingIds, member.getId(), () -> deleteCopies(member, blobIds, epoch));
       }
     }
   }

@@ -2,7 +2,6 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.control.protocol.UploadProtocol.Chunk;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class UploadInventory {
   private final LeaderContext context;
   private final Runnable changeListener;
   private final Map<Integer, Entry> entries = new HashMap<>();
-  private final Set<Integer> listingIds = new HashSet<>();
+  private final Set<Integer> listingIds = ConcurrentHashMap.newKeySet();
 
   UploadInventory(LeaderContext context, Runnable changeListener) {
     this.context = context;
@@ -32,35 +32,42 @@ final class UploadInventory {
   /** Asks the live nodes that have no listing since {@code sinceNanos}. Does not block. */
   synchronized void requestListings(Map<Integer, Member> members, long sinceNanos) {
     entries.keySet().retainAll(members.keySet());
-    Duration timeout = context.timings().probeTimeout();
     for (Member member : members.values()) {
-      if (member.live() && !hasListed(member, sinceNanos) && listingIds.add(member.getId())) {
-        long requestNanos = context.getNanos();
-        // A node that cannot list its chunks cannot be relied on to serve them.
-        var _ =
-            context
-                .endpoint()
-                .call(member.getAddress(), UploadProtocol.LIST, true, timeout)
-                .exceptionally(_ -> UploadProtocol.Listing.EMPTY)
-                .thenAcceptAsync(
-                    listing -> recordListing(member, requestNanos, listing),
-                    Thread::startVirtualThread);
+      if (member.live() && !hasListed(member, sinceNanos)) {
+        Runnable listing = () -> listChunks(member);
+        Runnable cleanup =
+            () -> {
+              listingIds.remove(member.getId());
+              changeListener.run();
+            };
+        if (listingIds.add(member.getId())) {
+          context.tasks().startVirtualTask(listing, cleanup);
+        }
       }
     }
   }
 
-  private void recordListing(Member member, long requestNanos, UploadProtocol.Listing listing) {
-    synchronized (this) {
-      listingIds.remove(member.getId());
-      entries.put(
-          member.getId(),
-          new Entry(
-              member.entry().registration().incarnation(),
-              requestNanos,
-              new HashSet<>(listing.chunks()),
-              new HashSet<>(listing.expiredIds())));
-    }
-    changeListener.run();
+  private void listChunks(Member member) {
+    long requestNanos = context.getNanos();
+    // A node that cannot list its chunks cannot be relied on to serve them.
+    UploadProtocol.Listing listing =
+        context
+            .endpoint()
+            .call(member.getAddress(), UploadProtocol.LIST, true, context.timings().probeTimeout())
+            .exceptionally(_ -> UploadProtocol.Listing.EMPTY)
+            .join();
+    recordListing(member, requestNanos, listing);
+  }
+
+  private synchronized void recordListing(
+      Member member, long requestNanos, UploadProtocol.Listing listing) {
+    entries.put(
+        member.getId(),
+        new Entry(
+            member.entry().registration().incarnation(),
+            requestNanos,
+            new HashSet<>(listing.chunks()),
+            new HashSet<>(listing.expiredIds())));
   }
 
   synchronized void recordCopy(Member member, Chunk chunk) {

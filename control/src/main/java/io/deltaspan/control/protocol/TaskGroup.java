@@ -2,6 +2,8 @@ package io.deltaspan.control.protocol;
 
 import io.deltaspan.common.DeltaspanException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,7 +14,16 @@ import org.slf4j.LoggerFactory;
 public final class TaskGroup implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskGroup.class);
 
+  private final Executor virtualThreads;
   private volatile boolean closed;
+
+  public TaskGroup() {
+    this(Thread::startVirtualThread);
+  }
+
+  TaskGroup(Executor virtualThreads) {
+    this.virtualThreads = virtualThreads;
+  }
 
   public boolean isClosed() {
     return closed;
@@ -22,18 +33,35 @@ public final class TaskGroup implements AutoCloseable {
     Thread.ofPlatform().daemon().name("control-" + name).start(task);
   }
 
-  /** Runs {@code task} on a virtual thread, logs its failure, and then runs {@code cleanup}. */
+  /**
+   * Runs {@code task} on a virtual thread, logs its failure, and then runs {@code cleanup}, also if
+   * there is no memory for the thread.
+   */
   public void startVirtualTask(Runnable task, Runnable cleanup) {
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException | OutOfMemoryError failure) {
-            logFailure("a background task", failure);
-          } finally {
-            cleanup.run();
-          }
-        });
+    try {
+      virtualThreads.execute(
+          () -> {
+            try {
+              task.run();
+            } catch (RuntimeException | OutOfMemoryError failure) {
+              logFailure("a background task", failure);
+            } finally {
+              cleanup.run();
+            }
+          });
+    } catch (OutOfMemoryError failure) {
+      cleanup.run();
+      throw failure;
+    }
+  }
+
+  /** Starts {@code task} unless {@code key} is in {@code runningKeys}, which has it meanwhile. */
+  public <K> void startExclusiveTask(Set<K> runningKeys, K key, Runnable task) {
+    // No allocation may fail between adding the key and arranging for its removal.
+    Runnable cleanup = () -> runningKeys.remove(key);
+    if (runningKeys.add(key)) {
+      startVirtualTask(task, cleanup);
+    }
   }
 
   /** Runs {@code iteration} after each change of {@code signal}, and at least once per interval. */

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.transport.connection.EventLoops;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import io.deltaspan.transport.tls.TlsContexts;
@@ -107,7 +108,12 @@ public final class HttpListener implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + address + ": " + binding.cause(), binding.cause());
     }
-    var _ = loops.scheduleWithFixedDelay(this::closeExpired, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        loops.scheduleWithFixedDelay(
+            new PeriodicTask("the expiry of connections", this::closeExpired),
+            1,
+            1,
+            TimeUnit.SECONDS);
   }
 
   int getPort() {
@@ -179,14 +185,10 @@ public final class HttpListener implements AutoCloseable {
   }
 
   private void closeExpired() {
-    try {
-      long nowNanos = System.nanoTime();
-      connections.stream()
-          .filter(connection -> connection.getDeadlineNanos() < nowNanos)
-          .forEach(HttpConnection::abort);
-    } catch (OutOfMemoryError _) {
-      // An uncaught error would cancel the later runs.
-    }
+    long nowNanos = System.nanoTime();
+    connections.stream()
+        .filter(connection -> connection.getDeadlineNanos() < nowNanos)
+        .forEach(HttpConnection::abort);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.deltaspan.transport.connection;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.transport.HostAndPort;
 import io.deltaspan.transport.rpc.PeerHealth;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -266,7 +267,12 @@ public final class Network implements AutoCloseable {
   /** Runs {@code task}, which must not block, now and after every {@code interval}. */
   public Future<?> schedulePeriodically(Runnable task, Duration interval) {
     return guardScheduling(
-        () -> loops.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS));
+        () ->
+            loops.scheduleWithFixedDelay(
+                new PeriodicTask("a network timer", task),
+                0,
+                interval.toNanos(),
+                TimeUnit.NANOSECONDS));
   }
 
   private static Future<?> guardScheduling(Supplier<Future<?>> scheduler) {
