@@ -57,6 +57,14 @@ public interface StepDriver {
   }
 
   /**
+   * Returns the share that the task stage {@code plan} needs beside another of its kind with the
+   * same inputs, whose decoded values it shares.
+   */
+  default double estimateOwnShare(StepAssignment draft, StagePlan plan) {
+    return plan.memoryShare();
+  }
+
+  /**
    * Returns whether the stages of {@code job} need less memory with a larger {@link
    * StagePlan#decodeHalvingCount} than {@code halvingCount}. Does not block.
    */

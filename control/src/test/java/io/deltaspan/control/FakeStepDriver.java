@@ -98,6 +98,11 @@ final class FakeStepDriver implements StepDriver {
   }
 
   @Override
+  public double estimateOwnShare(StepAssignment draft, StagePlan plan) {
+    return plan.memoryShare() / 10;
+  }
+
+  @Override
   public boolean canHalveStage(JobRecord job, int halvingCount) {
     return job.request().user().equals(HALVING_USER) && halvingCount < 3;
   }

@@ -16,7 +16,6 @@ import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -113,25 +112,16 @@ class TaskStageTest {
   }
 
   @Test
-  @ExpectedFailure("state of the interactive job")
   void runsAnInteractiveJobWithALargeIndexBesideALargeStage() {
-    submitBlockedJob(0.75);
+    JobRecord large = submitBlockedJob(0.75);
     long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES / 2;
     ControlPlane control = cluster.getControlPlane();
-    String jobId =
-        control
-            .submitJob(TestRequests.createQuery(FakeTasks.USER, snapshot, 1, true, memoryBytes, 0))
-            .jobId();
-    waitUntil(
-        "the job starts or waits for memory",
-        () -> {
-          JobStatus status = control.getJobStatus(jobId);
-          return status.state() != JobState.QUEUED
-              || String.valueOf(status.progress()).contains("memory");
-        });
-    JobState state = control.getJobStatus(jobId).state();
+    assertCompleteInOneStage(
+        control.submitJob(
+            TestRequests.createQuery(FakeTasks.USER, snapshot, 1, true, memoryBytes, 0)),
+        Set.of());
+    assertThat(control.getJobStatus(large.jobId()).state()).isEqualTo(JobState.RUNNING);
     released.set(true);
-    assertThat(state).as("state of the interactive job").isNotEqualTo(JobState.QUEUED);
   }
 
   @Test

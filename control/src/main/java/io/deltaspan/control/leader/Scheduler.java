@@ -10,6 +10,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.StagePlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,7 +53,7 @@ final class Scheduler {
     StageSlots.@Nullable Grant grant;
 
     /** The share of the job's latest planned task stage, which the next is expected to need. */
-    double taskShare;
+    StageSlots.TaskDemand taskDemand = StageSlots.TaskDemand.NONE;
 
     /** Valid while the job's next stage waits for memory. */
     boolean fitsWithoutInteractiveStages;
@@ -309,7 +310,9 @@ final class Scheduler {
     task.retryPolicy.applyBackoff(task.backoff);
     if (entry.hasOpenTasks()) {
       task.hasInheritedStage = true;
-      task.taskShare = Objects.requireNonNull(entry.stage()).plan().memoryShare();
+      StagePlan plan = Objects.requireNonNull(entry.stage()).plan();
+      task.taskDemand =
+          new StageSlots.TaskDemand(plan.memoryShare(), plan.memoryShare(), plan.inputIds());
     }
     // A job that has not started may have waited under earlier leaders.
     long waitedMillis =
@@ -366,7 +369,8 @@ final class Scheduler {
       return "other jobs of its priority have their turn";
     }
     return memoryIsClaimed
-            && !(expectsTasks && StageSlots.fitsGuaranteedShare(task.taskShare, listGrants()))
+            && !(expectsTasks
+                && StageSlots.fitsGuaranteedShare(task.taskDemand.share(), listGrants()))
         ? "a job with an earlier turn waits for memory"
         : null;
   }
@@ -434,7 +438,7 @@ final class Scheduler {
     Function<List<StageSlots.Grant>, Optional<StageSlots.Grant>> findGrant =
         running ->
             expectsTasks
-                ? StageSlots.grantTaskMemory(request, task.taskShare, running)
+                ? StageSlots.grantTaskMemory(request, task.taskDemand, running)
                 : StageSlots.grantMemory(request, minShare, running);
     task.grant = findGrant.apply(grants).orElse(null);
     if (task.grant != null) {
@@ -444,6 +448,8 @@ final class Scheduler {
         findGrant
             .apply(grants.stream().filter(grant -> !grant.request().interactive()).toList())
             .isPresent();
+    // Interactive stages that share the memory of a preempted one end soon after it.
+    grants.removeIf(StageSlots.Grant::sharesMemory);
     List<Runnable> preemptions = new ArrayList<>();
     for (Task other : tasks.values()) {
       StepAttempt attempt = other.attempt;
@@ -463,19 +469,21 @@ final class Scheduler {
   }
 
   /**
-   * Replaces the grant of a running attempt by one of {@code share}, which its task stage needs.
+   * Replaces the grant of a running attempt by one of {@code demand}, which its task stage needs.
    * Returns false if the stage has to wait for it.
    */
-  private synchronized boolean resizeGrant(Task task, double share, boolean memoryIsClaimed) {
-    task.taskShare = share;
+  private synchronized boolean resizeGrant(
+      Task task, StageSlots.TaskDemand demand, boolean memoryIsClaimed) {
+    task.taskDemand = demand;
     if (task.retryPolicy.isExclusive()) {
       return true;
     }
     List<StageSlots.Grant> others = listGrants();
     others.remove(getGrant(task));
     Optional<StageSlots.Grant> resized =
-        StageSlots.grantTaskMemory(task.request, share, others)
-            .filter(grant -> !memoryIsClaimed || grant.memoryShare() == 0);
+        StageSlots.grantTaskMemory(task.request, demand, others)
+            .filter(
+                grant -> !memoryIsClaimed || (grant.memoryShare() == 0 && !grant.sharesMemory()));
     resized.ifPresent(grant -> task.grant = grant);
     return resized.isPresent();
   }
@@ -502,7 +510,7 @@ final class Scheduler {
             job,
             plan,
             getGrant(task),
-            share -> resizeGrant(task, share, memoryIsClaimed),
+            demand -> resizeGrant(task, demand, memoryIsClaimed),
             task.backoff);
     context
         .tasks()

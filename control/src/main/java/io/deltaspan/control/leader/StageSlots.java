@@ -5,6 +5,8 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which stages run together. Each priority has a slot for one collective build and one
@@ -18,9 +20,30 @@ final class StageSlots {
    * A running stage.
    *
    * @param guaranteedShare its part of {@link #GUARANTEED_TASK_SHARE}, if {@code memoryShare} is 0
+   * @param demand {@link TaskDemand#NONE} for a collective stage
    */
   record Grant(
-      JobRequest request, boolean isTaskStage, double memoryShare, double guaranteedShare) {}
+      JobRequest request,
+      boolean isTaskStage,
+      double memoryShare,
+      double guaranteedShare,
+      TaskDemand demand) {
+    /**
+     * Returns whether the stage relies on another's values, whose memory it keeps until it ends.
+     */
+    boolean sharesMemory() {
+      return memoryShare + guaranteedShare < demand.share();
+    }
+  }
+
+  /**
+   * The memory of a task stage.
+   *
+   * @param ownShare what it needs beside a stage of its kind that has the same {@code inputIds}
+   */
+  record TaskDemand(double share, double ownShare, List<Long> inputIds) {
+    static final TaskDemand NONE = new TaskDemand(0, 0, List.of());
+  }
 
   /** The stages of one class compete for the same slots. */
   record SlotClass(Priority priority, boolean interactive, boolean isBuild, boolean isTaskStage) {
@@ -82,18 +105,29 @@ final class StageSlots {
     double preferredShare = request.interactive() ? 0 : freeShare / 2;
     double share =
         Math.clamp(Math.max(ESTIMATE_FACTOR * minShare, preferredShare), neededShare, freeShare);
-    return Optional.of(new Grant(request, false, share, 0));
+    return Optional.of(new Grant(request, false, share, 0, TaskDemand.NONE));
   }
 
-  /**
-   * Returns a task stage's grant of {@code share}, unless it does not fit beside {@code running}.
-   */
-  static Optional<Grant> grantTaskMemory(JobRequest request, double share, List<Grant> running) {
-    if (fitsGuaranteedShare(share, running)) {
-      return Optional.of(new Grant(request, true, 0, share));
+  /** Returns a task stage's grant, unless it does not fit beside {@code running}. */
+  static Optional<Grant> grantTaskMemory(
+      JobRequest request, TaskDemand demand, List<Grant> running) {
+    if (fitsGuaranteedShare(demand.share(), running)) {
+      return Optional.of(new Grant(request, true, 0, demand.share(), demand));
     }
-    return share <= computeFreeShare(running)
-        ? Optional.of(new Grant(request, true, share, 0))
+    if (request.interactive()
+        && fitsGuaranteedShare(demand.ownShare(), running)
+        && running.stream()
+            .anyMatch(
+                other ->
+                    other.request().kind() == request.kind()
+                        && (other.memoryShare() > 0 || other.sharesMemory())
+                        && other.demand().inputIds().equals(demand.inputIds())
+                        && other.demand().share() >= demand.share())) {
+      return Optional.of(new Grant(request, true, 0, demand.ownShare(), demand));
+    }
+    Grant grant = new Grant(request, true, demand.share(), 0, demand);
+    return computeFreeShare(Stream.concat(running.stream(), Stream.of(grant)).toList()) >= 0
+        ? Optional.of(grant)
         : Optional.empty();
   }
 
@@ -104,6 +138,23 @@ final class StageSlots {
   }
 
   private static double computeFreeShare(List<Grant> running) {
-    return 1 - running.stream().mapToDouble(Grant::memoryShare).sum();
+    return 1
+        - running.stream()
+            .collect(Collectors.groupingBy(grant -> grant.demand().inputIds()))
+            .values()
+            .stream()
+            .mapToDouble(StageSlots::computeHeldShare)
+            .sum();
+  }
+
+  /** All of {@code grants} have the same inputs. */
+  private static double computeHeldShare(List<Grant> grants) {
+    return Math.max(
+        grants.stream().mapToDouble(Grant::memoryShare).sum(),
+        grants.stream()
+            .filter(Grant::sharesMemory)
+            .mapToDouble(grant -> grant.demand().share())
+            .max()
+            .orElse(0));
   }
 }

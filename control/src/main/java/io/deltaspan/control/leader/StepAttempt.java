@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,7 +74,7 @@ final class StepAttempt {
   private final String jobId;
   private final JobRequest request;
   private final StageSlots.Grant grant;
-  private final DoublePredicate taskMemory;
+  private final Predicate<StageSlots.TaskDemand> taskMemory;
   private final JobEntry.Backoff backoff;
   private final long startNanos;
   private volatile StepPlanner.Plan plan;
@@ -101,7 +101,7 @@ final class StepAttempt {
       JobRecord job,
       StepPlanner.Plan plan,
       StageSlots.Grant grant,
-      DoublePredicate taskMemory,
+      Predicate<StageSlots.TaskDemand> taskMemory,
       JobEntry.Backoff backoff) {
     this.services = services;
     this.context = services.context();
@@ -219,7 +219,14 @@ final class StepAttempt {
     StagePlan planned = callDriver(() -> services.driver().planStage(draft));
     boolean isCollective = planned.execution() == StagePlan.Execution.COLLECTIVE;
     needsCollective = isCollective && grant.isTaskStage();
-    deferred = isCollective ? needsCollective : !taskMemory.test(planned.memoryShare());
+    deferred =
+        isCollective
+            ? needsCollective
+            : !taskMemory.test(
+                new StageSlots.TaskDemand(
+                    planned.memoryShare(),
+                    callDriver(() -> services.driver().estimateOwnShare(draft, planned)),
+                    planned.inputIds()));
     if (deferred) {
       return false;
     }

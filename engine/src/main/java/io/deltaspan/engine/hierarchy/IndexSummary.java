@@ -8,6 +8,7 @@ import io.deltaspan.format.PartSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an index that every worker reads. It also caches the node's merged top graph. */
@@ -62,13 +63,17 @@ public final class IndexSummary {
     return indexParts.getDecoded(cellCount, DECODER);
   }
 
-  /** Returns the whole top graph. A node's workers share it, and only one of them merges it. */
-  public MergedGraph loadMergedGraph(PartSource indexParts) {
+  /**
+   * Merges the whole top graph, once for all of a node's waves. They share it for as long as one of
+   * them holds the returned supplier.
+   */
+  public Supplier<MergedGraph> loadMergedGraph(PartSource indexParts) {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {
       entry = indexParts.getDecoded(levels.getFirst().groups().countMembers(), MERGED);
     }
-    return entry.getGraph(indexParts);
+    var _ = entry.getGraph(indexParts);
+    return () -> entry.getGraph(indexParts);
   }
 }

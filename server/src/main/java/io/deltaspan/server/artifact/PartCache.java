@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobId;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,10 @@ public final class PartCache {
 
   private final Cache<Key, Entry> entries;
   private final SingleFlight<Key, Entry> loads = new SingleFlight<>();
+
+  /** An evicted value that is still in use is not decoded a second time. */
+  private final Cache<Key, Object> reachableValues =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
   public PartCache(long capacityBytes) {
     entries =
@@ -55,7 +60,8 @@ public final class PartCache {
   private <T> T getValue(Key key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
     Supplier<Entry> loader =
         () -> {
-          T value = function.get();
+          T value = Objects.requireNonNullElseGet((T) reachableValues.getIfPresent(key), function);
+          reachableValues.put(key, value);
           return Entry.create(value, sizeInBytes.applyAsLong(value));
         };
     return (T) loads.getOrLoad(entries.asMap(), key, loader).value();

@@ -57,7 +57,7 @@ final class IndexedWaveProgram implements TaskStageProgram {
             .mapToLong(node -> node.memoryBytes() / node.threadCount())
             .min()
             .orElseThrow();
-    long nodeBytes = nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow();
+    long nodeBytes = findMinMemoryBytes(nodes);
     MemoryBackoff backoff =
         SsspProgram.createBackoff(draft.job(), draft.plan().decodeHalvingCount());
     if (!WavePlan.canReplicateTop(
@@ -80,7 +80,26 @@ final class IndexedWaveProgram implements TaskStageProgram {
                     false,
                     SsspSpec.Search.decode(draft.job()).sourceAddresses().length,
                     workerCount))),
-        wave.estimateMemoryShare(layout, summary, workerCount, nodeBytes));
+        draft.job().request().interactive()
+            ? wave.estimatePeakShare(layout, summary, workerCount, nodeBytes)
+            : wave.estimateMemoryShare(layout, summary, workerCount, nodeBytes));
+  }
+
+  private static long findMinMemoryBytes(List<NodeRecord> nodes) {
+    return nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow();
+  }
+
+  /** See {@link WavePlan#estimateOwnShare}. */
+  double estimateOwnShare(List<NodeRecord> nodes) {
+    return parameters
+        .wave()
+        .estimateOwnShare(
+            layout,
+            IndexSummary.load(
+                context.getReader().openArtifact(parameters.indexArtifactId()),
+                layout.countCells()),
+            nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
+            findMinMemoryBytes(nodes));
   }
 
   @Override

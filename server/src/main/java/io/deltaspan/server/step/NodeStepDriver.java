@@ -198,6 +198,14 @@ public final class NodeStepDriver implements StepDriver {
 
   /** The first batch of sources tells the size of the others. */
   @Override
+  public double estimateOwnShare(StepAssignment draft, StagePlan plan) {
+    return draft.job().request().kind() == JobKind.SSSP
+        ? new IndexedWaveProgram(new StepContext(draft, blobs, cache, verifier), plan)
+            .estimateOwnShare(draft.participants())
+        : plan.memoryShare();
+  }
+
+  @Override
   public long estimateRemainingBytes(JobRecord job) {
     JobTotals totals = job.steps().isEmpty() ? null : JobTotals.sumSteps(job);
     return totals == null || totals.storedSourceCount() == 0

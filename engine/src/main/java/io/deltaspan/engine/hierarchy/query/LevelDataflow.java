@@ -92,7 +92,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
-  private final FutureCache<Integer, MergedGraph> topGraph = new FutureCache<>();
+  private final FutureCache<Integer, Supplier<MergedGraph>> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
@@ -345,7 +345,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     CompletableFuture<List<long[]>> exits =
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
-    CompletableFuture<MergedGraph> graph =
+    CompletableFuture<Supplier<MergedGraph>> graph =
         topGraph.getFuture(0, _ -> loadPart(() -> summary.loadMergedGraph(indexParts)));
     long wordCount = summary.levels.getLast().remainingVertexCount() * layout.getWordCount();
     return CompletableFuture.allOf(exits, graph)
@@ -353,7 +353,7 @@ final class LevelDataflow implements ValueFetcher.Values {
             _ ->
                 node.submitWork(
                     limitReservation(wordCount * (SEARCH_BYTES_PER_WORD + 8L * (to - from))),
-                    () -> searchTopGraph(graph.join(), from, exits.join())));
+                    () -> searchTopGraph(graph.join().get(), from, exits.join())));
   }
 
   /** An estimate is an upper bound, so it must not exclude work that was admitted. */

@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import io.deltaspan.engine.deltastepping.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -179,22 +180,72 @@ public record WavePlan(
    */
   public double estimateMemoryShare(
       SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
-    double memoryBytes = (double) (workerCount * workerMemoryBytes);
-    double sourceShare =
+    double indexShare =
+        computeMergeShare(summary, nodeMemoryBytes)
+            + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
+    return Math.min(
+        1,
+        Math.max(
+            SOURCE_MEMORY_DIVISOR * estimateSourceShare(layout, summary, workerCount),
+            indexShare / MAX_MERGE_SHARE));
+  }
+
+  /**
+   * Like {@link #estimateMemoryShare}, but for the peak of a wave with few sources: its merge runs
+   * beside one upward search per source only, and its sweeps begin after the merge.
+   */
+  public double estimatePeakShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double cellBytes =
         (double)
-                (sourceAddresses.length
-                    * estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount))
-            / memoryBytes;
-    double indexShare = computeMergeShare(summary, nodeMemoryBytes);
+            estimateSweepBytes(
+                layout,
+                Arrays.stream(layout.cellVertexCounts()).max().orElse(0),
+                Arrays.stream(layout.cellEdgeCounts()).max().orElse(0));
+    double sweepShare = cellBytes / (double) workerMemoryBytes;
+    double searchShare =
+        Math.min(sweepShare, sourceAddresses.length * cellBytes / (double) nodeMemoryBytes);
+    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
+    double peakShare =
+        Math.max(
+            mergeShare + subtractGuaranteedShare(searchShare),
+            mergeShare / MERGE_MEMORY_FACTOR + subtractGuaranteedShare(sweepShare));
+    return Math.min(
+        estimateMemoryShare(layout, summary, workerCount, nodeMemoryBytes),
+        peakShare + estimateOwnShare(layout, summary, workerCount, nodeMemoryBytes));
+  }
+
+  /** Tasks have a part of the budget beside any stage. */
+  private static double subtractGuaranteedShare(double taskShare) {
+    return Math.max(0, taskShare - 1.0 / MemoryPool.GUARANTEED_DIVISOR);
+  }
+
+  /** Returns the share of the wave's rows and groups; waves on one index share the top graph. */
+  public double estimateOwnShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    return estimateSourceShare(layout, summary, workerCount)
+        + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
+  }
+
+  private double estimateSourceShare(SnapshotLayout layout, IndexSummary summary, int workerCount) {
+    return (double)
+            (sourceAddresses.length
+                * estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount))
+        / (double) (workerCount * workerMemoryBytes);
+  }
+
+  private double estimateGroupShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double memoryBytes = (double) (workerCount * workerMemoryBytes);
+    double share = 0;
     int arcBytes = GROUP_BYTES_PER_WORD * layout.weightFormat().toDistanceLayout().getWordCount();
     for (int level = 0; level < summary.levels.size(); level++) {
       long levelBytes = arcBytes * Arrays.stream(summary.levels.get(level).groupArcCounts()).sum();
       // The node of each block loads the group, at most once.
       int blockCount = Math.ceilDiv(sourceAddresses.length, blockWidths[level]);
-      indexShare +=
-          (double) levelBytes / Math.max(memoryBytes / blockCount, (double) nodeMemoryBytes);
+      share += (double) levelBytes / Math.max(memoryBytes / blockCount, (double) nodeMemoryBytes);
     }
-    return Math.min(1, Math.max(SOURCE_MEMORY_DIVISOR * sourceShare, indexShare / MAX_MERGE_SHARE));
+    return share;
   }
 
   /**
