@@ -26,6 +26,8 @@ The rows are still not reserved, but no known case fails for that reason.
 
 **Cost.** One message of 14 bytes per discarded response. It is part of protocol version 3, which no release has used yet.
 
-**Limits.** If the caller dies or its connection closes, its responses still stay for 60 s. A cancelled call's handler still runs to its end.
+**A dead caller** sends no `DISCARD`, so a node also drops a response within 250 ms once the call's connection has closed. The same test covers that.
+
+**Limits.** A cancelled call's handler still runs to its end.
 
 **Review of the dropped test**, by a developer who did not write the change. It asserted a suspected cause, the pool's limit, which the table above refutes. The new test asserts the measured cause, so no coverage of the bug was lost.

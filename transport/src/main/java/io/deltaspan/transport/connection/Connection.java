@@ -49,7 +49,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private final int timeoutTickCount;
   private @Nullable Channel channel;
   private boolean isConnected;
-  private boolean isClosed;
+  private volatile boolean isClosed;
   private boolean isTimerRunning;
   private boolean hasReadSinceTick;
   private int silentTickCount;
@@ -73,6 +73,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Returns whether expected input has been missing for a whole tick. */
   final boolean isSilent() {
     return isSilent;
+  }
+
+  public final boolean isClosed() {
+    return isClosed;
   }
 
   final void markAuthenticated() {

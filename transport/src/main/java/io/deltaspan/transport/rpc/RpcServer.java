@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +28,16 @@ public final class RpcServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_WAITING_CALLS_PER_METHOD = 1 << 14;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(250);
 
   /** A handler with its own threads, so that a slow method never delays another. */
   private record Service(Function<byte[], CompletableFuture<byte[]>> handler, TaskQueue tasks) {}
 
   private record CallKey(String callerAddress, long callId) {}
 
-  private record ReadyResponse(Message response, Future<?> expiration) {}
-
   private final Executor executor;
   private final Map<String, Service> services = new ConcurrentHashMap<>();
-  private final Map<CallKey, ReadyResponse> readyResponses = new ConcurrentHashMap<>();
+  private final Map<CallKey, Message> readyResponses = new ConcurrentHashMap<>();
 
   public RpcServer(Executor executor) {
     this.executor = executor;
@@ -108,19 +106,39 @@ public final class RpcServer {
   }
 
   private void offerResponse(Connection connection, CallKey key, Message response) {
-    Future<?> expiration =
-        connection.network.scheduleOnce(() -> readyResponses.remove(key), FETCH_TIMEOUT);
-    readyResponses.put(key, new ReadyResponse(response, expiration));
+    readyResponses.put(key, response);
+    scheduleExpiry(connection, key, FETCH_TIMEOUT.dividedBy(EXPIRY_INTERVAL));
     connection.sendMessage(new Message(Message.Type.RESPONSE_READY, key.callId(), Message.EMPTY));
+  }
+
+  /**
+   * Drops the response after {@code checkCount} intervals, or once its call has lost its
+   * connection.
+   */
+  private void scheduleExpiry(Connection connection, CallKey key, long checkCount) {
+    try {
+      Runnable check =
+          () -> {
+            if (checkCount == 1 || connection.isClosed()) {
+              readyResponses.remove(key);
+            } else if (readyResponses.containsKey(key)) {
+              scheduleExpiry(connection, key, checkCount - 1);
+            }
+          };
+      var _ = connection.network.scheduleOnce(check, EXPIRY_INTERVAL);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      readyResponses.remove(key);
+      throw failure;
+    }
   }
 
   public void handleFetch(Connection connection, Message fetch) {
     long callId = new ByteReader(fetch.header()).getLong();
-    ReadyResponse ready = removeResponse(connection, callId);
+    Message ready = removeResponse(connection, callId);
     if (ready == null) {
       connection.sendMessage(createUnavailable(callId, "the response expired before its fetch"));
     } else {
-      connection.sendMessage(ready.response());
+      connection.sendMessage(ready);
     }
   }
 
@@ -128,12 +146,8 @@ public final class RpcServer {
     var _ = removeResponse(connection, new ByteReader(discard.header()).getLong());
   }
 
-  private @Nullable ReadyResponse removeResponse(Connection connection, long callId) {
-    ReadyResponse ready = readyResponses.remove(new CallKey(connection.peerAddress, callId));
-    if (ready != null) {
-      ready.expiration().cancel(false);
-    }
-    return ready;
+  private @Nullable Message removeResponse(Connection connection, long callId) {
+    return readyResponses.remove(new CallKey(connection.peerAddress, callId));
   }
 
   static byte[] checkPayloadSize(String methodName, byte[] payload) {
