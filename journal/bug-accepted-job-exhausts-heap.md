@@ -49,5 +49,5 @@ The reindex of `raster-19` in three cells still failed in 105 MiB, the least hea
 referenced, and a fifth of so small a heap does not cover the node's own objects. The lists are now packed in place with less spare room, the edges are freed, and the estimate has a margin of a quarter, up to 16 MiB per worker.
 Packing in place alone did not help, since shrinking the arrays copies them too. The test is `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap`.
 
-**Open.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, so its estimate stays too low until it is loaded again. Its layout equals that of a snapshot with small weights,
-so a higher estimate would refuse searches that those releases complete. `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` is expected to fail.
+**Old snapshots.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, and assuming them would refuse searches that those releases complete. If a search without the index needs more than half of the cluster's memory,
+its submission has the holders measure the cells of such a snapshot, or of a derived one. That reads the whole snapshot, once per node that gets a submission. The test is `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot`.

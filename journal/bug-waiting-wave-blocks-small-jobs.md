@@ -12,5 +12,20 @@
 
 **Cost.** The waiting stage also waits for the interactive stages that run when the large one ends.
 
-**Open.** A search with the index is charged for the top graph however few sources it has. On `raster-22` and five nodes of 688 MiB, one source waited 12.5 s for a stage of a verification.
-Without the charge, concurrent searches ended nodes. Charging a top graph once for all searches that share it has not been tried.
+## The top graph's charge
+
+**Symptom.** On `raster-22` and five nodes of 688 MiB, one source waited 9 s for each stage of a verification, and 8 s beside a depot run.
+
+**Cause.** A wave was charged three times its top graph's merge and its groups, however few sources it had: here the whole budget. Without any charge, concurrent searches ended nodes.
+
+**Fix.** An interactive wave is charged for its peak. Beside a wave on the same index it is charged only for its rows and groups, and keeps the top graph's share if that wave ends first.
+The cache returns an evicted value that is still in use, so such waves do share one top graph.
+
+| Beside, for 30 s | Searches before | After | Longest wait after |
+|---|---|---|---|
+| A verification; one client | 4 | 23 | Under 0.5 s |
+| A run of 4,000 depots; three clients with one source, and one with 16 | 18 | 77 | About 1 s, for each other |
+
+**Test.** `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage`, `StageSlotsTest` and `WavePlanTest.leavesHalfOfTheBudgetBesideOneSourceWithTheLargestTopGraph`.
+
+**Limit.** Like any job, an interactive one waits if the running stages leave less than it needs.

@@ -26,7 +26,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | Bug | Test | Note |
 |---|---|---|
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
-| [The memory estimate for an old snapshot with large integer weights](bug-accepted-job-exhausts-heap.md) | `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot` | The estimate, not the failed job |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A crash right after a rebuild needs a second one](bug-repeated-lossless-rebuild.md) | `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself` | |
@@ -37,7 +36,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
 | [An HTTP request without a deadline takes effect late](bug-effect-after-unavailable.md) | `DelayedRequestTest.deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` | Not the rebuild or the export |
-| [A one-source search waits for a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage` | A planted share |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |

@@ -32,6 +32,7 @@ import io.deltaspan.server.query.ScatterGather;
 import io.deltaspan.server.query.ServerExports;
 import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.query.WideCellSurvey;
 import io.deltaspan.server.step.LoadInputs;
 import io.deltaspan.server.step.NodeStepDriver;
 import io.deltaspan.server.upload.UploadService;
@@ -219,7 +220,12 @@ public final class NodeServer implements AutoCloseable {
             TimeUnit.HOURS);
     return new ApiRoutes(
         node,
-        new JobSubmitter(control, resolver, results, inputs.imports()),
+        new JobSubmitter(
+            control,
+            resolver,
+            results,
+            new WideCellSurvey(holders, artifacts, resources),
+            inputs.imports()),
         resultRoutes,
         inputs.uploads());
   }

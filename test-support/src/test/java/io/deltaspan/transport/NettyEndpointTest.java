@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class NettyEndpointTest {
@@ -120,8 +121,9 @@ class NettyEndpointTest {
     }
   }
 
-  @Test
-  void freesTheLargeResponseOfACancelledCall() throws InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void freesTheLargeResponseOfACancelledCall(boolean callerDies) throws InterruptedException {
     try (TestCluster cluster = startCluster(false)) {
       RpcMethod<byte[], byte[]> method = RpcMethod.forBytes("block");
       CompletableFuture<Boolean> started = new CompletableFuture<>();
@@ -141,6 +143,9 @@ class NettyEndpointTest {
       var call = cluster.getEndpoint(0).call(cluster.getAddress(1), method, Message.EMPTY, TIMEOUT);
       started.join();
       call.cancel(false);
+      if (callerDies) {
+        cluster.getEndpoint(0).close();
+      }
       ended.complete(true);
       // Half of the fetch timeout, which frees every response.
       long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
@@ -149,7 +154,9 @@ class NettyEndpointTest {
         System.gc();
       }
       assertThat(reference.join().refersTo(null)).as("the response is freed").isTrue();
-      assertThat(callEcho(cluster, 3).join()).hasSize(3);
+      if (!callerDies) {
+        assertThat(callEcho(cluster, 3).join()).hasSize(3);
+      }
     }
   }
 

@@ -1,7 +1,9 @@
 package io.deltaspan.format.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.format.WeightFormat;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param directoryOverlayPart 0, or the part of a derived snapshot whose {@link DirectoryShard}
  *     takes precedence over the shards
  * @param wideCells null if there are none, or the snapshot was loaded before they were recorded
+ * @param twoWayRows whether a stored edge of a directed graph may have an arc in each direction. It
+ *     follows from the load's columns, and is not stored
  */
 public record SnapshotLayout(
     boolean directed,
@@ -27,7 +31,8 @@ public record SnapshotLayout(
     int[] cellVertexCounts,
     int[] cellEdgeCounts,
     int directoryOverlayPart,
-    @Nullable WideCells wideCells) {
+    @Nullable WideCells wideCells,
+    @JsonIgnore boolean twoWayRows) {
 
   /** A derivation subtracts the cells that it replaces, also if its base has not recorded them. */
   public SnapshotLayout {
@@ -60,7 +65,52 @@ public record SnapshotLayout(
         cellVertexCounts,
         cellEdgeCounts,
         0,
-        null);
+        null,
+        false);
+  }
+
+  public SnapshotLayout withWideCells(WideCells cells) {
+    return new SnapshotLayout(
+        directed,
+        weightFormat,
+        vertexCount,
+        edgeCount,
+        hubCount,
+        boundaryVertexCount,
+        cutEdgeCount,
+        directoryShardCount,
+        cellVertexCounts,
+        cellEdgeCounts,
+        directoryOverlayPart,
+        cells,
+        twoWayRows);
+  }
+
+  public SnapshotLayout withTwoWayRows() {
+    return new SnapshotLayout(
+        directed,
+        weightFormat,
+        vertexCount,
+        edgeCount,
+        hubCount,
+        boundaryVertexCount,
+        cutEdgeCount,
+        directoryShardCount,
+        cellVertexCounts,
+        cellEdgeCounts,
+        directoryOverlayPart,
+        wideCells,
+        true);
+  }
+
+  /** Bounds the edges that {@link Cell#decodeArcs} returns for the cell. */
+  public long countDecodedEdges(int cellIndex) {
+    return (twoWayRows ? 2L : 1L) * cellEdgeCounts[cellIndex];
+  }
+
+  /** Returns the largest {@link #countDecodedEdges} of all cells. */
+  public long findMaxDecodedEdges() {
+    return IntStream.range(0, countCells()).mapToLong(this::countDecodedEdges).max().orElse(0);
   }
 
   public int countCells() {

@@ -271,7 +271,8 @@ public final class SnapshotDeriver {
         edgeCounts,
         overlayPart,
         Objects.requireNonNullElse(old.wideCells(), WideCells.NONE)
-            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)));
+            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
+        false);
   }
 
   private int[] addCounts(int[] counts, long[] ownChanges) {

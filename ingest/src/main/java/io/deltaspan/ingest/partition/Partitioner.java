@@ -88,6 +88,7 @@ final class Partitioner {
       RecordStore edges,
       HubTable hubs,
       WeightFormat format,
+      boolean twoWayRows,
       PartitionOptions options,
       LoadMemory memory) {
     HandleCodec codec = input.handles().codec();
@@ -111,7 +112,8 @@ final class Partitioner {
             hubs.getHubCount(),
             Reductions.sumValue(exchange, hubEdgeCount[0]),
             options.maxCellVertexCount(),
-            memory.countCellsPerWorker(input.edgeCount(), format.toDistanceLayout().getWordCount()),
+            memory.countCellsPerWorker(
+                (twoWayRows ? 2 : 1) * input.edgeCount(), format.toDistanceLayout().getWordCount()),
             memory.getMaxCellEdges());
     int[] loads = plan.convertToLoads(degrees);
     Partitioner partitioner = new Partitioner(exchange, plan, memory, input.shares());

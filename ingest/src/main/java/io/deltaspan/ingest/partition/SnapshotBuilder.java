@@ -145,7 +145,8 @@ public final class SnapshotBuilder {
     RecordStore edges = EdgeRecords.sendToHomes(exchange, input, hubs, memory.store());
     worker.reportProgress("finding cells", 0.25);
     CellAssignment assignment =
-        Partitioner.assignCells(exchange, input, edges, hubs, weightFormat, options, memory);
+        Partitioner.assignCells(
+            exchange, input, edges, hubs, weightFormat, hasArcCodes, options, memory);
     int[] cells = assignment.cellOfVertex();
     int[] loads = input.degrees();
     Arrays.setAll(cells, vertex -> loads[vertex] == 0 ? VertexCells.ABSENT : cells[vertex]);
@@ -221,7 +222,8 @@ public final class SnapshotBuilder {
         cellVertexCounts,
         cellEdgeCounts,
         0,
-        Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM));
+        Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM),
+        false);
   }
 
   private int[] sumCounts(long[] counts) {

@@ -1,5 +1,6 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.query.WavePlan;
@@ -10,11 +11,14 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.server.record.JobTotals;
+import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.SearchPlan;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
  * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
@@ -82,7 +86,7 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
     Footprint total = estimateIndex(layout.edgeCount());
     long cellBytes =
         IndexBuilder.isWorthBuilding(layout)
-            ? CellContractionTasks.estimateCellBytes(layout, findMax(layout.cellEdgeCounts()))
+            ? CellContractionTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())
             : 0;
     long workerBytes = cellBytes + Math.min(cellBytes / 4, MAX_CONTRACTION_MARGIN_BYTES);
     return new Footprint(total.memoryBytes, workerBytes, total.diskBytes);
@@ -116,6 +120,35 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
         : new Footprint(estimateSearchBytes(layout), estimateDecodingBytes(layout), diskBytes);
   }
 
+  /**
+   * Adds the wide cells of {@code survey} if they matter, and the snapshot or a base may predate
+   * their record.
+   */
+  static SnapshotLayout completeLayout(
+      LoadDetail load, List<NodeRecord> nodes, Supplier<WideCells> survey) {
+    SnapshotLayout layout = load.layout();
+    return (load.schema() == null || load.derivation() != null) && dependsOnWideCells(layout, nodes)
+        ? layout.withWideCells(survey.get())
+        : layout;
+  }
+
+  /**
+   * Returns whether a search without the index fits {@code nodes}, but might not if all cells were
+   * wide. That takes half as much again; the rest of the margin is for unequal nodes.
+   */
+  private static boolean dependsOnWideCells(SnapshotLayout layout, List<NodeRecord> nodes) {
+    LongSummaryStatistics budgets =
+        nodes.stream()
+            .filter(node -> node.state() == NodeRecord.State.UP)
+            .mapToLong(node -> node.memoryBytes() - estimateDecodingBytes(layout))
+            .filter(bytes -> bytes > 0)
+            .summaryStatistics();
+    long searchBytes = estimateSearchBytes(layout);
+    return layout.weightFormat().equals(WeightFormat.INTEGER)
+        && searchBytes <= budgets.getSum()
+        && 2 * searchBytes > budgets.getMin() * budgets.getCount();
+  }
+
   /** Returns the size of all cells' search graphs, and of one source's distances and columns. */
   private static long estimateSearchBytes(SnapshotLayout layout) {
     long wordCount = countWords(layout);
@@ -145,7 +178,7 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
 
   private static long estimateDecodingBytes(SnapshotLayout layout) {
     return (DECODING_MEMORY_PER_EDGE + countWords(layout) * DECODING_MEMORY_PER_EDGE_WORD)
-        * findMax(layout.cellEdgeCounts());
+        * layout.findMaxDecodedEdges();
   }
 
   private static double estimateBytesPerSource(SnapshotLayout layout, SearchPlan plan) {

@@ -16,6 +16,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -26,6 +27,7 @@ import io.deltaspan.server.query.DistanceResult;
 import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.query.UserValues;
 import io.deltaspan.server.query.VertexResolver;
+import io.deltaspan.server.query.WideCellSurvey;
 import io.deltaspan.server.record.IndexState;
 import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.server.record.LoadDetail;
@@ -50,6 +52,7 @@ public record JobSubmitter(
     ControlPlane control,
     VertexResolver resolver,
     ResultCatalog results,
+    WideCellSurvey wideCells,
     ImportDirectories imports) {
   private static final Pattern SNAPSHOT_NAME =
       Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._-]{0,127}");
@@ -364,13 +367,14 @@ public record JobSubmitter(
     boolean usesIndex =
         index == IndexState.READY
             || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
+    List<NodeRecord> nodes = control.getClusterView().nodes();
     SearchPlan plan =
         SearchPlan.create(
             snapshot,
             request.noIndex(),
             usesIndex,
             sources.keys().length,
-            SearchPlan.countWorkers(control.getClusterView().nodes()));
+            SearchPlan.countWorkers(nodes));
     SsspSpec spec =
         new SsspSpec(
             layout.weightFormat(),
@@ -385,7 +389,17 @@ public record JobSubmitter(
         plan.sourceCount() < Footprint.MIN_MEASURED_SOURCE_COUNT
             ? List.of()
             : listSearchResults(snapshot);
-    Footprint footprint = Footprint.estimateSssp(layout, plan, usesIndex, earlierResults);
+    Footprint footprint =
+        Footprint.estimateSssp(
+            usesIndex
+                ? layout
+                : Footprint.completeLayout(
+                    LoadDetail.decode(snapshot),
+                    nodes,
+                    () -> wideCells.measureSnapshot(snapshot.load().artifactId(), layout)),
+            plan,
+            usesIndex,
+            earlierResults);
     return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
   }
 

@@ -40,6 +40,15 @@ public record LoadDetail(
    */
   public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
 
+  public LoadDetail {
+    if (layout.directed()
+        && columnNames != null
+        && (columnNames.containsKey(ColumnRole.REVERSE_WEIGHT)
+            || columnNames.containsKey(ColumnRole.DIRECTION))) {
+      layout = layout.withTwoWayRows();
+    }
+  }
+
   /** Returns how a derivation from this snapshot reads its files. */
   public InputSchema recoverSchema() {
     if (schema != null) {

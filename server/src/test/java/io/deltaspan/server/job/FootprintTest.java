@@ -2,14 +2,24 @@ package io.deltaspan.server.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.Json;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.SearchMethod;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.server.record.JobTotals;
+import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.SearchPlan;
-import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.storage.StorageNode;
+import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FootprintTest {
   private static final int VERTEX_COUNT = 1 << 16;
@@ -56,7 +66,6 @@ class FootprintTest {
 
   /** The released layout of a path with 32 parallel edges of weight 5,000,000,000 per link. */
   @Test
-  @ExpectedFailure("memory of the search")
   void coversTheLargeIntegerWeightsOfAReleasedSnapshot() {
     int vertexCount = 80_001;
     int edgeCount = 32 * (vertexCount - 1);
@@ -70,13 +79,67 @@ class FootprintTest {
             0,
             0,
             1,
-            new int[] {vertexCount},
-            new int[] {edgeCount});
+            IntStream.range(0, 40).map(_ -> vertexCount / 40).toArray(),
+            IntStream.range(0, 40).map(_ -> edgeCount / 40).toArray());
+    LoadDetail load = createLoad(layout, Map.of());
+    Supplier<WideCells> survey = () -> new WideCells(edgeCount, 2L * edgeCount);
+    SnapshotLayout completed = Footprint.completeLayout(load, createNodes(51 << 20), survey);
     SearchPlan plan = createPlan(SearchMethod.DELTA_STEPPING, 1);
 
-    assertThat(Footprint.estimateSssp(layout, plan, false, List.of()).memoryBytes())
-        .as("memory of the search")
+    assertThat(Footprint.estimateSssp(completed, plan, false, List.of()).memoryBytes())
         .isGreaterThanOrEqualTo(2L * edgeCount * (Long.BYTES + Integer.BYTES));
+    assertThat(Footprint.completeLayout(load, createNodes(1 << 30), survey))
+        .as("the layout if the memory suffices for any weights")
+        .isSameAs(layout);
+  }
+
+  private static List<NodeRecord> createNodes(long memoryBytes) {
+    return List.of(
+        new NodeRecord(
+            new StorageNode(1, "machine", "zone", "node:1", 0),
+            NodeRecord.State.UP,
+            "node:2",
+            1,
+            memoryBytes,
+            "",
+            0,
+            ""));
+  }
+
+  private static LoadDetail createLoad(SnapshotLayout layout, Map<ColumnRole, String> columnNames) {
+    return Json.fromTree(
+        Json.toTree(new LoadDetail(layout, null, List.of(), null, columnNames, null, null)),
+        LoadDetail.class);
+  }
+
+  private static SnapshotLayout createDirectedCell(
+      int rowCount, Map<ColumnRole, String> columnNames) {
+    return createLoad(
+            new SnapshotLayout(
+                true,
+                WeightFormat.INTEGER,
+                VERTEX_COUNT,
+                rowCount,
+                0,
+                0,
+                0,
+                1,
+                new int[] {VERTEX_COUNT},
+                new int[] {rowCount}),
+            columnNames)
+        .layout();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REVERSE_WEIGHT", "DIRECTION"})
+  void countsBothArcsOfATwoWayRow(ColumnRole role) {
+    SnapshotLayout rows = createDirectedCell(EDGE_COUNT, Map.of(role, "column"));
+    SnapshotLayout arcs = createDirectedCell(2 * EDGE_COUNT, Map.of());
+    assertThat(Footprint.estimateIndex(rows).workerBytes())
+        .isPositive()
+        .isEqualTo(Footprint.estimateIndex(arcs).workerBytes());
+    assertThat(Footprint.estimateVerify(rows, false).workerBytes())
+        .isEqualTo(Footprint.estimateVerify(arcs, false).workerBytes());
   }
 
   /** The leader projected 1,374 MiB from the first batch of this job. */

@@ -59,7 +59,7 @@ class JobSubmitterTest {
                 getClass().getClassLoader(), new Class<?>[] {ControlPlane.class}, catalog);
 
     JobRecord build =
-        new JobSubmitter(control, null, null, null)
+        new JobSubmitter(control, null, null, null, null)
             .submitReindex(
                 new Caller("ana", "key", null, Priority.HIGH),
                 new ReindexRequest("roads", null, null),

@@ -47,11 +47,11 @@ public record CellContractionTasks(
 
   @Override
   public long estimateMemoryBytes(int cell) {
-    return estimateCellBytes(layout, layout.cellEdgeCounts()[cell]);
+    return estimateCellBytes(layout, layout.countDecodedEdges(cell));
   }
 
   /** Returns the memory for contracting a cell of {@code edgeCount} edges. */
-  public static long estimateCellBytes(SnapshotLayout layout, int edgeCount) {
+  public static long estimateCellBytes(SnapshotLayout layout, long edgeCount) {
     return BYTES_PER_EDGE * layout.weightFormat().toDistanceLayout().getWordCount() * edgeCount;
   }
 

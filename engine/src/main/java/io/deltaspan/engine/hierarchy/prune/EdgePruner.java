@@ -62,11 +62,10 @@ public final class EdgePruner {
     exchange = worker.getExchange();
     this.snapshot = snapshot;
     SnapshotLayout layout = snapshot.layout();
-    long bytes =
-        (long) SEARCH_BYTES_PER_EDGE * Arrays.stream(layout.cellEdgeCounts()).max().orElse(0);
+    long bytes = SEARCH_BYTES_PER_EDGE * layout.findMaxDecodedEdges();
     for (int cell : snapshot.getCellsOfRank(exchange.getRank())) {
       bytes +=
-          (long) CellEdges.BYTES_PER_EDGE * layout.cellEdgeCounts()[cell]
+          CellEdges.BYTES_PER_EDGE * layout.countDecodedEdges(cell)
               + (long) BYTES_PER_VERTEX * layout.cellVertexCounts()[cell];
     }
     retainsEdges = bytes <= worker.getMemoryBudgetBytes();

@@ -36,6 +36,10 @@ class WavePlanTest {
   }
 
   private static IndexSummary createSummary() {
+    return createSummary(1348);
+  }
+
+  private static IndexSummary createSummary(long topBytes) {
     MemoryArtifact index = new MemoryArtifact();
     index.writePart(
         CELL_COUNT,
@@ -49,7 +53,7 @@ class WavePlanTest {
                     32_152,
                     673_720),
                 new IndexLevel(
-                    new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, 1348))));
+                    new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, topBytes))));
     return IndexSummary.load(index, CELL_COUNT);
   }
 
@@ -71,6 +75,16 @@ class WavePlanTest {
   void needsMostOfTheBudgetOnlyIfTheMemoryLimitsItsWidth() {
     assertThat(estimateMemoryShare(500)).isGreaterThan(0.5).isLessThanOrEqualTo(1);
     assertThat(estimateMemoryShare(1)).isPositive().isLessThan(0.1);
+  }
+
+  @Test
+  void leavesHalfOfTheBudgetBesideOneSourceWithTheLargestTopGraph() {
+    long nodeBytes = 2 * WORKER_BYTES;
+    assertThat(
+            createPlan(1)
+                .estimatePeakShare(
+                    createLayout(), createSummary(nodeBytes / 9), WORKER_COUNT, nodeBytes))
+        .isBetween(1.0 / 3, 0.5);
   }
 
   @Test
