@@ -61,6 +61,17 @@ public record WeightFormat(boolean float64, int decimalCount, @Nullable WordScal
         float64 ? BigDecimal.valueOf(Double.longBitsToDouble(value)) : toExactDecimal(value));
   }
 
+  /** Bounds the printed length of the positive doubles from 1 to {@code value}; else returns 0. */
+  public int boundDoubleLength(long value) {
+    if (!float64 || value == 0) {
+      return 0;
+    }
+    int exponent = Math.getExponent(Double.longBitsToDouble(value));
+    int digitCount = Math.ceilDiv(Math.abs(exponent) * 302, 1000);
+    // Up to 17 significant digits follow "0." and the zeros.
+    return exponent < 0 ? 19 + digitCount : Math.max(18, digitCount + 1);
+  }
+
   /** Prints an exact sum. A sum of doubles is rounded once, to the nearest double. */
   public String formatSum(BigDecimal sum) {
     boolean rounded = float64 && Double.isFinite(sum.doubleValue());

@@ -2,11 +2,15 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
+import io.deltaspan.common.Json;
 import io.deltaspan.testing.ExpectedFailure;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -116,6 +120,36 @@ class UnusualGraphsTest {
         .run("snapshot", "derive", base, "--name", name, "--add-edges", cluster.writeFile(star))
         .requireSuccess();
     assertThat(showSnapshot(name).hubCount()).as("hubs of the derived snapshot").isEqualTo(1);
+  }
+
+  @Test
+  void keepsPiecesWithVerySmallDoublesWithinTheirPlannedSize() throws Exception {
+    String name =
+        cluster.loadText(
+            createGrid(20, _ -> "1.5e-300") + "0,400,1\n", "--undirected", "--weight-type=float64");
+    List<String> paths =
+        List.of(
+            "/v1/snapshots/" + name,
+            "/v1/jobs/" + cluster.runJob("sssp", name, "--source=0").jobId(),
+            "/v1/jobs/" + cluster.runJob("mst", name).jobId());
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (String path : paths) {
+        byte[] plan =
+            http.send(
+                    cluster.createRequest("POST", path + "/export-plan", "{}").build(),
+                    BodyHandlers.ofByteArray())
+                .body();
+        String table =
+            http.send(
+                    cluster.createRequest("POST", path + "/export", "{}").build(),
+                    BodyHandlers.ofString())
+                .body();
+        assertThat((long) table.length())
+            .as("the single piece of " + path)
+            .isGreaterThan(399 * 300)
+            .isLessThanOrEqualTo(Json.decode(plan, ExportPlan.class).pieceSizeBytes());
+      }
+    }
   }
 
   /** The cluster is its own, since a request that does not return occupies the lookup threads. */

@@ -6,6 +6,7 @@ import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,16 @@ public record Cell(
   public long getMemoryBytes() {
     return 8L * (vertexIds.length + layout.ghostAddresses().length)
         + (arcCodes == null ? 24L : 32L) * getEdgeCount();
+  }
+
+  /** Returns the largest {@link WeightFormat#boundDoubleLength} of all arcs' weights. */
+  public int boundWeightLength(WeightFormat format) {
+    int length = 0;
+    for (int arc = 0; format.float64() && arc < 2 * weights.length; arc++) {
+      long weight = arcCodes == null ? weights[arc / 2] : getArcWeight(arcCodes, arc);
+      length = Math.max(length, weight == EdgeBatch.NO_ARC ? 0 : format.boundDoubleLength(weight));
+    }
+    return length;
   }
 
   public byte[] encode() {

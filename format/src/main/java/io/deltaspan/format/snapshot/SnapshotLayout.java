@@ -1,6 +1,7 @@
 package io.deltaspan.format.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.format.WeightFormat;
 import java.util.stream.IntStream;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param directoryOverlayPart 0, or the part of a derived snapshot whose {@link DirectoryShard}
  *     takes precedence over the shards
  * @param wideCells null if there are none, or the snapshot was loaded before they were recorded
+ * @param maxWeightLength at least every cell's {@link Cell#boundWeightLength}, but for the cells
+ *     that were stored before it was recorded
  * @param twoWayRows whether a stored edge of a directed graph may have an arc in each direction. It
  *     follows from the load's columns, and is not stored
  */
@@ -32,6 +35,7 @@ public record SnapshotLayout(
     int[] cellEdgeCounts,
     int directoryOverlayPart,
     @Nullable WideCells wideCells,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int maxWeightLength,
     @JsonIgnore boolean twoWayRows) {
 
   /** A derivation subtracts the cells that it replaces, also if its base has not recorded them. */
@@ -66,6 +70,7 @@ public record SnapshotLayout(
         cellEdgeCounts,
         0,
         null,
+        0,
         false);
   }
 
@@ -83,6 +88,7 @@ public record SnapshotLayout(
         cellEdgeCounts,
         directoryOverlayPart,
         cells,
+        maxWeightLength,
         twoWayRows);
   }
 
@@ -100,6 +106,7 @@ public record SnapshotLayout(
         cellEdgeCounts,
         directoryOverlayPart,
         wideCells,
+        maxWeightLength,
         true);
   }
 

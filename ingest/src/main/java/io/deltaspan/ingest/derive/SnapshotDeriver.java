@@ -70,6 +70,7 @@ public final class SnapshotDeriver {
   private long boundaryVertexCount;
   private long cutEdgeCount;
   private WideCells wideCells = WideCells.NONE;
+  private int maxWeightLength;
   private final long[] vertexCountChanges;
   private final long[] edgeCountChanges;
 
@@ -147,6 +148,7 @@ public final class SnapshotDeriver {
         Cell old = Cell.decodeRows(base.parts().readPart(cells[position]));
         Cell cell = editor.buildCell(old, weights.editRows(old, format));
         writeCell(old, cell, editor);
+        maxWeightLength = Math.max(maxWeightLength, cell.boundWeightLength(format));
         wideCells =
             wideCells
                 .add(WideCells.measureCell(cell, base.layout().directed(), format))
@@ -272,6 +274,7 @@ public final class SnapshotDeriver {
         overlayPart,
         Objects.requireNonNullElse(old.wideCells(), WideCells.NONE)
             .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
+        Math.max(old.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
         false);
   }
 

@@ -189,6 +189,7 @@ public final class SnapshotBuilder {
     long[] edgeCounts = new long[cellCount];
     long boundaryCount = 0;
     WideCells wideCells = WideCells.NONE;
+    int maxWeightLength = 0;
     EdgeSorter sorter = new EdgeSorter(hasArcCodes);
     InteriorOrder interiorOrder = new InteriorOrder();
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
@@ -202,6 +203,7 @@ public final class SnapshotBuilder {
       vertexCounts[layout.cellIndex()] = layout.ownedCount();
       edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
       boundaryCount += layout.boundaryCount();
+      maxWeightLength = Math.max(maxWeightLength, cell.boundWeightLength(weightFormat));
       wideCells = wideCells.add(WideCells.measureCell(cell, directed, weightFormat));
     }
     worker.reportProgress("writing the vertex directory", 0.95);
@@ -223,6 +225,7 @@ public final class SnapshotBuilder {
         cellEdgeCounts,
         0,
         Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM),
+        (int) Reductions.maxValue(exchange, maxWeightLength),
         false);
   }
 

@@ -5,6 +5,7 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.edges.EndpointColumns;
@@ -133,13 +134,17 @@ record ExportSelection(
     return name.getBytes(StandardCharsets.UTF_8).length;
   }
 
+  static int boundWeightBytes(SnapshotLayout layout) {
+    return Math.max(MAX_NUMBER_BYTES, layout.maxWeightLength());
+  }
+
   /** Returns the length of a row's distance and separators as CSV. */
   int getDistanceBytes() {
     WeightFormat weights = result.layout().weightFormat();
     int length = weights.format(result.requireDistances().getMaxDistance()).length();
     return 3
         + (weights.float64()
-            ? Math.max(length, MAX_NUMBER_BYTES)
+            ? Math.max(length, boundWeightBytes(result.layout()))
             : length + weights.decimalCount() + 1);
   }
 

@@ -229,7 +229,10 @@ final class PieceEncoder {
         names == null
             ? ExportSelection.MAX_NUMBER_BYTES
             : names.getNames(piece.cell()).findMaxLength();
-    int rowBytes = 2 * (idBytes + ExportSelection.MAX_NUMBER_BYTES);
+    int rowBytes =
+        2 * idBytes
+            + ExportSelection.MAX_NUMBER_BYTES
+            + ExportSelection.boundWeightBytes(result.layout());
     return new PieceCuts(new PieceCuts.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 

@@ -61,7 +61,8 @@ public final class SnapshotExporter {
       @Nullable TextIds textIds,
       boolean directed,
       boolean hasReverseWeights,
-      long idsPerCell) {}
+      long idsPerCell,
+      int maxWeightBytes) {}
 
   private record Task(Source source, ExportPiece piece) {}
 
@@ -231,7 +232,8 @@ public final class SnapshotExporter {
             detail.textIds(),
             detail.layout().directed(),
             hasReverseWeights,
-            Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow()),
+            Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow(),
+            ExportSelection.boundWeightBytes(detail.layout())),
         detail.layout());
   }
 
@@ -247,9 +249,10 @@ public final class SnapshotExporter {
             .getNames(cell);
   }
 
-  private static int countRowsPerPiece(@Nullable VertexNames names) {
+  private static int countRowsPerPiece(Source source, @Nullable VertexNames names) {
     int idBytes = names == null ? ExportSelection.MAX_NUMBER_BYTES : names.findMaxLength();
-    return PieceCuts.MAX_PIECE_BYTES / (2 * idBytes + 3 * ExportSelection.MAX_NUMBER_BYTES);
+    return PieceCuts.MAX_PIECE_BYTES
+        / (2 * (idBytes + source.maxWeightBytes()) + ExportSelection.MAX_NUMBER_BYTES);
   }
 
   private CellSize measureCell(Source source, ExportPiece piece) {
@@ -262,7 +265,7 @@ public final class SnapshotExporter {
       }
     }
     return new CellSize(
-        countRowsPerPiece(names),
+        countRowsPerPiece(source, names),
         idNotes,
         Boolean.TRUE.equals(piece.export().edgesOnly())
             ? CellSurvey.EMPTY
@@ -278,7 +281,7 @@ public final class SnapshotExporter {
   private byte[] encodePiece(Source source, ExportPiece piece) {
     Cell cell = readCell(source, piece);
     VertexNames names = findNames(source, piece.cell());
-    int rowsPerPiece = countRowsPerPiece(names);
+    int rowsPerPiece = countRowsPerPiece(source, names);
     long start = (long) piece.index() * rowsPerPiece;
     Long firstVertexRowId = piece.export().firstVertexRowId();
     int[] isolated =
