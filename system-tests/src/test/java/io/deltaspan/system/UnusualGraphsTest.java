@@ -9,7 +9,6 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
 import io.deltaspan.testing.ExpectedFailure;
-import java.net.http.HttpClient;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
@@ -132,23 +131,23 @@ class UnusualGraphsTest {
             "/v1/snapshots/" + name,
             "/v1/jobs/" + cluster.runJob("sssp", name, "--source=0").jobId(),
             "/v1/jobs/" + cluster.runJob("mst", name).jobId());
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      for (String path : paths) {
-        byte[] plan =
-            http.send(
-                    cluster.createRequest("POST", path + "/export-plan", "{}").build(),
-                    BodyHandlers.ofByteArray())
-                .body();
-        String table =
-            http.send(
-                    cluster.createRequest("POST", path + "/export", "{}").build(),
-                    BodyHandlers.ofString())
-                .body();
-        assertThat((long) table.length())
-            .as("the single piece of " + path)
-            .isGreaterThan(399 * 300)
-            .isLessThanOrEqualTo(Json.decode(plan, ExportPlan.class).pieceSizeBytes());
-      }
+
+    for (String path : paths) {
+      byte[] plan =
+          cluster
+              .sendAsRoot(
+                  cluster.createRequest("POST", path + "/export-plan", "{}"),
+                  BodyHandlers.ofByteArray())
+              .body();
+      String table =
+          cluster
+              .sendAsRoot(
+                  cluster.createRequest("POST", path + "/export", "{}"), BodyHandlers.ofString())
+              .body();
+      assertThat((long) table.length())
+          .as("the single piece of " + path)
+          .isGreaterThan(399 * 300)
+          .isLessThanOrEqualTo(Json.decode(plan, ExportPlan.class).pieceSizeBytes());
     }
   }
 

@@ -90,7 +90,7 @@ class FootprintTest {
         .isGreaterThanOrEqualTo(2L * edgeCount * (Long.BYTES + Integer.BYTES));
     assertThat(Footprint.completeLayout(load, createNodes(1 << 30), survey))
         .as("the layout if the memory suffices for any weights")
-        .isSameAs(layout);
+        .isSameAs(load.layout());
   }
 
   private static List<NodeRecord> createNodes(long memoryBytes) {
