@@ -42,6 +42,11 @@ final class FakeStepDriver implements StepDriver {
     /** Runs on the leader before it opens the stage. It may throw. */
     default void interceptPlanning() {}
 
+    /** Returns whether the further output of a job with a committed step exceeds the disks. */
+    default boolean exceedsDisks(JobRecord job) {
+      return job.request().user().equals(LARGE_OUTPUT_USER);
+    }
+
     /** Returns what the node at {@code address} reports for its running steps. */
     default Duration measureBlockedTime(String address) {
       return Duration.ZERO;
@@ -168,7 +173,7 @@ final class FakeStepDriver implements StepDriver {
   @Override
   public long estimateRemainingBytes(JobRecord job) {
     checkReadable(job);
-    return job.request().user().equals(LARGE_OUTPUT_USER) && !job.steps().isEmpty()
+    return hook.get().exceedsDisks(job) && !job.steps().isEmpty()
         ? 1L << 55
         : job.request().diskBytes();
   }

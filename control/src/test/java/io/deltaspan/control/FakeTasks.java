@@ -82,6 +82,9 @@ record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
 
   @Override
   public Outcome finishStage(Summary summary) {
-    return new Outcome(PackedJson.pack(addNumbers(summary.totals())), true);
+    return new Outcome(
+        PackedJson.pack(addNumbers(summary.totals())),
+        assignment.job().steps().size() + 1
+            >= assignment.job().request().spec().unpack(Integer.class));
   }
 }

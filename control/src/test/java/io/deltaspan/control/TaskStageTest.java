@@ -266,6 +266,55 @@ class TaskStageTest {
   }
 
   @Test
+  void adoptsAStageWhosePartsHaveTakenTheFreeDisk() {
+    setHook(
+        (assignment, _, _, context) -> {
+          if (!assignment.job().steps().isEmpty()) {
+            awaitCondition(context, released::get);
+          }
+        });
+    JobRecord job =
+        cluster.getControlPlane().submitJob(TestRequests.createQuery(FakeTasks.USER, snapshot, 2));
+    waitUntil("the second stage runs", () -> stageIds.size() == 2);
+    killLeaderWithScarceDisk();
+    released.set(true);
+    assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
+  }
+
+  @Test
+  void deletesThePartsOfAFailedStageWhileItsJobWaitsForDisk() {
+    cluster.setHook(
+        (assignment, rank, isAborted) -> {
+          if (rank == 0 && !assignment.job().steps().isEmpty()) {
+            stageIds.add(assignment.artifactId());
+            waitUntil("the stage is aborted", () -> released.get() || isAborted.getAsBoolean());
+          }
+        });
+    JobRecord job =
+        cluster.getControlPlane().submitJob(TestRequests.createQuery("ana", snapshot, 2));
+    waitUntil("the second stage has parts", () -> !stageIds.isEmpty() && countWrittenParts() > 0);
+    killLeaderWithScarceDisk();
+    waitUntil("the parts are deleted", () -> countWrittenParts() == 0);
+    assertThat(cluster.getControlPlane().getJobStatus(job.jobId()).state())
+        .isEqualTo(JobState.RUNNING);
+  }
+
+  private void killLeaderWithScarceDisk() {
+    cluster.setHook(
+        new FakeStepDriver.Hook() {
+          @Override
+          public void interceptStep(
+              StepAssignment assignment, int rank, BooleanSupplier isAborted) {}
+
+          @Override
+          public boolean exceedsDisks(JobRecord job) {
+            return true;
+          }
+        });
+    cluster.killNode(cluster.getLeaderIndex());
+  }
+
+  @Test
   void finishesItsTasksWithoutALeader() {
     JobRecord job = submitHeldJob();
     cluster.network.setSendHook(

@@ -410,6 +410,7 @@ public final class Catalog implements ReplicatedState {
       case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
       case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
       case Command.RecordWaits record -> jobs.recordWaits(record.jobId(), record.waits());
+      case Command.AbortStage abort -> jobs.abortOpenStage(abort.jobId(), abort.artifactId());
       case Command.RecordBackoff record -> jobs.recordBackoff(record.jobId(), record.backoff());
       case Command.FailJob fail ->
           jobs.abandonJob(fail.jobId(), JobState.FAILED, fail.failure(), nowMillis);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
   @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
   @JsonSubTypes.Type(value = Command.OpenStage.class, name = "open_stage"),
+  @JsonSubTypes.Type(value = Command.AbortStage.class, name = "abort_stage"),
   @JsonSubTypes.Type(value = Command.CommitStep.class, name = "commit_step"),
   @JsonSubTypes.Type(value = Command.CommitStage.class, name = "commit_stage"),
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
@@ -70,6 +71,9 @@ public sealed interface Command {
 
   /** Aborts the job's open stage, opens a new one, and responds with its artifact id. */
   record OpenStage(String jobId, StagePlan plan) implements Command {}
+
+  /** Deletes the parts of the job's open stage, if that is still {@code artifactId}. */
+  record AbortStage(String jobId, long artifactId) implements Command {}
 
   /** Publishes the artifact of an open stage. */
   record CommitStage(String jobId, CommittedStep step, boolean lastStep, ArtifactCommit artifact)

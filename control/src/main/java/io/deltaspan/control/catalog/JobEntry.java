@@ -109,12 +109,16 @@ public record JobEntry(
     JobStatus running =
         status.withState(
             JobState.RUNNING,
-            status.attemptCount() + (queued || stage != null ? 1 : 0),
+            status.attemptCount() + (queued || stage != null || stepAttemptCount > 0 ? 1 : 0),
             queued ? nowMillis : status.startedAtMillis(),
             0,
             null);
     return new JobEntry(
         running, keyDigest, details, 0, newStage, stepAttemptCount + 1, waits, backoff);
+  }
+
+  JobEntry abortStage() {
+    return new JobEntry(status, keyDigest, details, 0, null, stepAttemptCount, waits, backoff);
   }
 
   JobEntry commitStage(CommittedStep step, StagePlan.Output output) {

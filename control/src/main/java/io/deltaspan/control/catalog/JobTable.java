@@ -124,6 +124,14 @@ final class JobTable {
     return artifactId;
   }
 
+  void abortOpenStage(String jobId, long artifactId) {
+    if (jobs.isUnfinished(jobId) && jobs.getJob(jobId).intentId() == artifactId) {
+      JobEntry entry = jobs.getJob(jobId);
+      abortStage(entry);
+      jobs.putJob(entry.abortStage());
+    }
+  }
+
   void commitStage(Command.CommitStage command, long nowMillis) {
     JobEntry entry = jobs.getJob(command.jobId());
     StagePlan plan = getOpenPlan(entry, command.step().artifactId());

@@ -163,6 +163,23 @@ final class Scheduler {
               context.commitCommand(new Command.FailJob(jobId, abbreviateFailure(failure)));
             });
     listNewWaits().forEach(context::commitCommand);
+    listAbandonedStages().forEach(context::commitCommand);
+  }
+
+  /** The parts of a failed attempt may occupy the disk for which its job is blocked. */
+  private synchronized List<Command.AbortStage> listAbandonedStages() {
+    List<Command.AbortStage> commands = new ArrayList<>();
+    for (JobEntry entry : context.catalog().listUnfinishedJobs()) {
+      Task task = tasks.get(entry.job().jobId());
+      if (entry.stage() != null
+          && task != null
+          && task.attempt == null
+          && !task.hasInheritedStage
+          && task.retryPolicy.isBlocked()) {
+        commands.add(new Command.AbortStage(entry.job().jobId(), entry.intentId()));
+      }
+    }
+    return commands;
   }
 
   private synchronized List<Command.RecordWaits> listNewWaits() {
@@ -384,8 +401,9 @@ final class Scheduler {
 
   private StepPlanner.@Nullable Plan planStep(JobRecord job, Task task) {
     Collection<Member> members = services.membership().getMembers().values();
+    // The remaining bytes include those that an inherited stage has already written.
     Optional<DeltaspanException> diskShortage =
-        job.steps().isEmpty()
+        job.steps().isEmpty() || task.hasInheritedStage
             ? Optional.empty()
             : Admission.findDiskShortage(
                 task.remainingDiskBytes, context.catalog().getSettings(), members);
