@@ -122,7 +122,7 @@ public record JobSubmitter(
   }
 
   public JobSubmitter withControl(ControlPlane boundControl) {
-    return new JobSubmitter(boundControl, resolver, results, imports);
+    return new JobSubmitter(boundControl, resolver, results, wideCells, imports);
   }
 
   public JobRecord submitLoad(Caller caller, LoadRequest request) {
