@@ -1,6 +1,6 @@
 # Very small or large doubles exceeded an export's piece
 
-**Found by** a developer, by reading the code.
+**Found by** a developer, by reading the code, and by an independent tester of the clients, whose export of 60 sources failed for memory on nodes of 700 MiB.
 
 **Symptom.** With weights such as 1.5e-300 beside 1, a piece of a CSV export exceeded both 24 MiB and the size in its plan, which is the memory that nodes and clients reserve for it.
 
@@ -12,4 +12,5 @@
 
 **Cost.** One field in the layout.
 
-**Limit.** A snapshot of 0.1.0 or fe5e171 keeps its cuts until it is loaded again, since an export that spans the upgrade would otherwise lose rows.
+**Open.** A snapshot of 0.1.0 or fe5e171 keeps its cuts until it is loaded again, since an export that spans the upgrade would otherwise lose rows.
+`ReleasedPieceSizeTest.coversTheVerySmallDoublesOfAReleasedSnapshot` is expected to fail.

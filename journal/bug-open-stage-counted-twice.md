@@ -8,6 +8,6 @@
 
 **Fix.** A new leader adopts an open task stage without that check. While a job is blocked for any reason, the leader deletes the parts of its failed attempt.
 
-**Test.** `TaskStageTest.adoptsAStageWhosePartsHaveTakenTheFreeDisk` and `deletesThePartsOfAFailedStageWhileItsJobWaitsForDisk`.
+**Test.** `TaskStageTest.adoptsAStageWhosePartsHaveTakenTheFreeDisk` and `deletesThePartsOfAFailedStageWhileItsJobWaitsForDisk`. The tester's case now completes.
 
 **Cost.** The new log entry `abort_stage`.
