@@ -24,4 +24,7 @@ No clock of a client or follower has to agree with the leader's. A delay only ma
 - Without the header, a delayed attempt has the same bytes as a retry after `Retry-After`, which must be accepted. No node can refuse one and accept the other:
   `deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` is expected to fail.
 
-**Not attempted.** A rebuild has no leader, and a server-side export is not in the log, so neither has a deadline. A rebuild is bound to its plan's generation, and a cancellation to its export's start time.
+**The same elsewhere.** A rebuild, and the start or cancellation of a server-side export, are no log entries. The node checks their deadline before it begins, so one that has begun in time may end later:
+`ServerExportCancellationTest.cancellationAndStartHaveNoEffectAfterTheirCallsHaveEnded` and `CatalogLossTest`.
+
+**Measured** on six processes, with a follower paused just before it read a deletion: after exit code 4 and the resumption, the snapshot was gone with the command of fe5e171, and stayed with this one.

@@ -14,4 +14,4 @@
 
 **Open.** If the faults strike all machines, no choice of nodes helps, and `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` is expected to fail.
 Not counting these attempts would break the promised bound of 100, and the job would still never end. A fix needs checkpoints inside a tree, a verification, a derivation
-and each phase of a load, which was not attempted.
+and each phase of a load, which was not attempted. They would only lower the limit: faults that come more often than checkpoints stop any job.

@@ -11,3 +11,5 @@
 **Test.** `HalfBrokenMachineTest.excludesBothHungDisksOfAZone`.
 
 **Cost.** A small zone that is slow as a whole can now be excluded.
+
+**Slow links.** On six processes in three zones, both machines of one zone were limited to 500 kB/s. Both were excluded during the next load, which took 17 s.

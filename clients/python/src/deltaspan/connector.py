@@ -69,11 +69,6 @@ class Request:
         return self.changes_catalog or bool(_ACTION_PATH.match(self.path))
 
     @property
-    def needs_deadline(self) -> bool:
-        """A server-side export is not in the catalog, so no leader could enforce its deadline."""
-        return self.has_side_effect and "/server-export?" not in self.path
-
-    @property
     def socket_timeout(self) -> float:
         """The longest silence of a live node, which is long only if it may read graph data."""
         is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
@@ -82,7 +77,7 @@ class Request:
     @property
     def stall_timeout(self) -> float:
         """The inactivity after which the request is duplicated."""
-        if self.needs_deadline:
+        if self.has_side_effect and "/server-export?" not in self.path:
             return math.inf  # Its socket timeout is short.
         is_upload = self.path.startswith("/v1/uploads")
         return _TRANSFER_STALL_TIMEOUT_SECONDS if is_upload else _STALL_TIMEOUT_SECONDS

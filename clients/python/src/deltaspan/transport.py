@@ -215,8 +215,9 @@ class Transport:
     def _send_attempt(
         self, address: str, request: Request, attempts: _Attempts
     ) -> BaseHTTPResponse:
-        if request.needs_deadline:
-            leader_millis = self._connector.fetch_leader_millis(address, attempts.probe_timeout)
+        if request.has_side_effect:
+            timeout = request.limit_timeout(attempts.probe_timeout)
+            leader_millis = self._connector.fetch_leader_millis(address, timeout)
             if leader_millis is not None:
                 request = attempts.add_deadline(request, leader_millis, self._retry_timeout)
         return self._connector.send_attempt(address, request, attempts.probe_timeout)

@@ -1,16 +1,13 @@
 package io.deltaspan.common;
 
-/** The refusal of a change that reached the leader too late, which clients can recognize. */
+/** The refusal of a change that arrived too late, which clients can recognize. */
 public final class ExpiredDeadline {
   private static final String PREFIX = "Deltaspan-Deadline has passed";
 
   private ExpiredDeadline() {}
 
-  /**
-   * Fails with {@code UNAVAILABLE} once this process's clock has reached {@code deadlineMillis}.
-   */
-  public static void checkDeadline(long deadlineMillis) {
-    long nowMillis = System.currentTimeMillis();
+  /** Fails with {@code UNAVAILABLE} if {@code nowMillis} has reached {@code deadlineMillis}. */
+  public static void checkDeadline(long deadlineMillis, long nowMillis) {
     if (nowMillis >= deadlineMillis) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,

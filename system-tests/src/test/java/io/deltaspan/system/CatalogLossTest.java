@@ -106,6 +106,11 @@ class CatalogLossTest {
             "");
     assertThat(cluster.sendAsRoot(otherPlan, HttpResponse.BodyHandlers.ofString()).body())
         .contains("CONFLICT", "no longer of generation");
+    HttpRequest.Builder expired =
+        TestCluster.createRequest(survivor.getHttpAddress(), "POST", "/v1/cluster/rebuild", "")
+            .header("Deltaspan-Deadline", "1");
+    assertThat(cluster.sendAsRoot(expired, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("UNAVAILABLE", "Deltaspan-Deadline has passed");
     assertThat(cluster.run("cluster", "rebuild", "--json").decodeJson(CatalogRebuild.class))
         .isEqualTo(
             new CatalogRebuild(

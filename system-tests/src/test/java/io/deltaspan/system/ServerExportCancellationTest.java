@@ -1,14 +1,18 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.Json;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -81,6 +85,27 @@ class ServerExportCancellationTest {
       proxy.dropResponse("DELETE");
       proxy.run("server-export", "cancel", name).requireSuccess();
       assertThat(listExportNames()).doesNotContain(name);
+    }
+  }
+
+  @Test
+  void cancellationAndStartHaveNoEffectAfterTheirCallsHaveEnded() throws Exception {
+    try (InterceptingProxy proxy =
+        new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
+      DeltaspanClient client = proxy.createClient(Duration.ofNanos(-1));
+      Path staging = createInterruptedExport(1, "");
+      proxy.delayRequest("DELETE");
+      assertThatThrownBy(() -> client.cancelServerExport(name)).hasMessageContaining("unavailable");
+      proxy.sendDelayedRequest();
+      assertThat(listExportNames()).contains(name);
+
+      proxy.delayRequest("POST");
+      ServerExportRequest start = new ServerExportRequest(name, null).withStart(true);
+      assertThatThrownBy(() -> client.advanceServerExport(jobId, start, Duration.ofSeconds(20)))
+          .hasMessageContaining("unavailable");
+      proxy.sendDelayedRequest();
+      assertThat(staging).exists();
+      cluster.run("server-export", "cancel", name).requireSuccess();
     }
   }
 

@@ -79,7 +79,7 @@ final class FailoverTransport {
           orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
         try {
           Long leaderMillis =
-              call.needsDeadline() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
+              call.changesCatalog() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
           Long deadlineMillis =
               leaderMillis == null
                   ? null

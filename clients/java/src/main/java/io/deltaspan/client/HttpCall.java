@@ -53,11 +53,6 @@ record HttpCall<T>(
     return body != null && body.streamed() ? CONTROL_TIMEOUT : STALL_TIMEOUT;
   }
 
-  /** A server-side export is not in the catalog, so no leader could enforce its deadline. */
-  boolean needsDeadline() {
-    return !allowsDuplicate();
-  }
-
   boolean changesCatalog() {
     return idempotencyKey != null
         || method.equals("DELETE")

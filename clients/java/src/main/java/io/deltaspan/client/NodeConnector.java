@@ -160,6 +160,7 @@ final class NodeConnector {
   /** Returns no fields if a proxy answers the request itself. */
   private JsonNode fetchHealth(String address, String query, Duration timeout) throws IOException {
     HttpURLConnection connection = openConnection(address, "/v1/health" + query, timeout, timeout);
+    connectOrClose(connection);
     if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
       connection.disconnect();
       return MissingNode.getInstance();
@@ -224,6 +225,7 @@ final class NodeConnector {
     if (body != null) {
       connection.setDoOutput(true);
       connection.setRequestProperty("Content-Type", body.contentType());
+      connectOrClose(connection);
       try (OutputStream output = connection.getOutputStream()) {
         body.content().writeTo(output);
       }
@@ -244,9 +246,19 @@ final class NodeConnector {
     }
   }
 
+  /** The JDK leaves the socket open if the TLS handshake times out. */
+  private static void connectOrClose(HttpURLConnection connection) throws IOException {
+    try {
+      connection.connect();
+    } catch (IOException failure) {
+      connection.disconnect();
+      throw failure;
+    }
+  }
+
   /** Throws {@link ConnectException} only if the node cannot have received the request. */
   private static int readStatus(HttpURLConnection connection) throws IOException {
-    connection.connect();
+    connectOrClose(connection);
     try {
       return connection.getResponseCode();
     } catch (ConnectException failure) {

@@ -27,6 +27,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FailoverTest {
+  /** No handshake gets far enough to use it. */
+  private static final String CERTIFICATE =
+      """
+      -----BEGIN CERTIFICATE-----
+      MIHaMIGNAhQE8APH/dKWYUAHCzm+eotztuDSKjAFBgMrZXAwDzENMAsGA1UEAwwE
+      dGVzdDAgFw0yNzAxMDkxMTI0MTlaGA8yMTI2MTIxNjExMjQxOVowDzENMAsGA1UE
+      AwwEdGVzdDAqMAUGAytlcAMhAG2XYDPDy5Dh7IrFNIyo25pBu0jzsiU8UHCcC8UK
+      7xGXMAUGAytlcANBAJVA46dBIkURoRfftFxXZdvJb2Ms4PnJcoR+jBNzu/Mru8gv
+      H4+J7TZG7llP6uHLODe5vvFZcGMZpYiL0VQBCAs=
+      -----END CERTIFICATE-----
+      """;
+
   private static void assertFailure(ErrorCode expectedCode, ThrowingCallable action) {
     assertThatThrownBy(action)
         .isInstanceOfSatisfying(
@@ -295,6 +307,21 @@ class FailoverTest {
               input -> input.transferTo(OutputStream.nullOutputStream()));
       caller.complete(Thread.ofPlatform().start(new FutureTask<>(() -> transport.send(call))));
       assertThat(isWhole.get()).isFalse();
+    }
+  }
+
+  @Test
+  void closesTheSocketOfAProbeWhoseTlsHandshakeTimesOut() throws Exception {
+    try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      String address = "127.0.0.1:" + paused.getLocalPort();
+      NodeConnector connector =
+          new NodeConnector(new ClientConfig(List.of(address), "token", CERTIFICATE), "user");
+      assertThatThrownBy(() -> connector.fetchLeaderMillis(address, Duration.ofMillis(500)))
+          .isInstanceOf(IOException.class);
+      try (Socket socket = paused.accept()) {
+        socket.setSoTimeout(5000);
+        assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+      }
     }
   }
 

@@ -70,7 +70,7 @@ record LeaderContext(
   /** Commits a client's {@code command}, unless its call may have ended. */
   JsonNode commitCommand(Command command, long deadlineMillis) {
     checkLeading();
-    ExpiredDeadline.checkDeadline(deadlineMillis);
+    ExpiredDeadline.checkDeadline(deadlineMillis, System.currentTimeMillis());
     return commitCommand(command);
   }
 

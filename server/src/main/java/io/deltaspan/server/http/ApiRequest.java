@@ -3,6 +3,7 @@ package io.deltaspan.server.http;
 import io.deltaspan.api.Identity;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.regex.MatchResult;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +190,14 @@ final class ApiRequest implements AutoCloseable {
   /** Returns the time on the leader's clock from which this attempt must change nothing. */
   @Nullable Long findDeadlineMillis() {
     return parseLong(DEADLINE_HEADER, exchange.getHead().headers().get(DEADLINE_HEADER));
+  }
+
+  /** For a change that is no log entry, whose deadline the leader therefore does not check. */
+  void checkDeadline(LongSupplier leaderClock) {
+    Long deadlineMillis = findDeadlineMillis();
+    if (deadlineMillis != null) {
+      ExpiredDeadline.checkDeadline(deadlineMillis, leaderClock.getAsLong());
+    }
   }
 
   private static @Nullable Long parseLong(String name, @Nullable String text) {

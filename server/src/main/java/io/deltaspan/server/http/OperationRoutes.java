@@ -30,7 +30,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The requests that operate a cluster: health, tokens, metrics, traces and the dashboard. */
 public record OperationRoutes(ControlNode node, Authenticator authenticator, NodeMetrics metrics) {
@@ -83,7 +82,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 "rebuildCatalog",
                 "Rebuilds the catalog from the surviving voters, if no leader can be elected.")
             .withResponse(CatalogRebuild.class)
-            .serve(request -> rebuildGeneration(request.findId("generation"))),
+            .serve(this::rebuildGeneration),
         declare(
                 ADMIN,
                 "POST /v1/cluster/resume",
@@ -177,7 +176,9 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
   }
 
   /** A delayed request must not rebuild the catalog again in a later outage. */
-  private CatalogRebuild rebuildGeneration(@Nullable Long generation) {
+  private CatalogRebuild rebuildGeneration(ApiRequest request) {
+    request.checkDeadline(node.getControlPlane()::estimateLeaderMillis);
+    Long generation = request.findId("generation");
     if (generation != null && generation != rebuildCatalog(true).generation()) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,

@@ -90,15 +90,7 @@ public record ResultRoutes(
                 "exportOnServer",
                 "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
             .withResponse(ServerExport.class)
-            .serveJson(
-                ServerExportRequest.class,
-                BodyLimit.TARGETS,
-                (request, export) ->
-                    serverExports.awaitExport(
-                        request.getPathParameter(),
-                        export,
-                        request.getRequester(),
-                        request.getWaitTimeout())),
+            .serveJson(ServerExportRequest.class, BodyLimit.TARGETS, this::exportOnServer),
         declare(
                 READER,
                 "POST /v1/snapshots/{name}/export?[snapshot_id]",
@@ -135,12 +127,21 @@ public record ResultRoutes(
                 "Stops an unfinished server-side export, and deletes its parts.")
             .serve(
                 request -> {
+                  request.checkDeadline(serverExports::fetchLeaderMillis);
                   serverExports.cancelExport(
                       request.getPathParameter(),
                       request.findQueryParameter("started_at").orElse(null),
                       request.getRequester());
                   return Route.NO_CONTENT;
                 }));
+  }
+
+  private ServerExport exportOnServer(ApiRequest request, ServerExportRequest export) {
+    if (!Boolean.FALSE.equals(export.start())) {
+      request.checkDeadline(serverExports::fetchLeaderMillis);
+    }
+    return serverExports.awaitExport(
+        request.getPathParameter(), export, request.getRequester(), request.getWaitTimeout());
   }
 
   private Route.StreamedContent exportResult(ApiRequest request, ExportRequest export) {

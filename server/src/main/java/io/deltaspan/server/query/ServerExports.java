@@ -114,6 +114,10 @@ public final class ServerExports {
     }
   }
 
+  public long fetchLeaderMillis() {
+    return control.getTime().toEpochMilli();
+  }
+
   public List<UnfinishedExport> listExports() throws IOException {
     List<UnfinishedExport> exports = new ArrayList<>();
     for (ExportDirectory directory : listStaged()) {
