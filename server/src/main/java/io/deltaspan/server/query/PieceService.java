@@ -13,6 +13,7 @@ import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -124,7 +125,7 @@ public final class PieceService {
   }
 
   /** Like {@link #reserveResponse}, for a piece of a server-side export, which waits longer. */
-  MemoryPool.Reservation reservePiece(String jobId, ExportPiece piece) {
+  Closeable reservePiece(String jobId, ExportPiece piece) {
     return resources.reserveFilePiece(estimatePieceBytes(jobId, piece));
   }
 

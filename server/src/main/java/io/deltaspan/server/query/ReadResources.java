@@ -6,6 +6,7 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.runtime.TaskExecutor;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,6 +19,8 @@ import java.util.function.Supplier;
  *     cannot be preempted
  * @param tables a queue of its own, so that a table does not wait for a whole export
  * @param memory the node's budget, which reads share with jobs
+ * @param filePieces limits server-side exports to half of the memory for responses, since a hung
+ *     directory never releases theirs
  * @param requestBytes what one request should take of that, so that it leaves room for others
  */
 public record ReadResources(
@@ -26,6 +29,7 @@ public record ReadResources(
     TaskExecutor.Queue tables,
     TaskExecutor.Queue exports,
     MemoryPool memory,
+    MemoryPool filePieces,
     long requestBytes)
     implements AutoCloseable {
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
@@ -44,6 +48,7 @@ public record ReadResources(
         tasks.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
         tasks.getMemory(),
+        new MemoryPool(memoryBytes / 8, "server-side exports"),
         memoryBytes / 16);
   }
 
@@ -60,8 +65,19 @@ public record ReadResources(
   /**
    * Like {@link #reserveResponse}, for a piece that the node writes to a file and nobody retries.
    */
-  MemoryPool.Reservation reserveFilePiece(long sizeBytes) {
-    return memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, STAGE_TIMEOUT);
+  Closeable reserveFilePiece(long sizeBytes) {
+    MemoryPool.Reservation share = filePieces.reserveBytes(sizeBytes, STAGE_TIMEOUT);
+    try {
+      MemoryPool.Reservation response =
+          memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, STAGE_TIMEOUT);
+      return () -> {
+        response.close();
+        share.close();
+      };
+    } catch (RuntimeException | Error failure) {
+      share.close();
+      throw failure;
+    }
   }
 
   /**

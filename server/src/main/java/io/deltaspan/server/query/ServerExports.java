@@ -8,7 +8,6 @@ import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
-import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
@@ -255,6 +254,10 @@ public final class ServerExports {
         if (earlier != null
             && (!isStaged
                 || earlier.isSuperseded()
+                // A new run checks the free space again.
+                || (Boolean.TRUE.equals(request.start())
+                    && earlier.completion.state() == Future.State.FAILED
+                    && isDiskFull(earlier.completion.exceptionNow()))
                 || earlier.completion.state() == Future.State.SUCCESS)) {
           runs.remove(directory, earlier);
         }
@@ -395,7 +398,7 @@ public final class ServerExports {
             ExportDirectory.PART_PREFIX,
             call.partIndex(),
             format.getExtension());
-    try (MemoryPool.Reservation _ = pieces.reservePiece(call.result().jobId(), call.firstPiece())) {
+    try (var _ = pieces.reservePiece(call.result().jobId(), call.firstPiece())) {
       return directory.writePart(
           partName,
           output -> {
@@ -432,9 +435,15 @@ public final class ServerExports {
             .formatted(name));
   }
 
-  private static DeltaspanException describeFailure(
-      ExportDirectory directory, IOException failure) {
+  static DeltaspanException describeFailure(ExportDirectory directory, IOException failure) {
     return new DeltaspanException(
-        ErrorCode.INTERNAL, "cannot write " + directory.getPath() + ": " + failure, failure);
+        isDiskFull(failure) ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.INTERNAL,
+        "cannot write " + directory.getPath() + ": " + failure,
+        failure);
+  }
+
+  /** The JDK has no type for ENOSPC, and the failure may be that of another node. */
+  private static boolean isDiskFull(Throwable failure) {
+    return failure.toString().contains("No space left on device");
   }
 }

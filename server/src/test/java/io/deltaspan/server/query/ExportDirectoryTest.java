@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -190,5 +192,14 @@ class ExportDirectoryTest {
       }
       return isAnswered.getAndSet(true);
     };
+  }
+
+  @Test
+  void reportsAFullDiskAsInsufficientCapacity() {
+    DeltaspanException failure =
+        ServerExports.describeFailure(
+            new ExportDirectory(Path.of("exports"), "monday", UUID.randomUUID().toString()),
+            new IOException("No space left on device"));
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
   }
 }

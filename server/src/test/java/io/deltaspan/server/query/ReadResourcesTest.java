@@ -10,7 +10,10 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.runtime.TaskExecutor;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +37,29 @@ class ReadResourcesTest {
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
     first.close();
     resources.reserveResponse(1).close();
+  }
+
+  /** The pieces of a hung export directory are never released. */
+  @Test
+  void grantsAResponseBesideHungFilePieces() throws InterruptedException {
+    List<Thread> writers =
+        Stream.generate(
+                () ->
+                    Thread.ofPlatform()
+                        .start(
+                            new FutureTask<>(() -> resources.reserveFilePiece(BUDGET_BYTES / 16))))
+            .limit(8)
+            .toList();
+    try {
+      while (writers.stream()
+          .anyMatch(
+              writer -> writer.isAlive() && writer.getState() != Thread.State.TIMED_WAITING)) {
+        Thread.sleep(1);
+      }
+      assertThat(catchThrowable(() -> resources.reserveResponse(BUDGET_BYTES / 16))).isNull();
+    } finally {
+      writers.forEach(Thread::interrupt);
+    }
   }
 
   @Test
