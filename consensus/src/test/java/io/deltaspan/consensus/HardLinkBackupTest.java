@@ -1,0 +1,40 @@
+package io.deltaspan.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A backup of {@code cp -al} shares its files, and their creation times, with the original. */
+final class HardLinkBackupTest extends FormedClusterTest {
+  @Test
+  @ExpectedFailure("the linked log is a copy")
+  void recognizesABackupOfHardLinksAsACopy() throws IOException {
+    cluster.close();
+    Path original = findMemberDirectory();
+    Path backup = cluster.getDirectory(10);
+    try (Stream<Path> files = Files.walk(original)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path link = backup.resolve(original.relativize(file));
+        Files.createDirectories(link.getParent());
+        Files.createLink(link, file);
+      }
+    }
+    assertThat(MemberDirectory.openDirectory(original).isCopy()).isFalse();
+    assertThat(MemberDirectory.openDirectory(backup).isCopy())
+        .as("the linked log is a copy")
+        .isTrue();
+  }
+
+  private Path findMemberDirectory() throws IOException {
+    return cluster.listFiles(0).stream()
+        .filter(file -> file.endsWith("identity"))
+        .findFirst()
+        .orElseThrow()
+        .getParent();
+  }
+}
