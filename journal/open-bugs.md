@@ -44,6 +44,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |
 | [A backup of hard links passes as the original](bug-hard-link-backup.md) | `HardLinkBackupTest.recognizesABackupOfHardLinksAsACopy` | The check for a copy, not the rebuild |
+| [Former voters with a recognized copy](bug-former-voters-with-copy.md) | `FormerVotersTest.formNoSecondClusterWithARecognizedCopy` | |
 | [A pending change of voters](bug-rare-consensus-failures.md) | `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` | An injected error |
 
 ## Without a test
