@@ -8,6 +8,7 @@ import duckdb
 import networkx as nx
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.dataset as ds
 import pyarrow.parquet as pq
@@ -178,8 +179,28 @@ def test_bounds_row_groups_of_long_ids(tmp_path, id_type):
     assert pq.read_table(path)["source"].to_pylist() == ids.to_pylist()
 
 
-def test_refuses_multiple_of_a_date_offset(client, snapshot_name):
-    frame = create_frame([pd.DateOffset(n=3, hours=2)])
+def test_checks_partition_keys_against_the_columns(client, snapshot_name, tmp_path):
+    frame = create_frame([1, 2]).assign(
+        travel_direction=["both", "forward"], einbahn=["ja", "nein"]
+    )
+    frame.drop(columns="travel_direction").to_parquet(tmp_path / "a", partition_cols=["einbahn"])
+    with pytest.raises(deltaspan.InvalidInputError, match="partition key 'einbahn'"):
+        client.load_snapshot(snapshot_name, ds.dataset(tmp_path / "a"), directed=True)
+    # Polars keeps the key in each file.
+    pl.from_pandas(frame).write_parquet(tmp_path / "b", partition_by="travel_direction")
+    snapshot = client.load_snapshot(snapshot_name, tmp_path / "b", directed=True)
+    assert read_column(client, snapshot, "reverse_weight") == [1, None]
+
+
+def test_ignores_a_struct_of_string_views(client, snapshot_name):
+    frame = pl.from_pandas(create_frame([1] * 2000))
+    frame = frame.with_columns(tags=pl.struct(name=pl.col("source").cast(pl.String)))
+    assert client.load_snapshot(snapshot_name, frame, directed=True).edge_count == 2000
+
+
+@pytest.mark.parametrize("arguments", [{"n": 3, "hours": 2}, {"hours": 1.5}, {}, {"hour": 2}])
+def test_refuses_multiple_of_a_date_offset(client, snapshot_name, arguments):
+    frame = create_frame([pd.DateOffset(**arguments)])
     with pytest.raises(deltaspan.InvalidInputError, match="convert it to a Timedelta"):
         client.load_snapshot(snapshot_name, frame, directed=True)
 

@@ -38,7 +38,7 @@ REFUSED_CASES = {
     "pig-glob": (["t/.pig_header", "t/part-0"], ["t/part-0"], "pig_header has the header", None),
     "dated-formats": (["t/e_20260101.csv", "t/e_20260102.txt"], ["t"], r"e_\*", "all_partitions"),
     "dated-files": (["t/e_20260101.csv", "t/e_20260102.csv"], ["t"], r"e_\*", "all_partitions"),
-    "direction": (["t/oneway=0/a", "t/oneway=1/a"], ["t"], r"oneway=\*.*one-way", "all_partitions"),
+    "direction": (["t/oneway=0/a", "t/oneway=1/a"], ["t"], "key 'oneway'", "all_partitions"),
     "manifest": (["t/e_0000", "t/e_manifest"], ["t"], "e_manifest is not a part", None),
     "checksum": (["t/a.csv", "t/a.csv.sha256"], ["t"], "a.csv.sha256 is not a part", None),
 }

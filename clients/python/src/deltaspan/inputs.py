@@ -84,6 +84,8 @@ def prepare_files(
             name = (label or type(item).__name__) + (f" {index}" if len(items) > 1 else "")
             path = temporary_directory / f"{label}-{index}.parquet"
             causes = write_parquet(name, item, path, parts)
+            # The nodes check the partition keys in a file's name against its columns.
+            name = parts.take_partitions() + name
             files.append(InputFile(name, path, path.stat(), causes_by_unusable_column=causes))
         elif hasattr(item, "read"):
             files.append(

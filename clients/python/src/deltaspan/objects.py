@@ -33,8 +33,8 @@ def convert_column(column: Any) -> tuple[pa.Array, bool]:
     if len(kinds) > 1:
         names = sorted(value_type.__name__ for value_type in types)
         raise TypeError(f"it mixes the types {', '.join(names)}")
-    if pd.DateOffset in types and any(getattr(value, "n", 1) != 1 for value in values):
-        raise TypeError("Arrow drops the multiple of a pandas offset; convert it to a Timedelta")
+    if pd.DateOffset in types and not all(map(_is_plain_offset, values[~is_null])):
+        raise TypeError("Arrow drops a part of a pandas offset; convert it to a Timedelta")
     if kinds == {"duration"} and types != {timedelta}:
         nanoseconds = [None if value is None else pd.Timedelta(value).value for value in values]
         return pa.array(nanoseconds, pa.duration("ns")), False
@@ -42,6 +42,16 @@ def convert_column(column: Any) -> tuple[pa.Array, bool]:
         texts = [None if value is None else str(value) for value in values]
         return pa.array(texts, pa.string()), True
     return pa.array(values.tolist(), from_pandas=True), False
+
+
+def _is_plain_offset(offset: Any) -> bool:
+    """Arrow reads only whole numbers of relative units, such as ``hours=2``."""
+    counts_by_unit = getattr(offset, "kwds", {})
+    return (
+        bool(counts_by_unit)
+        and offset.n == 1
+        and all(unit.endswith("s") and count % 1 == 0 for unit, count in counts_by_unit.items())
+    )
 
 
 def _classify_type(value_type: type) -> str:

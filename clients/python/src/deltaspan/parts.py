@@ -11,6 +11,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from importlib import resources
+from itertools import groupby, islice
 from pathlib import Path
 
 from deltaspan.errors import InvalidInputError
@@ -39,6 +40,7 @@ class PartFiles:
     all_partitions: bool
     _entries_by_directory: dict[Path, set[str]] = field(default_factory=dict)
     _parts_by_directory: dict[Path, list[Path]] = field(default_factory=dict)
+    _partitions: set[str] = field(default_factory=set, init=False)
 
     def list_parts(self, directory: Path) -> list[Path]:
         files = list(_walk_parts(directory))
@@ -52,7 +54,7 @@ class PartFiles:
         for sidecar in sidecars:
             if len(sidecars) < len(files) and sidecar.stat().st_size > 0:
                 raise _create_error("sidecar_file", sidecar)
-        self._validate_partitions(directory, files, [])
+        self._validate_partitions(directory, files)
         self._parts_by_directory.setdefault(directory, files)
         return files
 
@@ -64,26 +66,32 @@ class PartFiles:
                     " load"
                 )
 
-    def validate_union(self, files: Sequence[Path], column_names: Sequence[str] = ()) -> None:
-        """Check the files of all paths. A dataset's ``column_names`` include partition keys."""
+    def validate_union(self, files: Sequence[Path]) -> None:
+        """Check the files of all paths."""
         paths = [Path(os.path.normpath(file.absolute())) for file in files]
         if len(paths) > 1:
             root = Path(os.path.commonpath([path.parent for path in paths]))
-            self._validate_partitions(root, paths, column_names)
+            self._validate_partitions(root, paths)
 
-    def _validate_partitions(
-        self, directory: Path, files: Sequence[Path], column_names: Sequence[str]
-    ) -> None:
+    def record_partitions(self, files: Iterable[Path]) -> None:
+        """Remember the ``key=value`` directories of a dataset's files."""
+        self._partitions.update(name for file in files for name in file.parent.parts if "=" in name)
+
+    def take_partitions(self) -> str:
+        """Return the recorded directories as one path, with the first values of each key."""
+        groups = groupby(sorted(self._partitions), lambda name: name.partition("=")[0])
+        path = "".join(
+            f"{name}/" for _, names in groups for name in islice(names, _MAX_LISTED_VALUE_COUNT)
+        )
+        self._partitions.clear()
+        return path
+
+    def _validate_partitions(self, directory: Path, files: Sequence[Path]) -> None:
         if self.all_partitions:
             return
         paths = [file.relative_to(directory).as_posix() for file in files]
         for pattern in _RULES["versions"]:
-            _require_one_value(directory, paths, pattern, "versions")
-        paths = [
-            "/".join(name for name in path.split("/") if name.split("=")[0] not in column_names)
-            for path in paths
-        ]
-        _require_one_value(directory, paths, _RULES["direction_partition"], "direction_partition")
+            _require_one_value(directory, paths, pattern)
 
     def validate_named_files(self, files: Sequence[Path]) -> None:
         """Several files may be the expansion of a directory by a glob pattern."""
@@ -141,7 +149,7 @@ def _group_by_directory(files: Iterable[Path]) -> dict[Path, list[str]]:
     return names_by_directory
 
 
-def _require_one_value(directory: Path, paths: Sequence[str], pattern: str, message: str) -> None:
+def _require_one_value(directory: Path, paths: Sequence[str], pattern: str) -> None:
     values_by_key = defaultdict(set)
     for path in paths:
         for match in re.finditer(pattern, path):
@@ -151,7 +159,7 @@ def _require_one_value(directory: Path, paths: Sequence[str], pattern: str, mess
         if len(values) > 1:
             listed = ", ".join(sorted(values)[:_MAX_LISTED_VALUE_COUNT])
             listed += ", ..." if len(values) > _MAX_LISTED_VALUE_COUNT else ""
-            raise _create_error(message, directory, len(values), key, listed)
+            raise _create_error("versions", directory, len(values), key, listed)
 
 
 def _create_error(message_name: str, *arguments: object) -> InvalidInputError:

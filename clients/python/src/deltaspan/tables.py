@@ -122,8 +122,13 @@ def _measure_column(column: pa.ChunkedArray) -> int:
     """The ``nbytes`` of a slice of views counts the buffers of the whole array."""
     import pyarrow as pa
 
-    has_views = pa.types.is_string_view(column.type) or pa.types.is_binary_view(column.type)
-    return int((column.cast(pa.large_binary()) if has_views else column).nbytes)
+    return int((column.cast(pa.large_binary()) if _is_view(column.type) else column).nbytes)
+
+
+def _is_view(arrow_type: pa.DataType) -> bool:
+    import pyarrow as pa
+
+    return bool(pa.types.is_string_view(arrow_type) or pa.types.is_binary_view(arrow_type))
 
 
 def _open_batches(
@@ -168,7 +173,8 @@ def _scan_files(dataset: Any, scanner: Any, parts: PartFiles) -> Iterator[pa.Rec
     for file, status in versions.items():
         require_unchanged(str(file), status, file.stat())
     parts.validate_named_files([file for file in scanned if file.is_file()])
-    parts.validate_union(list(scanned), scanner.projected_schema.names)
+    parts.validate_union(list(scanned))
+    parts.record_partitions(scanned)
 
 
 def _list_frame_columns(name: str, frame: Any) -> dict[str, Any]:
@@ -259,6 +265,7 @@ def _is_writable(arrow_type: pa.DataType) -> bool:
             _is_writable(field.type)
             and not pa.types.is_dictionary(field.type)
             and not pa.types.is_interval(field.type)
+            and not _is_view(field.type)
             for field in arrow_type
         )
     return not pa.types.is_nested(arrow_type)

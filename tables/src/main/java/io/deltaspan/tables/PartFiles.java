@@ -42,7 +42,6 @@ public final class PartFiles {
    * @param headerFile the hidden file that is a part, because it holds the header of the others
    * @param committedFile the name of a part, or of its checksum file, whose writer leaves a marker
    * @param versions patterns in a part's relative path, whose one group is a date or a version
-   * @param directionPartition the same for the value of a direction column
    */
   private record Rules(
       List<TableRule> tableFormats,
@@ -52,7 +51,6 @@ public final class PartFiles {
       Pattern committedFile,
       Pattern sidecarFile,
       List<Pattern> versions,
-      Pattern directionPartition,
       Map<String, String> messages) {
     static final Rules INSTANCE = readRules();
   }
@@ -130,9 +128,8 @@ public final class PartFiles {
   private void validatePartitions(Path directory, List<Path> parts) {
     if (!loadsAllPartitions) {
       for (Pattern pattern : Rules.INSTANCE.versions()) {
-        requireOneValue(directory, parts, pattern, "versions");
+        requireOneValue(directory, parts, pattern);
       }
-      requireOneValue(directory, parts, Rules.INSTANCE.directionPartition(), "direction_partition");
     }
   }
 
@@ -224,8 +221,7 @@ public final class PartFiles {
     }
   }
 
-  private static void requireOneValue(
-      Path directory, List<Path> parts, Pattern pattern, String messageName) {
+  private static void requireOneValue(Path directory, List<Path> parts, Pattern pattern) {
     Map<String, SortedSet<String>> valuesByKey = new TreeMap<>();
     for (Path part : parts) {
       String path = part.toString();
@@ -243,7 +239,7 @@ public final class PartFiles {
             String listed =
                 values.stream().limit(MAX_LISTED_VALUE_COUNT).collect(Collectors.joining(", "))
                     + (values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "");
-            throw createError(messageName, directory, values.size(), key, listed);
+            throw createError("versions", directory, values.size(), key, listed);
           }
         });
   }

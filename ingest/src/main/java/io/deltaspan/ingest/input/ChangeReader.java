@@ -118,9 +118,7 @@ public record ChangeReader(
     }
     input.getColumns().validateDirections(resolver, ignoresReverseWeight(change, input));
     input.getColumns().validateAgreement(resolver);
-    if (change == Change.ADD_EDGES) {
-      input.getColumns().validatePartitions(request, resolver, base.layout().directed());
-    }
+    input.getColumns().validatePartitions(request, resolver, base.layout().directed());
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
     new ChangeValidator(base, ownRequest, input, notations).validateTable(change);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.stream.IntStream;
 
 /** Refuses a file whose last row is a total that sums the ids above it. */
 record TotalRowValidator(Exchange exchange, ParsedInput input) {
@@ -28,7 +29,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
       if (candidates[fileIndex] > 0) {
         refuseTotalRow(fileIndex, fileIndex);
         // The last part of a file that was split has the total of all parts.
-        if (fileIndex > 0 && fileIndex == candidates.length - 1) {
+        if (fileIndex > 0 && isLastWithRows(fileIndex)) {
           refuseTotalRow(0, fileIndex);
         }
       }
@@ -70,11 +71,16 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
     }
   }
 
+  private boolean isLastWithRows(int fileIndex) {
+    return IntStream.range(fileIndex + 1, input.getFileCount())
+        .allMatch(index -> input.countRowsOfFile(index) == 0);
+  }
+
   private boolean mayEndWithTotal(Chunk chunk, ParsedChunk parsed) {
     return input.hasLastRowOfFile(chunk)
         && new TotalRow(parsed, input.getLayout(chunk))
             .mayBeTotal(
-                chunk.fileIndex() == input.getFileCount() - 1
+                isLastWithRows(chunk.fileIndex())
                     ? input.getRowCount()
                     : input.countRowsOfFile(chunk.fileIndex()));
   }

@@ -143,6 +143,7 @@ class ChangeSchemaTest {
         "UPDATE_WEIGHTS ! # link length_m/1 9000",
         "UPDATE_WEIGHTS ! # link,new_length_m/1,9000",
         "UPDATE_WEIGHTS ! # road miles/1 9",
+        "UPDATE_WEIGHTS ! # link,minutes_new/1,9",
         "UPDATE_WEIGHTS ! # Columns: osmid,km/1,9",
         "UPDATE_WEIGHTS ! # Format: osmid km/1 9",
         "ADD_EDGES ! # von,nach,miles/3,4,9",
@@ -154,10 +155,19 @@ class ChangeSchemaTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0 #works/1", "0 (old bridge)/1"})
+  @ValueSource(strings = {"0 #works/1", "0 (old bridge)/1", "0;works/1", "0/edge_id,reason/1,ice"})
   void skipsNoRemovedEdgeAsATitle(String text) {
     assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.REMOVE_EDGES, text))
         .hasMessageContaining("line 1: ");
+  }
+
+  @Test
+  void takesNoCommentOfARemovedEdgeForAHeader() {
+    StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
+    Map<Change, String> removal = Map.of(Change.REMOVE_EDGES, "0\n1 # Boise, ID\n");
+    assertThat(base.deriveText(removal, Map.of(), 1 << 30).readRows().values())
+        .map(StoredSnapshot.Row::weight)
+        .containsExactly("7");
   }
 
   @Test

@@ -108,6 +108,8 @@ class AmbiguousInputTest extends LoadFixture {
         "# u,v,km/# converted from: dst,src,weight/1,2,5/2,3,7",
         "Distances in km,,/1,2,5/2,3,7",
         "# i,j,v/1,2,5/2,3,7",
+        "# Generated 2027-01-09, 1:15 local time/1,2,5/2,3,7",
+        "# Units: km, minutes, EUR/1,2,5/2,3,7",
         "# v_i,v_j,w_ij/1,2,5/2,3,7",
         "# v,w,weight/1,2,5/2,3,7",
         "# id,neighbor,distance/1,2,5/2,3,7",
@@ -225,6 +227,10 @@ class AmbiguousInputTest extends LoadFixture {
     "reverse_cost=-1, reverse_cost=5, true, true",
     "Einbahn=ja, Einbahn=nein, true, true",
     "direction=NB, direction=NB, true, false",
+    "einbahn=0, einbahn=1, true, true",
+    "car_oneway=no, car_oneway=no, true, true",
+    "Type=Directed, Type=Undirected, false, true",
+    "reverse=False, dir=exports, true, false",
     "toll=true, toll=false, true, false",
     "bucket=0, bucket=1, true, false"
   })
@@ -323,6 +329,7 @@ class AmbiguousInputTest extends LoadFixture {
         "Totaal,20,10 ! true",
         "All,All,10 ! true",
         "a,a,2 ! false",
+        "All,All,2 ! true",
         "15,20,3 ! false",
         "15,21,10 ! false",
         "a,b,10 ! false"
@@ -356,6 +363,34 @@ class AmbiguousInputTest extends LoadFixture {
     assertThat(
             load(upload("a", "u,v,km\n1,2,5\n2,3,4\n"), upload("b", "3,4,1\nTotal,9,10\n")).error())
         .contains("b, line 2: the row is a total");
+  }
+
+  @Test
+  void refusesJoinedIdsInTheLastPartWithRows() {
+    String last = "D,E,1\nE,F,1\nABCDE,BCDEF,5\n";
+    assertThat(
+            load(
+                    upload("a", "u,v,km\nA,B,1\nB,C,1\nC,D,1\n"),
+                    upload("b", last),
+                    upload("c", "u,v,km\n"))
+                .error())
+        .contains("b, line 3: the row is a total");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/D", "#N/B", "#¡REF!", "#Н/Д"})
+  void refusesSpreadsheetErrorsInOtherLanguages(String marker) {
+    assertThat(List.of(marker + ";3;6", "3;" + marker + ";6"))
+        .map(row -> load(upload("a", "u;v;km\n1;2;5\n" + row + "\n")).error())
+        .allSatisfy(error -> assertThat(error).contains("line 3: ", marker));
+  }
+
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesATotalThatIsNotTheLastRow() {
+    assertThat(loadText("name,u,v,km/Total,6,9,12/a,1,2,5/b,2,3,4/c,3,4,3", null).error())
+        .as("error of the load")
+        .contains("the row is a total");
   }
 
   @Test

@@ -39,6 +39,7 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
                 .anyMatch(
                     name -> ColumnNames.findRole(name) == EDGE_ID || base.hasName(EDGE_ID, name)))
         && fields.stream().noneMatch(NumberParser::isNumeric)
+        && !fields.getFirst().matches("[0-9]+\\s+#.*")
         && (fields.size() > 1
             || (!usedRoles.contains(WEIGHT) && fields.getFirst().matches("[^,;|]*")));
   }

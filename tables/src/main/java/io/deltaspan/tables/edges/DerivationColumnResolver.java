@@ -40,7 +40,7 @@ public abstract sealed class DerivationColumnResolver extends ColumnResolver
 
   /** Returns whether {@code columnName} is a specific weight, and another than the base's. */
   final boolean namesOtherUnit(String columnName) {
-    String name = columnName.replaceFirst("(?i)^(new|updated)[_ ]?", "");
+    String name = columnName.replaceFirst("(?i)^(new|updated)|(new|updated)$", "");
     List<String> baseNames = base.listNames(ColumnRole.WEIGHT);
     return ColumnNames.findRole(name) == ColumnRole.WEIGHT
         && !ColumnNames.matchesName(ColumnNames.GENERIC_WEIGHT, name)

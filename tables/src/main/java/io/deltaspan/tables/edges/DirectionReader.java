@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Reads the values of a direction column, whose name selects their convention. */
@@ -85,11 +86,11 @@ final class DirectionReader {
     userValues = Map.of();
   }
 
-  boolean hasMeaning(String field, Direction direction) {
+  Optional<Direction> findMeaning(String field) {
     try {
-      return parseValue(field) == direction;
+      return Optional.of(parseValue(field));
     } catch (InvalidRowException _) {
-      return false;
+      return Optional.empty();
     }
   }
 

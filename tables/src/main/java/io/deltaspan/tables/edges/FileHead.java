@@ -69,6 +69,17 @@ final class FileHead {
             });
   }
 
+  /** Throws if a line above the {@code start} of a list of ids may be a row, and not a title. */
+  void refuseIdsAbove(HeadLine start) {
+    for (HeadLine line : content) {
+      if (line.index() < start.index() && Lines.startsWithId(line.text())) {
+        throw createError(
+            line,
+            "the line may be a title or a row with an id or a missing value; write only the id, below any header, or start the line with '# '");
+      }
+    }
+  }
+
   /** Returns the result of {@code step}, whose errors concern {@code line}. */
   <T> T locateErrors(HeadLine line, Supplier<T> step) {
     try {

@@ -116,6 +116,10 @@ public record IdList(List<String> ids, @Nullable String note) {
             .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
             .boxed()
             .toList();
+    refusePartitionedIds(path, header, idColumn);
+    if (idColumn != null && header.size() == 1) {
+      requireName(header.getFirst(), idColumn);
+    }
     int index = header.size() > 1 ? selectColumn(table, named, idColumn) : 0;
     List<String> ids =
         table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
@@ -128,6 +132,36 @@ public record IdList(List<String> ids, @Nullable String note) {
                     ColumnNames.quoteNames(header, List.of(index)),
                     ColumnNames.quoteNames(header, named.stream().filter(i -> i != index).toList()))
             : null);
+  }
+
+  /** Throws if the only column has a {@code name} that means no id and is not {@code idColumn}. */
+  static void requireName(String name, String idColumn) {
+    if (name.matches("\\S+") && !isIdName(name, idColumn)) {
+      throw new InvalidRowException(
+          "there is no column %s; if the column %s has the vertex ids, add it to --id-column, as in 'A|B'"
+              .formatted(
+                  InvalidRowException.quoteText(idColumn), InvalidRowException.quoteText(name)));
+    }
+  }
+
+  static boolean isIdName(String name, @Nullable String idColumn) {
+    return ColumnNames.matchesName(ColumnNames.VERTEX, name)
+        || ColumnNames.matchesName(ColumnNames.LIST_KEY, name)
+        || (idColumn != null && !ColumnNames.findColumns(List.of(name), idColumn).isEmpty());
+  }
+
+  /** Throws if the ids are in the directories of {@code path}, and not in {@code header}. */
+  private static void refusePartitionedIds(
+      Path path, List<String> header, @Nullable String idColumn) {
+    for (String key : new PartitionColumns(List.of(path.toString())).getKeys()) {
+      if (isIdName(key, idColumn)
+          && !header.isEmpty()
+          && header.stream().noneMatch(name -> isIdName(name, idColumn))) {
+        throw new InvalidRowException(
+            "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column"
+                .formatted(InvalidRowException.quoteText(key)));
+      }
+    }
   }
 
   private static int selectColumn(Table table, List<Integer> named, @Nullable String idColumn) {

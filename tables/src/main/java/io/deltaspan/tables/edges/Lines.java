@@ -6,12 +6,15 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Finds lines in bytes. A line ends with LF, CRLF or CR. */
 public final class Lines {
   private static final Pattern COMMENT_PREFIX =
-      Pattern.compile("^(#(?!N/A|NV\\b|[A-Z/0]+[!?])#*|%+|//)");
+      Pattern.compile("^(?!" + NullMarkers.SPREADSHEET_ERROR + ")(#+|%+|//)");
+
+  private static final Pattern FIRST_WORD = Pattern.compile("[^\\s,;:|\"]+");
 
   private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
   private static final char REPLACEMENT = '\ufffd';
@@ -27,6 +30,13 @@ public final class Lines {
   public static boolean isAmbiguousComment(String text) {
     String content = stripCommentPrefix(text);
     return isComment(text) && !content.isEmpty() && !Character.isWhitespace(content.charAt(0));
+  }
+
+  /** Returns whether the first word of {@code text} is a number or a null marker. */
+  static boolean startsWithId(String text) {
+    Matcher word = FIRST_WORD.matcher(text);
+    return word.find()
+        && (NumberParser.isNumeric(word.group()) || NullMarkers.mayBeMissing(word.group()));
   }
 
   static String stripCommentPrefix(String text) {

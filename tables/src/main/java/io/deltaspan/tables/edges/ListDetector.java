@@ -4,7 +4,6 @@ import io.deltaspan.tables.edges.RowNames.Finding;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   private static final Pattern SPACED_ROW = Pattern.compile("[0-9]+ +[0-9#]");
 
   private static final Pattern COMMENTED_ROW = Pattern.compile(" *[0-9]+ +# ");
-  private static final Pattern FIRST_WORD = Pattern.compile("[^\\s,;:|\"]+");
 
   TextTable detectTable() {
     for (HeadLine line : head.getLines()) {
@@ -81,7 +79,8 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
         return Optional.of(findIndentedColumn(line, table).orElse(table));
       }
       if (isNumber) {
-        content.subList(0, i).forEach(this::refuseIdAsTitle);
+        head.refuseIdsAbove(line);
+        refuseOtherName(content.subList(0, i), isSingle);
         // Words above the first number are a header; a line with a digit may be a mistyped id.
         boolean wordsAbove =
             content.subList(0, i).stream()
@@ -105,7 +104,9 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
     List<String> values = table.getHeader().stream().filter(field -> !field.isEmpty()).toList();
     if (values.size() != 1
         || !table.sampleColumn(0).isEmpty()
-        || !(startsWithId(values.getFirst()) || hasTextIds.getAsBoolean())) {
+        // pandas writes an empty series so.
+        || (table.getSample().isEmpty() && values.getFirst().equals("0"))
+        || !(Lines.startsWithId(values.getFirst()) || hasTextIds.getAsBoolean())) {
       return Optional.empty();
     }
     List<String> header =
@@ -113,17 +114,11 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
     return Optional.of(new TextTable(head, table.getSeparator(), header, line.index()));
   }
 
-  private void refuseIdAsTitle(HeadLine line) {
-    if (startsWithId(line.text())) {
-      throw head.createError(
-          line,
-          "the line may be a title or a row with an id or a missing value; write only the id, or start the line with '# '");
+  /** A single word directly above one column is its name, which the option must not contradict. */
+  private void refuseOtherName(List<HeadLine> titles, boolean isSingle) {
+    if (idColumn != null && isSingle && !titles.isEmpty()) {
+      IdList.requireName(titles.getLast().text().strip(), idColumn);
     }
-  }
-
-  private static boolean startsWithId(String text) {
-    String word = FIRST_WORD.matcher(text).results().findFirst().map(MatchResult::group).orElse("");
-    return NumberParser.isNumeric(word) || NullMarkers.mayBeMissing(word);
   }
 
   private boolean isHeaderOfSeveralColumns(int contentIndex) {
@@ -215,9 +210,7 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   }
 
   private boolean isIdName(String name) {
-    return ColumnNames.matchesName(ColumnNames.VERTEX, name)
-        || ColumnNames.matchesName(ColumnNames.LIST_KEY, name)
-        || isNamedByOption(name);
+    return IdList.isIdName(name, idColumn);
   }
 
   /** ID in capitals is also the code of a country and of a state. */

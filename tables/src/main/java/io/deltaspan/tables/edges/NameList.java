@@ -20,7 +20,8 @@ record NameList(HeadLine line, Separator separator, String label, List<String> n
           "(?i)[^,;|]*?\\b(col(umn)?|field|header|format|schema|layout|line|row)s?\\b"
               + "([^,;|:=]*[:=]|\\s+(are|is|has|have|-)\\s)\\s*");
 
-  private static final Pattern ANY_LABEL = Pattern.compile("[^,;|\\t]*[:=]\\s*");
+  private static final Pattern ANY_LABEL =
+      Pattern.compile("(?i)(?!\\W*units?\\b)[^,;|\\t]*[:=]\\s*");
   private static final Pattern PROSE_WORD = Pattern.compile("(?i)in|of|per|the|and|with|from|to");
   private static final Pattern UNIT = Pattern.compile("\\([^),;]*\\)|\\[[^],;]*]");
   private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+");

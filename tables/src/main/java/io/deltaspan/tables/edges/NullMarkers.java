@@ -10,8 +10,12 @@ final class NullMarkers {
       Pattern.compile(
           "NaT|(?i)n/?a|<na>|nan|null|[(<\\[]null[)>\\]]|none|nil|undefined|\\\\{1,2}N");
 
+  /** Errors such as #REF!, and #N/A in the languages of Excel. */
+  static final String SPREADSHEET_ERROR =
+      "#(N/A|(N/[DB]|NV|I/T|Н/Д|Δ/Υ|YOK|HIÁNYZIK)(?![\\p{L}\\p{N}_])|[¡¿]?[\\p{Lu}/0]+[!?])";
+
   /** Placeholders, SAS's missing value, and the errors of spreadsheets. */
-  private static final Pattern PLACEHOLDER = Pattern.compile("[-?.]|--|#N/A|#NV|#[A-Z/0]+[!?]");
+  private static final Pattern PLACEHOLDER = Pattern.compile("[-?.]|--|" + SPREADSHEET_ERROR);
 
   /** Markers that are also codes and names: Namibia, Nadi airport, a town in Thailand. */
   private static final Pattern LIKELY_NAME = Pattern.compile("NA|Na|na|NAN|Nan|NIL|Nil");
@@ -39,11 +43,11 @@ final class NullMarkers {
   static boolean mayBeMissing(byte[] bytes, int start, int end) {
     boolean isPadded = bytes[end - 1] == ' ';
     return (isPadded
-            || (end - start <= MAX_MARKER_BYTES
+            || ((end - start <= MAX_MARKER_BYTES || bytes[start] == '#')
                 && INITIALS.indexOf(bytes[start]) >= 0
                 && !Character.isDigit(bytes[end - 1])
                 && !hasNonZeroDigit(bytes, start, end)))
-        && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.US_ASCII));
+        && mayBeMissing(new String(bytes, start, end - start, StandardCharsets.UTF_8));
   }
 
   private static boolean hasNonZeroDigit(byte[] bytes, int start, int end) {

@@ -7,6 +7,7 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -15,6 +16,10 @@ import java.util.regex.Pattern;
 /** The columns of a partitioned table that only its {@code key=value} directories hold. */
 public final class PartitionColumns {
   private static final Pattern PARTITION = Pattern.compile("([^/=]+)=([^/]*)/");
+
+  /** Keys whose values 0 and 1 number the parts. */
+  private static final Pattern BUCKET =
+      Pattern.compile(".|.*(bucket|shard|chunk|split|fold|batch|file|hash|tile|block|cell|bin).*");
 
   private final Map<String, Set<String>> valuesByKey = new TreeMap<>();
 
@@ -28,12 +33,16 @@ public final class PartitionColumns {
                     .add(decodeEscapes(match.group(2))));
   }
 
+  Set<String> getKeys() {
+    return valuesByKey.keySet();
+  }
+
   /** Throws if a key would change the arcs of a file with {@code layout}, were it a column. */
   public void refuseLostArcs(FileLayout layout, ColumnResolver columns, boolean directed) {
     valuesByKey.forEach(
         (key, values) -> {
           ColumnRole role = findRole(key, List.copyOf(values), layout, columns, directed);
-          if (role != ColumnRole.IGNORED
+          if (columns.listUniformRoles().contains(role)
               && !layout.hasColumn(role)
               && !columns.getOption().isAssigned(role)
               && ColumnNames.findColumns(layout.header(), key).isEmpty()) {
@@ -52,29 +61,32 @@ public final class PartitionColumns {
       boolean directed) {
     ColumnRole role = columns.findRole(key);
     if (role == REVERSE_WEIGHT) {
-      return role;
+      return values.stream().anyMatch(NumberParser::isNumeric) ? role : ColumnRole.IGNORED;
     }
-    if (role == DIRECTION) {
-      DirectionReader reader = new DirectionReader(key);
-      Direction assumed = directed ? Direction.FORWARD : Direction.BOTH;
-      boolean isRedundant =
-          values.stream()
-              .allMatch(
-                  value ->
-                      reader.hasMeaning(value, assumed)
-                          || (ColumnNames.matchesName(ColumnNames.BEARING, key)
-                              && ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value)));
-      return isRedundant ? ColumnRole.IGNORED : role;
-    }
-    // Two buckets are numbered 0 and 1, so only words count as flags.
-    boolean mayBeDirection =
-        !layout.hasColumn(REVERSE_WEIGHT)
+    DirectionReader reader = new DirectionReader(key);
+    List<Optional<Direction>> meanings = values.stream().map(reader::findMeaning).toList();
+    boolean isRedundant =
+        meanings.stream()
+                .allMatch(Optional.of(directed ? Direction.FORWARD : Direction.BOTH)::equals)
+            || (ColumnNames.matchesName(ColumnNames.BEARING, key)
+                && meanings.stream().allMatch(Optional::isEmpty)
+                && (values.size() == 1
+                    || values.stream()
+                        .allMatch(
+                            value ->
+                                ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value))));
+    boolean mayBeFlag =
+        directed
             && values.size() > 1
-            && (ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, key)
-                || (directed
-                    && values.stream().noneMatch(NumberParser::isNumeric)
-                    && UnknownColumns.mayBeDirections(key, values)));
-    return mayBeDirection ? DIRECTION : ColumnRole.IGNORED;
+            && !ColumnNames.matchesName(BUCKET, key)
+            && UnknownColumns.mayBeDirections(key, values);
+    boolean mayBeDirection =
+        role == DIRECTION
+            || (!layout.hasColumn(REVERSE_WEIGHT)
+                && (mayBeFlag
+                    || DirectionReader.areMixedDirections(values)
+                    || ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, key)));
+    return mayBeDirection && !isRedundant ? DIRECTION : ColumnRole.IGNORED;
   }
 
   private static String decodeEscapes(String text) {

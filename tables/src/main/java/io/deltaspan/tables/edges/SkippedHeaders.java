@@ -32,7 +32,8 @@ record SkippedHeaders(FileHead head, HeadLine firstRow, List<String> fields) {
 
   /** As in "Column 1: weight" and "1: weight, 2: source". */
   private static final Pattern NUMBERED_NAME =
-      Pattern.compile("(?i)(?:^\\W*|[,;]\\s*|\\b(?:col|column|field)\\s*)([0-9])\\s*[:=]([^,;]+)");
+      Pattern.compile(
+          "(?i)(?:^\\W*|[,;]\\s*|\\b(?:col|column|field)\\s*)([0-9])\\s*[:=](?![0-9])([^,;]+)");
 
   /**
    * Returns whether the row is 0, 1, 2 and so on, after the empty name of an index, above a row.

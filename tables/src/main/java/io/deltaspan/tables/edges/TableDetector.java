@@ -98,6 +98,9 @@ final class TableDetector {
     if (start.isHeader()) {
       refuseRowAbove(start.row(), layout.roles());
     }
+    if (columns.listUniformRoles().equals(List.of(ColumnRole.EDGE_ID))) {
+      head.refuseIdsAbove(start.row().line());
+    }
     return layout;
   }
 

@@ -148,7 +148,9 @@ final class TextTable implements Table {
     return ids;
   }
 
-  /** Throws if the head is the whole file, and its last row sums the ids at {@code index}. */
+  /**
+   * Throws if the head is the whole file, and its last row sums or counts the ids at {@code index}.
+   */
   private void refuseTotalRow(int index) {
     Optional<HeadLine> total =
         head.getLines().reversed().stream()
@@ -167,7 +169,9 @@ final class TextTable implements Table {
             .filter(id -> id.matches("-?[0-9]{1,18}(\\.0)?"))
             .map(id -> Long.valueOf(id.replace(".0", "")))
             .toList();
-    return ids.size() > 2 && ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast();
+    return ids.size() > 2
+        && (ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast()
+            || ids.getLast() == ids.size() - 1);
   }
 
   /** Returns whether {@code comment} is a row if a first field such as #12 is only a label. */

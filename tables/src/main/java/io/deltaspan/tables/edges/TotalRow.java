@@ -65,6 +65,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return hasLabel(endpoints)
+        || endsWithMargin(endpoints)
         || (fileRowCount >= MIN_UNLABELLED_ROW_COUNT
             && (endsWithTextLoop(endpoints)
                 || listIdColumns(endpoints).stream()
@@ -77,6 +78,14 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     return !ExportHeader.isExport(layout)
         && findInteger(endpoints, ids.getFirst()).isEmpty()
         && endpoints.formatId(ids.getFirst()).equals(endpoints.formatId(ids.getLast()));
+  }
+
+  /** The margins of a pivot table may be means, and include subtotals, so no sum matches. */
+  private boolean endsWithMargin(EndpointColumns endpoints) {
+    return endsWithTextLoop(endpoints)
+        && endpoints
+            .formatId(endpoints.getColumn(ColumnRole.SOURCE).topLong())
+            .equalsIgnoreCase("all");
   }
 
   /** Of Parquet, only the columns with a role are read. */
@@ -101,14 +110,14 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     return Math.abs(sum) <= limit + ids.size() * Math.ulp(limit);
   }
 
-  /** pandas sums text by joining it. */
+  /** pandas sums text by joining it. Earlier chunks have the start. */
   private static boolean endsWithConcatenation(EndpointColumns endpoints, LongArrayList ids) {
     String last = endpoints.formatId(ids.topLong());
     StringBuilder joined = new StringBuilder();
     for (int row = 0; row < ids.size() - 1 && joined.length() <= last.length(); row++) {
       joined.append(endpoints.formatId(ids.getLong(row)));
     }
-    return ids.size() > 2 && last.contentEquals(joined);
+    return ids.size() > 2 && last.endsWith(joined.toString());
   }
 
   /** Returns whether the last row has half of the sums over the whole file. */
@@ -121,6 +130,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return (hasLabel(endpoints) && matchesEndpoints(endpoints, sums))
+        || endsWithMargin(endpoints)
         || matchesWithoutLabel(endpoints, sums, weightSum);
   }
 

@@ -99,6 +99,26 @@ class AmbiguousListLineTest {
   }
 
   @Test
+  void readsNoIdFromAnEmptySeries() {
+    assertThatThrownBy(() -> readIds(",0\n", null, false)).hasMessageContaining("no vertex ids");
+  }
+
+  @Test
+  void refusesTheOnlyColumnIfTheOptionNamesAnother() throws IOException {
+    assertThatThrownBy(() -> readIds("trucks\n5\n", "stop", false))
+        .hasMessageContaining("there is no column 'stop'");
+    assertThat(readIds("trucks\n5\n", "stop|trucks", false)).containsExactly("5");
+  }
+
+  @Test
+  void refusesAListThatIsPartitionedByItsIds() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("vertex=17")).resolve("a"), ",trucks\n0,5\n");
+    assertThatThrownBy(() -> IdList.readFile(directory, null, () -> false))
+        .hasMessageContaining("the partition key 'vertex'");
+  }
+
+  @Test
   void keepsTheFirstTextIdAfterAnEmptyColumn() throws IOException {
     assertThat(readIds(",A\n,B\n", null, true)).containsExactly("A", "B");
   }
