@@ -156,6 +156,15 @@ def test_ends_change_only_after_its_unanswered_attempt_has_expired(server, last_
     assert server.deadlines[0 if last_response else -1] <= time.monotonic()
 
 
+def test_ends_change_whose_failures_alternate_with_busy(server):
+    server.RequestHandlerClass, server.deadlines = ClockHandler, []
+    responses = [b"", format_error(429, "BUSY")] * 20 + [format_response(200, {})]
+    client = create_client(server, *responses, retry_timeout=2, busy_timeout=0)
+    with pytest.raises(deltaspan.UnavailableError):
+        client.delete_job("j1")
+    assert max(server.deadlines[::2]) <= time.monotonic()
+
+
 def test_repeats_expired_attempt_with_more_time(server):
     server.RequestHandlerClass, server.deadlines = ClockHandler, []
     expiry = {"code": "UNAVAILABLE", "message": "Deltaspan-Deadline has passed: it is 1"}

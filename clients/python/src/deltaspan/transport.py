@@ -84,12 +84,14 @@ class _Attempts:
     min_lifetime: float = _MIN_LIFETIME_SECONDS
     latest_expiry_time: float = -math.inf
     failed_expiry_time: float = -math.inf
+    retry_end_time: float = math.inf
 
     def add_deadline(self, request: Request, leader_millis: int, retry_timeout: float) -> Request:
         """Make the leader refuse the attempt once the call may have ended."""
         now = time.monotonic()
         elapsed = 0 if self.first_failure_time is None else now - self.first_failure_time
-        lifetime = min(max(retry_timeout - elapsed, self.min_lifetime), _MAX_LIFETIME_SECONDS)
+        remaining_seconds = min(retry_timeout - elapsed, self.retry_end_time - now)
+        lifetime = min(max(remaining_seconds, self.min_lifetime), _MAX_LIFETIME_SECONDS)
         self.latest_expiry_time = now + lifetime
         deadline = str(leader_millis + int(1000 * lifetime))
         return replace(request, headers={**request.headers, _DEADLINE_HEADER: deadline})
@@ -260,7 +262,7 @@ class Transport:
         if attempts.first_failure_time is None:
             attempts.first_failure_time = now
         attempts.failed_expiry_time = max(attempts.failed_expiry_time, attempts.latest_expiry_time)
-        if now - attempts.first_failure_time >= self._retry_timeout:
+        if now >= min(attempts.first_failure_time + self._retry_timeout, attempts.retry_end_time):
             time.sleep(attempts.pending_seconds)
             raise UnavailableError(attempts.node_error or message) from None
 
@@ -272,10 +274,13 @@ class Transport:
             attempts.first_busy_time = now
             if "Idempotency-Key" in request.headers and self._busy_timeout > 0:
                 logger.warning("%s; retrying for up to %g s", message, self._busy_timeout)
-        remaining_seconds = max(
-            attempts.first_busy_time + self._busy_timeout - now, attempts.pending_seconds
-        )
+        remaining_seconds = attempts.first_busy_time + self._busy_timeout - now
         if remaining_seconds <= 0:
+            # Retry until the failed attempts expire. Later failures must not postpone that time.
+            attempts.retry_end_time = min(attempts.retry_end_time, attempts.failed_expiry_time)
+            remaining_seconds = attempts.retry_end_time - now
+        if remaining_seconds <= 0:
+            time.sleep(attempts.pending_seconds)
             if request.has_side_effect and attempts.may_have_executed:
                 raise UnavailableError(
                     "an earlier attempt got no answer and may have taken effect; the last one was"

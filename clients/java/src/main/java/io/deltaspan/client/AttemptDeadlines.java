@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ExpiredDeadline;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The deadlines of the attempts of one change. A failed attempt may still wait in a paused node, so
@@ -16,12 +17,17 @@ final class AttemptDeadlines {
   private Duration minLifetime = MIN_LIFETIME;
   private long latestExpiryNanos = System.nanoTime();
   private long failedExpiryNanos = latestExpiryNanos;
+  private @Nullable Long retryEndNanos;
 
   /** Returns the next attempt's deadline on the clock that has just shown {@code leaderMillis}. */
   long createDeadline(long leaderMillis, Duration remainingRetryTime) {
+    long remainingNanos = TimeUnit.NANOSECONDS.convert(remainingRetryTime);
+    if (retryEndNanos != null) {
+      remainingNanos = Math.min(remainingNanos, retryEndNanos - System.nanoTime());
+    }
     long lifetimeMillis =
         Math.clamp(
-            TimeUnit.MILLISECONDS.convert(remainingRetryTime),
+            TimeUnit.NANOSECONDS.toMillis(remainingNanos),
             minLifetime.toMillis(),
             MAX_LIFETIME.toMillis());
     latestExpiryNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifetimeMillis);
@@ -40,6 +46,20 @@ final class AttemptDeadlines {
   /** Records that the outcome of the latest attempt is unknown. */
   void recordFailure() {
     failedExpiryNanos += Math.max(0, latestExpiryNanos - failedExpiryNanos);
+  }
+
+  /**
+   * Ends the retries when the attempts that have failed so far expire. Only the first call counts,
+   * so that later failures cannot prolong the retries.
+   */
+  void limitRetries() {
+    if (retryEndNanos == null) {
+      retryEndNanos = failedExpiryNanos;
+    }
+  }
+
+  boolean hasRetryLimitPassed() {
+    return retryEndNanos != null && System.nanoTime() - retryEndNanos >= 0;
   }
 
   /** Returns for how long a failed attempt can still take effect. */

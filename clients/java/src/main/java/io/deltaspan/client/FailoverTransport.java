@@ -80,10 +80,12 @@ final class FailoverTransport {
         try {
           Long leaderMillis =
               call.changesCatalog() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
-          Long deadlineMillis =
-              leaderMillis == null
-                  ? null
-                  : deadlines.createDeadline(leaderMillis, attempts.getRemainingTime(retryTimeout));
+          Long deadlineMillis = null;
+          if (leaderMillis != null) {
+            hasReachedCluster = true;
+            deadlineMillis =
+                deadlines.createDeadline(leaderMillis, attempts.getRemainingTime(retryTimeout));
+          }
           T response =
               connector.sendAttempt(address, call, requestId, deadlineMillis, probeTimeout);
           hasReachedCluster = true;
@@ -94,14 +96,16 @@ final class FailoverTransport {
           if (deadlines.extendLifetime(failure)) {
             continue rounds;
           }
-          if (failure.getCode() == ErrorCode.BUSY
-              && (attempts.recordBusy(call.getBusyTimeout())
-                  || deadlines.getPendingTime().isPositive())) {
+          if (failure.getCode() == ErrorCode.BUSY) {
+            if (!attempts.recordBusy(call.getBusyTimeout())) {
+              deadlines.limitRetries();
+            }
+            if (deadlines.hasRetryLimitPassed()) {
+              Thread.sleep(deadlines.getPendingTime());
+              throw call.changesCatalog() ? attempts.describeBusyChange(failure) : failure;
+            }
             waitWhileBusy(failure, attempts.getBusyCount());
             continue rounds;
-          }
-          if (failure.getCode() == ErrorCode.BUSY && call.changesCatalog()) {
-            throw attempts.describeBusyChange(failure);
           }
           if (failure.getCode() != ErrorCode.UNAVAILABLE) {
             throw failure;
@@ -112,7 +116,7 @@ final class FailoverTransport {
         }
         failureNanosByAddress.put(address, System.nanoTime());
         deadlines.recordFailure();
-        if (attempts.hasLasted(retryTimeout)) {
+        if (attempts.hasLasted(retryTimeout) || deadlines.hasRetryLimitPassed()) {
           Thread.sleep(deadlines.getPendingTime());
           throw attempts.describeOutage();
         }

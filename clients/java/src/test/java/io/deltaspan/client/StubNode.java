@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /** An HTTP server on loopback that stands in for one node. */
 final class StubNode implements AutoCloseable {
@@ -25,9 +26,13 @@ final class StubNode implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
   StubNode(Handler handler) throws IOException {
+    this(handler, Map::of);
+  }
+
+  StubNode(Handler handler, Supplier<Map<String, Long>> health) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(executor);
-    server.createContext("/v1/health", exchange -> sendJson(exchange, 200, Map.of()));
+    server.createContext("/v1/health", exchange -> sendJson(exchange, 200, health.get()));
     server.createContext(
         "/",
         exchange -> {
