@@ -27,6 +27,7 @@ public final class LeaderClient {
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int DISCOVERY_FAN_OUT = 12;
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(30 * 365);
 
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
@@ -40,8 +41,12 @@ public final class LeaderClient {
   /** Why a voter said that it cannot recover, since the latest message from a leader. */
   private volatile String refusalSuffix = "";
 
-  /** The leader's time minus the monotonic time. Before the first probe, the local time counts. */
-  private volatile long clockOffsetMillis = System.currentTimeMillis() - getMonotonicMillis();
+  /**
+   * A lower bound of the leader's time, minus the monotonic time. Before the first probe it derives
+   * from the local time, so that nodes without a leader agree about the deadline of a rebuild.
+   */
+  private volatile long clockOffsetMillis =
+      Math.max(0, System.currentTimeMillis() - MAX_CLOCK_SKEW.toMillis()) - getMonotonicMillis();
 
   private long leaderTerm;
   private long probedAtNanos;
