@@ -15,7 +15,7 @@ No clock of a client or follower has to agree with the leader's. A delay only ma
 
 **Tests.** `DelayedRequestTest.deletionHasNoEffectAfterItsCallHasEndedAsUnavailable` and the two after it, and `test_ends_change_only_after_its_unanswered_attempt_has_expired`.
 
-**Cost.** One more request to the node per attempt of a change. A failing change ends up to 2 s after its retry timeout, or 30 s after an expiry.
+**Cost.** One more request to the node per attempt of a change. A failing change ends up to 2 s after its retry timeout, or [30 s and more](bug-slow-body-always-expires.md) after an expiry.
 
 **What cannot be fixed.**
 

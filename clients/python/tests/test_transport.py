@@ -5,6 +5,7 @@ import socket
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from types import SimpleNamespace
 
 import pytest
 
@@ -163,6 +164,25 @@ def test_ends_change_whose_failures_alternate_with_busy(server):
     with pytest.raises(deltaspan.UnavailableError):
         client.delete_job("j1")
     assert max(server.deadlines[::2]) <= time.monotonic()
+
+
+def test_extends_lifetime_beyond_the_duration_of_a_slow_attempt(server, monkeypatch):
+    clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda _: None)
+    monkeypatch.setattr("deltaspan.transport.time", clock)
+
+    class SlowHandler(ScriptedHandler):
+        def do_GET(self):
+            self.wfile.write(format_response(200, {"leader_time_millis": 1000 * clock.now}))
+
+        def do_DELETE(self):
+            clock.now += 90
+            is_expired = 1000 * clock.now >= int(self.headers["Deltaspan-Deadline"])
+            expiry = {"code": "UNAVAILABLE", "message": "Deltaspan-Deadline has passed: it is 1"}
+            self.wfile.write(format_response(*((503, expiry) if is_expired else (200, {}))))
+
+    server.RequestHandlerClass = SlowHandler
+    create_client(server).delete_job("j1")
+    assert clock.now == 180
 
 
 def test_repeats_expired_attempt_with_more_time(server):

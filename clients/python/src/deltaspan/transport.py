@@ -39,6 +39,9 @@ _MAX_BACKOFF_SECONDS = 0.5
 _MIN_LIFETIME_SECONDS = 2
 _EXTENDED_LIFETIME_SECONDS = 30
 _MAX_LIFETIME_SECONDS = 60
+_EXTENSION_FACTOR = 3
+# Exceeds the 10 minutes for which a node receives a request body.
+_MAX_EXTENDED_LIFETIME_SECONDS = 660
 _DEADLINE_HEADER = "Deltaspan-Deadline"
 _TLS_ALERT_PREFIX = "\x15\x03"
 # So many repetitions of a stream may skip known bytes without that time counting as an outage.
@@ -82,6 +85,7 @@ class _Attempts:
     may_have_executed: bool = False
     node_error: str | None = None
     min_lifetime: float = _MIN_LIFETIME_SECONDS
+    latest_start_time: float = field(default_factory=time.monotonic)
     latest_expiry_time: float = -math.inf
     failed_expiry_time: float = -math.inf
     retry_end_time: float = math.inf
@@ -91,17 +95,21 @@ class _Attempts:
         now = time.monotonic()
         elapsed = 0 if self.first_failure_time is None else now - self.first_failure_time
         remaining_seconds = min(retry_timeout - elapsed, self.retry_end_time - now)
-        lifetime = min(max(remaining_seconds, self.min_lifetime), _MAX_LIFETIME_SECONDS)
+        lifetime = max(min(remaining_seconds, _MAX_LIFETIME_SECONDS), self.min_lifetime)
+        self.latest_start_time = now
         self.latest_expiry_time = now + lifetime
         deadline = str(leader_millis + int(1000 * lifetime))
         return replace(request, headers={**request.headers, _DEADLINE_HEADER: deadline})
 
     def extend_lifetime(self, error: ErrorResponse) -> bool:
-        """Return whether ``error`` is the first expiry, after which attempts get more time."""
+        """Return whether ``error`` is an expiry after which attempts get more time."""
         is_expiry = error.message.startswith(f"{_DEADLINE_HEADER} has passed")
-        if not is_expiry or self.min_lifetime == _EXTENDED_LIFETIME_SECONDS:
+        elapsed = time.monotonic() - self.latest_start_time
+        needs_time = self.min_lifetime == _MIN_LIFETIME_SECONDS or elapsed >= self.min_lifetime
+        if not (is_expiry and needs_time) or self.min_lifetime == _MAX_EXTENDED_LIFETIME_SECONDS:
             return False
-        self.min_lifetime = _EXTENDED_LIFETIME_SECONDS
+        lifetime = max(_EXTENSION_FACTOR * elapsed, _EXTENDED_LIFETIME_SECONDS)
+        self.min_lifetime = min(lifetime, _MAX_EXTENDED_LIFETIME_SECONDS)
         return True
 
     @property

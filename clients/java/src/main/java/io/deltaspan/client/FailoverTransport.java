@@ -69,7 +69,7 @@ final class FailoverTransport {
   private <T> T sendUntilTimeout(HttpCall<T> call, List<String> preferredAddresses, int rotation)
       throws InterruptedException {
     FailedAttempts attempts = new FailedAttempts();
-    AttemptDeadlines deadlines = new AttemptDeadlines();
+    AttemptDeadlines deadlines = new AttemptDeadlines(System::nanoTime);
     String requestId = UUID.randomUUID().toString();
     rounds:
     for (int round = 0; ; round++) {

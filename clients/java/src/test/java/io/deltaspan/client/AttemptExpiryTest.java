@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -52,6 +53,22 @@ class AttemptExpiryTest {
       startedNode.complete(node);
       assertSubmissionEndsAfterExpiry(node);
     }
+  }
+
+  @Test
+  void extendsLifetimeBeyondTheDurationOfASlowAttempt() {
+    AtomicLong nowNanos = new AtomicLong();
+    AttemptDeadlines deadlines = new AttemptDeadlines(nowNanos::get);
+    DeltaspanException expiry =
+        new DeltaspanException(ErrorCode.UNAVAILABLE, "Deltaspan-Deadline has passed");
+    for (long attemptSeconds : new long[] {90, 600}) {
+      nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(attemptSeconds));
+      assertThat(deadlines.extendLifetime(expiry)).isTrue();
+      assertThat(deadlines.createDeadline(0, Duration.ofMinutes(1)))
+          .isGreaterThan(1000 * attemptSeconds);
+    }
+    nowNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
+    assertThat(deadlines.extendLifetime(expiry)).isFalse();
   }
 
   private static long getMonotonicMillis() {
