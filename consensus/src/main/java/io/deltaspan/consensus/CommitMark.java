@@ -54,25 +54,30 @@ final class CommitMark {
         file, encodeValue(readAttributes().creationTime().toMillis()), StandardOpenOption.APPEND);
   }
 
-  synchronized void advanceIndex(long index) {
+  /** For a mark on which no acknowledgement depends; the next call repeats a failed write. */
+  void tryAdvanceIndex(long index) {
+    try {
+      advanceIndex(index);
+    } catch (IOException failure) {
+      LOG.debug("cannot write {}", file, failure);
+    }
+  }
+
+  synchronized void advanceIndex(long index) throws IOException {
     if (index > writtenIndex) {
       writeIndex(index);
     }
   }
 
-  synchronized void lowerIndex(long index) {
+  synchronized void lowerIndex(long index) throws IOException {
     if (index < writtenIndex) {
       writeIndex(index);
     }
   }
 
-  private void writeIndex(long index) {
-    try {
-      Files.write(file, encodeValue(index), writeOptions);
-      writtenIndex = index;
-    } catch (IOException failure) {
-      LOG.debug("cannot write {}", file, failure);
-    }
+  private void writeIndex(long index) throws IOException {
+    Files.write(file, encodeValue(index), writeOptions);
+    writtenIndex = index;
   }
 
   long readIndex() {

@@ -17,24 +17,28 @@ record Lineage(String clusterId, List<Fork> forks) {
    * @param rebuilt whether an operator started it, possibly from too few logs
    * @param knownVotersByWitness the nodes that a lossless rebuild sealed, each with the voters that
    *     it remembered then; otherwise null
+   * @param firstTerm present if a lost history may have used the terms after that of {@code base}
    */
   record Fork(
       long generation,
       LogPosition base,
       boolean rebuilt,
-      @Nullable Map<String, List<String>> knownVotersByWitness) {}
+      @Nullable Map<String, List<String>> knownVotersByWitness,
+      @Nullable Long firstTerm) {}
 
-  /** A rebuild skips this many generations and terms, which the lost voters may have used. */
+  /**
+   * A rebuild skips at least this many generations and terms, which the lost voters may have used.
+   */
   static final long REBUILD_GAP = 1000;
 
   private static final int MAX_FORK_COUNT = 64;
 
   static Lineage createCluster(String clusterId) {
-    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null)));
+    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
   }
 
   Lineage addFork(long generation, LogPosition base) {
-    return addFork(new Fork(generation, base, false, null));
+    return addFork(new Fork(generation, base, false, null, null));
   }
 
   Lineage addFork(Fork fork) {
@@ -58,8 +62,11 @@ record Lineage(String clusterId, List<Fork> forks) {
 
   /** Returns the position of the generation's first snapshot. Terms and indexes never restart. */
   LogPosition computeStart() {
-    LogPosition base = forks.getLast().base();
-    long term = base.term() + (forks.getLast().rebuilt() ? REBUILD_GAP : 1);
+    Fork fork = forks.getLast();
+    LogPosition base = fork.base();
+    long term =
+        Objects.requireNonNullElse(
+            fork.firstTerm(), base.term() + (fork.rebuilt() ? REBUILD_GAP : 1));
     return new LogPosition(computeGeneration(), term, base.index() + 1);
   }
 

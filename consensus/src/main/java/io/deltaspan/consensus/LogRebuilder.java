@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
 import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -39,28 +41,37 @@ final class LogRebuilder {
 
   /** Finds the best log, and asks its node to rebuild from it unless {@code dryRun} is set. */
   Rebuild rebuildLog(boolean dryRun) {
-    List<VoterReport> reports = addWitnessReports(client.surveyNodes(host.createReport()));
-    Rebuild plan = planRebuild(reports, reports);
+    List<VoterReport> reports =
+        checkWrites(
+            addWitnessReports(client.surveyNodes(host.createReport())),
+            dryRun
+                ? VoterReport::sealFailed
+                : report -> report.hasLog() || report.promisedGeneration() > 0);
+    Rebuild plan = planRebuild(selectWritableNodes(reports), reports);
     if (dryRun) {
       return plan;
     }
-    String[] holders = plan.logAddresses().toArray(String[]::new);
+    String[] addresses = listAddresses(reports).toArray(String[]::new);
     return Futures.awaitResult(
-        endpoint.call(plan.sourceAddress(), VoterMethods.REBUILD, holders, TIMEOUT));
+        endpoint.call(plan.sourceAddress(), VoterMethods.REBUILD, addresses, TIMEOUT));
   }
 
-  synchronized Rebuild handleRebuild(String[] holders) throws IOException {
+  synchronized Rebuild handleRebuild(String[] addresses) throws IOException {
     List<VoterReport> reports =
-        addWitnessReports(surveyAddresses(List.of(holders), SURVEY_TIMEOUT));
-    planRebuild(reports, reports);
-    LogSummary best = findBestLog(reports);
-    long knownGeneration =
-        Math.max(RecoveryRules.chooseGeneration(reports), best.last().generation());
-    // Only the clock orders this rebuild after an earlier one that none of the holders knows.
-    long generation = Math.max(knownGeneration + Lineage.REBUILD_GAP, System.currentTimeMillis());
+        addWitnessReports(surveyAddresses(List.of(addresses), SURVEY_TIMEOUT));
+    List<VoterReport> writable = selectWritableNodes(reports);
+    LogSummary best = findBestLog(writable);
+    long generation = RecoveryRules.chooseGenerationAfterLoss(reports, System.currentTimeMillis());
     List<String> targets =
-        Stream.concat(Stream.of(holders), listAddresses(reports).stream()).distinct().toList();
-    List<VoterReport> sealed = client.sealNodes(targets, best.lineage().clusterId(), generation);
+        writable.stream()
+            .filter(
+                report ->
+                    report.hasLog()
+                        || best.lineage().findKnownVotersByWitness().containsKey(report.address()))
+            .map(VoterReport::address)
+            .toList();
+    List<VoterReport> sealed =
+        client.sealNodes(targets, new SealRequest(best.lineage().clusterId(), generation, true));
     Rebuild plan = planRebuild(sealed, reports);
     if (sealed.size() < targets.size() || !plan.sourceAddress().equals(endpoint.getAddress())) {
       throw new IOException("the logs changed, or one of " + targets + " failed");
@@ -75,7 +86,9 @@ final class LogRebuilder {
     Lineage lineage =
         source
             .lineage()
-            .addFork(new Lineage.Fork(generation, source.last(), true, knownVotersByWitness));
+            .addFork(
+                new Lineage.Fork(
+                    generation, source.last(), true, knownVotersByWitness, generation));
     client.installGeneration(
         new Generation(lineage, List.of(Member.createAt(endpoint.getAddress()))),
         List.of(endpoint.getAddress()),
@@ -92,6 +105,50 @@ final class LogRebuilder {
 
   private Map<String, VoterReport> surveyAddresses(List<String> addresses, Duration timeout) {
     return client.callNodes(addresses, VoterMethods.SURVEY, endpoint.getAddress(), timeout);
+  }
+
+  /**
+   * Tests the disks of the {@code selected} nodes, since a seal that fails on some leaves promises
+   * on others.
+   */
+  private List<VoterReport> checkWrites(
+      List<VoterReport> reports, Predicate<VoterReport> selected) {
+    Map<String, VoterReport> checked =
+        client.callNodes(
+            listAddresses(reports.stream().filter(selected).toList()),
+            VoterMethods.CHECK_WRITE,
+            endpoint.getAddress(),
+            SURVEY_TIMEOUT);
+    return reports.stream().map(report -> checked.getOrDefault(report.address(), report)).toList();
+  }
+
+  /**
+   * Omits the nodes that cannot be sealed, and throws if the rebuild would lose more without them.
+   */
+  private List<VoterReport> selectWritableNodes(List<VoterReport> reports) {
+    boolean complete = planRebuild(reports, reports).complete();
+    List<VoterReport> writable = reports.stream().filter(report -> !report.sealFailed()).toList();
+    if (writable.size() == reports.size()) {
+      return reports;
+    }
+    if (writable.stream().anyMatch(VoterReport::hasLog)
+        && (complete
+            ? planRebuild(writable, reports).complete()
+            : findBestLog(writable).last().equals(findBestLog(reports).last()))) {
+      return writable;
+    }
+    throw new DeltaspanException(
+        ErrorCode.CONFLICT,
+        "a rebuild from the writable logs may lose commits" + describeUnwritableNodes(reports));
+  }
+
+  private static String describeUnwritableNodes(List<VoterReport> reports) {
+    List<String> addresses =
+        listAddresses(reports.stream().filter(VoterReport::sealFailed).toList());
+    return addresses.isEmpty()
+        ? ""
+        : "; %s cannot write to raft/: repair their disks, or stop them to rebuild without their logs"
+            .formatted(addresses);
   }
 
   /**
@@ -132,7 +189,8 @@ final class LogRebuilder {
 
   /** A seal replaces the promises, so {@code reportsBeforeSeal} has those of the witnesses. */
   private Rebuild planRebuild(List<VoterReport> reports, List<VoterReport> reportsBeforeSeal) {
-    RecoveryRules.Decision decision = RecoveryRules.decideRecovery(reports);
+    RecoveryRules.Decision decision =
+        RecoveryRules.checkLaterLeaders(RecoveryRules.decideRecovery(reports), reportsBeforeSeal);
     // Only the voter itself knows its seeds.
     boolean isSoleVoterRefused =
         decision instanceof RecoveryRules.Recover recovery
@@ -146,14 +204,14 @@ final class LogRebuilder {
     if (!isSoleVoterRefused && !(decision instanceof RecoveryRules.Refuse)) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "the catalog needs no rebuild: the cluster has a leader, or enough voters to recover by itself");
+          "the catalog needs no rebuild: the cluster has a leader, or enough voters to recover by itself"
+              + (decision instanceof RecoveryRules.Recover
+                  ? describeUnwritableNodes(reports)
+                  : ""));
     }
     LogSummary best = findBestLog(reports);
     List<LogSummary> logs = RecoveryRules.streamAllLogs(reports).toList();
-    List<VoterReport> holders =
-        reports.stream()
-            .filter(report -> !report.logs().isEmpty() || !report.movedLogs().isEmpty())
-            .toList();
+    List<VoterReport> holders = reports.stream().filter(VoterReport::hasLog).toList();
     if (logs.stream().map(log -> log.lineage().clusterId()).distinct().count() > 1) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
@@ -170,7 +228,12 @@ final class LogRebuilder {
     boolean complete =
         (!isSoleVoterRefused || isConfirmedByWitnesses(best, reportsBeforeSeal))
             && includesEveryCommit(logs, best.configuration())
+            && RecoveryRules.listLogsWithLaterCommits(
+                    best, RecoveryRules.streamAllLogs(reportsBeforeSeal))
+                .isEmpty()
             && RecoveryRules.listLogsWithLaterCommits(best, logs.stream()).isEmpty()
+            && RecoveryRules.listReportsWithLaterLeader(best, reportsBeforeSeal).isEmpty()
+            && !mayLackRebuild(best, reportsBeforeSeal)
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());
@@ -206,13 +269,22 @@ final class LogRebuilder {
     }
   }
 
-  /** A copy does not count at any address, since it may be a backup from before a commit. */
+  /**
+   * The source of a later rebuild sets its old log aside, so the logs of all voters rule one out.
+   */
+  private static boolean mayLackRebuild(LogSummary best, List<VoterReport> reports) {
+    return !RecoveryRules.listNodesWithLaterRebuild(best, reports).isEmpty()
+        && !listIntactMembers(RecoveryRules.streamAllLogs(reports))
+            .containsAll(best.configuration().members());
+  }
+
   private static boolean includesEveryCommit(List<LogSummary> logs, Configuration configuration) {
-    return configuration.hasQuorum(
-        logs.stream()
-            .filter(log -> !log.damaged() && !log.copied())
-            .map(LogSummary::member)
-            .toList());
+    return configuration.hasQuorum(listIntactMembers(logs.stream()));
+  }
+
+  /** A copy does not count at any address, since it may be a backup from before a commit. */
+  private static List<Member> listIntactMembers(Stream<LogSummary> logs) {
+    return logs.filter(log -> !log.damaged() && !log.copied()).map(LogSummary::member).toList();
   }
 
   private static LogSummary findBestLog(List<VoterReport> reports) {

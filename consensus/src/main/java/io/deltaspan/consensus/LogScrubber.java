@@ -77,7 +77,7 @@ final class LogScrubber {
         boolean isPass = ++checkCount >= MIN_CHECKS_PER_PASS + snapshotBytes / PASS_BYTES_PER_CHECK;
         checkCount = isPass ? 0 : checkCount;
         // The mark lags by one check, so that a copy of a running voter's files is consistent.
-        commitMark.advanceIndex(storedIndex);
+        commitMark.tryAdvanceIndex(storedIndex);
         storedIndex = getStoredCommitIndex();
         checkFiles(isPass);
       } catch (OutOfMemoryError _) {

@@ -66,7 +66,7 @@ final class RaftMember {
       throws IOException {
     this.directory = directory;
     this.settings = settings;
-    StorageSync storageSync = new StorageSync(directory, stalls);
+    StorageSync storageSync = new StorageSync(directory, stalls, this::closeRpc);
     commitMark = new CommitMark(directory);
     rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
     adapter =
@@ -177,9 +177,13 @@ final class RaftMember {
     }
     boolean isStored = scrubber.checkFiles(false) && isAlive();
     if (isStored) {
-      commitMark.advanceIndex(position.index());
+      commitMark.tryAdvanceIndex(position.index());
     }
     return isStored;
+  }
+
+  private void closeRpc() {
+    rpc.close();
   }
 
   private long getStoredCommitIndex() {
@@ -370,7 +374,7 @@ final class RaftMember {
             () -> {
               try (server) {
                 entries.addAll(listUnappliedEntries());
-                commitMark.advanceIndex(scrubber.getStoredCommitIndex());
+                commitMark.tryAdvanceIndex(scrubber.getStoredCommitIndex());
               }
               return true;
             });

@@ -106,11 +106,12 @@ public final class RatisLog implements ReplicatedLog {
     RatisLog log = new RatisLog(endpoint, seeds, listener, settings);
     log.registerMethod(VoterMethods.SURVEY, VoterHost::handleSurvey);
     log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
+    log.registerMethod(VoterMethods.CHECK_WRITE, (host, _) -> host.handleCheckWrite());
     log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
     log.registerMethod(VoterMethods.JOIN, VoterHost::handleJoin);
     log.registerMethod(VoterMethods.VERIFY, VoterHost::handleVerify);
     log.registerMethod(
-        VoterMethods.REBUILD, (_, holders) -> log.rebuilder.join().handleRebuild(holders));
+        VoterMethods.REBUILD, (_, addresses) -> log.rebuilder.join().handleRebuild(addresses));
     log.registerMethod(
         VoterMethods.CHECK_SOLE_VOTER, (_, _) -> log.rebuilder.join().isSoleVoterRefused());
     log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);

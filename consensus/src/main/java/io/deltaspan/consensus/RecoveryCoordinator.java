@@ -4,6 +4,7 @@ import io.deltaspan.consensus.RecoveryRules.FollowLeader;
 import io.deltaspan.consensus.RecoveryRules.Recover;
 import io.deltaspan.consensus.RecoveryRules.Refuse;
 import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -121,7 +122,13 @@ final class RecoveryCoordinator {
   }
 
   private void recoverCluster(Recover proposal, List<VoterReport> reports) throws IOException {
-    long generation = RecoveryRules.chooseGeneration(reports);
+    boolean mayLackCommits =
+        proposal.reliesOnCopies()
+            || !RecoveryRules.listReportsWithLaterLeader(proposal.source(), reports).isEmpty();
+    long generation =
+        mayLackCommits
+            ? RecoveryRules.chooseGenerationAfterLoss(reports, System.currentTimeMillis())
+            : RecoveryRules.chooseGeneration(reports);
     List<String> voters = proposal.source().configuration().listAddresses();
     List<String> participants =
         reports.stream()
@@ -129,7 +136,9 @@ final class RecoveryCoordinator {
             .filter(address -> voters.contains(address) || address.equals(endpoint.getAddress()))
             .toList();
     List<VoterReport> sealed =
-        client.sealNodes(participants, proposal.source().lineage().clusterId(), generation);
+        client.sealNodes(
+            participants,
+            new SealRequest(proposal.source().lineage().clusterId(), generation, false));
     RecoveryRules.Decision decision = RecoveryRules.decideRecovery(sealed);
     if (decision instanceof Refuse) {
       List<String> unsealed = new ArrayList<>(participants);
@@ -141,14 +150,17 @@ final class RecoveryCoordinator {
     }
     if (decision instanceof Recover recovery) {
       Optional<LogSummary> source = findLocalSource(recovery, sealed);
-      if (source.isPresent()) {
-        installGeneration(source.get(), generation, sealed, recovery.reliesOnCopies());
+      if (source.isPresent() && recovery.reliesOnCopies() && !mayLackCommits) {
+        // An original log could not be sealed, so a lost history may have used this generation.
+        recoverCluster(recovery, reports);
+      } else if (source.isPresent()) {
+        installGeneration(source.get(), generation, sealed, mayLackCommits);
       }
     }
   }
 
   private void installGeneration(
-      LogSummary source, long generation, List<VoterReport> sealed, boolean reliesOnCopies)
+      LogSummary source, long generation, List<VoterReport> sealed, boolean mayLackCommits)
       throws IOException {
     List<String> targets =
         sealed.stream()
@@ -156,14 +168,19 @@ final class RecoveryCoordinator {
             .filter(source.configuration().listAddresses()::contains)
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
-    Lineage lineage = source.lineage().addFork(generation, source.last());
+    Lineage lineage =
+        source
+            .lineage()
+            .addFork(
+                new Lineage.Fork(
+                    generation, source.last(), false, null, mayLackCommits ? generation : null));
     failed = true;
     try {
       client.installGeneration(
           new Generation(lineage, source.configuration().members()),
           targets,
           source,
-          reliesOnCopies ? ReplicatedState::recordRecoveryFromCopies : _ -> {});
+          mayLackCommits ? ReplicatedState::recordRecoveryFromCopies : _ -> {});
       failed = false;
     } finally {
       resetDelay("");

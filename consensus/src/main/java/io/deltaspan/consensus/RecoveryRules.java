@@ -63,6 +63,8 @@ final class RecoveryRules {
 
   private static final int FULL_VOTER_COUNT = 5;
 
+  private static final long CLOCK_OFFSET_RANGE = 1_000_000;
+
   /** Orders logs by their last entry; the lowest address wins a tie. */
   private static final Comparator<LogSummary> LOG_ORDER =
       Comparator.comparing(LogSummary::last)
@@ -132,6 +134,13 @@ final class RecoveryRules {
                   voters,
                   voters.size() / 2 + 1));
     }
+    List<String> superseded = listNodesWithLaterRebuild(best, responses);
+    if (!superseded.isEmpty() && holders.size() < voters.size()) {
+      return new Refuse(
+          ("%s took part in a rebuild, whose source may have later commits; start that source,"
+                  + " or run 'deltaspan cluster rebuild' again")
+              .formatted(superseded));
+    }
     List<Member> running =
         streamServers(reports)
             .filter(server -> server.lineage().equals(best.lineage()))
@@ -151,7 +160,7 @@ final class RecoveryRules {
    * lack.
    */
   static Decision proposeRecovery(Collection<VoterReport> reports, String localAddress) {
-    Decision decision = decideRecovery(reports);
+    Decision decision = checkLaterLeaders(decideRecovery(reports), reports);
     List<VoterReport> unwritable = reports.stream().filter(VoterReport::sealFailed).toList();
     if (!(decision instanceof Recover recovery)
         || streamLogs(unwritable).noneMatch(recovery.source()::equals)) {
@@ -170,6 +179,48 @@ final class RecoveryRules {
                     log.member().address().equals(localAddress) && log.last().equals(best.last()))
         ? decision
         : new Refuse(best.member().address() + " cannot write its log, which the recovery needs");
+  }
+
+  /**
+   * Refuses a recovery from obsolete voters: a node remembers a leader whose term the source lacks.
+   * If most of that leader's voters respond, their logs decide.
+   */
+  static Decision checkLaterLeaders(Decision decision, Collection<VoterReport> reports) {
+    if (decision instanceof Recover recovery) {
+      List<String> addresses = reports.stream().map(VoterReport::address).toList();
+      for (VoterReport report : listReportsWithLaterLeader(recovery.source(), reports)) {
+        List<String> voters = report.listKnownVoters();
+        if (2 * voters.stream().filter(addresses::contains).count() <= voters.size()) {
+          return new Refuse(
+              "%s remembers a later leader than the log of %s has, so recovery needs a majority of its voters %s"
+                  .formatted(report.address(), recovery.source().member().address(), voters));
+        }
+      }
+    }
+    return decision;
+  }
+
+  /** Returns the reports that prove a commit in a term after the end of {@code log}. */
+  static List<VoterReport> listReportsWithLaterLeader(
+      LogSummary log, Collection<VoterReport> reports) {
+    return reports.stream()
+        .filter(
+            report ->
+                report.knownLeader() != null
+                    && report.knownLeader().clusterId().equals(log.lineage().clusterId())
+                    && report.knownLeader().term() > log.last().term())
+        .toList();
+  }
+
+  /**
+   * Returns the nodes that a rebuild after {@code log} has sealed. Its source commits alone, so no
+   * majority of the former voters need have its commits.
+   */
+  static List<String> listNodesWithLaterRebuild(LogSummary log, Collection<VoterReport> reports) {
+    return reports.stream()
+        .filter(report -> report.rebuildGeneration() > log.last().generation())
+        .map(VoterReport::address)
+        .toList();
   }
 
   /**
@@ -268,6 +319,23 @@ final class RecoveryRules {
   /** Returns a generation above every promise and every log in {@code reports}. */
   static long chooseGeneration(Collection<VoterReport> reports) {
     return 1 + reports.stream().mapToLong(RecoveryRules::findHighestGeneration).max().orElse(0);
+  }
+
+  /**
+   * Returns the generation, and first term, of a history that may replace a lost one. Only the
+   * clock orders it after one that no report knows. Behind the known numbers, the clock still
+   * varies the gap, so that two histories from one backup differ.
+   */
+  static long chooseGenerationAfterLoss(Collection<VoterReport> reports, long nowMillis) {
+    long known = chooseGeneration(reports);
+    for (LogSummary log : streamAllLogs(reports).toList()) {
+      known = Math.max(known, Math.max(log.last().generation(), log.last().term()));
+    }
+    for (VoterReport report : reports) {
+      known = Math.max(known, report.knownLeader() == null ? 0 : report.knownLeader().term());
+    }
+    long offset = nowMillis < known ? Math.floorMod(nowMillis, CLOCK_OFFSET_RANGE) : 0;
+    return Math.max(known + Lineage.REBUILD_GAP + offset, nowMillis);
   }
 
   /** Each generation is promised once, so two coordinators cannot both obtain a majority. */

@@ -1,6 +1,8 @@
 package io.deltaspan.consensus;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -8,7 +10,14 @@ import java.util.function.Supplier;
  *
  * @param addresses a few nodes to survey besides the stored voters, ideally current voters
  * @param knownVoters the voters that a leader last named to this node, if any
+ * @param knownLeader the leader that named them
  * @param faultTolerance the machines that the cluster may lose
  */
 public record Seeds(
-    Supplier<List<String>> addresses, Supplier<List<String>> knownVoters, int faultTolerance) {}
+    Supplier<List<String>> addresses,
+    Supplier<List<String>> knownVoters,
+    Supplier<Optional<KnownLeader>> knownLeader,
+    IntSupplier faultTolerance) {
+  /** A leader that has committed an entry in {@code term}. */
+  public record KnownLeader(String clusterId, long term) {}
+}

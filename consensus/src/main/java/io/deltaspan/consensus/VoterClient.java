@@ -87,14 +87,12 @@ final class VoterClient {
   }
 
   /** Seals the nodes, and returns the reports of those that are still sealed after that. */
-  List<VoterReport> sealNodes(List<String> addresses, String clusterId, long generation) {
+  List<VoterReport> sealNodes(List<String> addresses, SealRequest request) {
     Duration timeout = settings.getCallTimeout(0);
-    List<String> acceptors =
-        listAcceptors(
-            addresses, VoterMethods.SEAL, new SealRequest(clusterId, generation), timeout);
+    List<String> acceptors = listAcceptors(addresses, VoterMethods.SEAL, request, timeout);
     return RecoveryRules.selectSealed(
         callNodes(acceptors, VoterMethods.SURVEY, endpoint.getAddress(), timeout).values(),
-        generation);
+        request.generation());
   }
 
   /** Starts {@code generation} on {@code targets} from the local log {@code source}. */
@@ -145,7 +143,8 @@ final class VoterClient {
   Optional<String> checkSoleVoter(VoterReport local, Map<String, VoterReport> responses) {
     Set<String> addresses = new TreeSet<>(seeds.addresses().get());
     addresses.add(local.address());
-    return RecoveryRules.checkSoleVoter(local, addresses, responses, seeds.faultTolerance());
+    return RecoveryRules.checkSoleVoter(
+        local, addresses, responses, seeds.faultTolerance().getAsInt());
   }
 
   /** Returns one report for each node; a seed may be another name of a node. */

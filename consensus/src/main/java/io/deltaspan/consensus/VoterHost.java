@@ -105,7 +105,9 @@ final class VoterHost {
           running.map(RaftMember::getStatus).orElse(null),
           List.copyOf(contactAddresses),
           seeds.knownVoters().get(),
-          sealFailed);
+          sealFailed,
+          store.getRebuildGeneration(),
+          seeds.knownLeader().get().orElse(null));
     }
   }
 
@@ -145,9 +147,25 @@ final class VoterHost {
     provideSpace();
     sealFailed = true;
     store.promiseGeneration(request.generation());
+    if (request.rebuild()) {
+      store.promiseRebuild(request.generation());
+    }
     sealFailed = false;
     sealedGeneration = request.generation();
     return true;
+  }
+
+  synchronized VoterReport handleCheckWrite() throws IOException {
+    checkOpen();
+    provideSpace();
+    try {
+      store.rewritePromise();
+      sealFailed = false;
+    } catch (IOException failure) {
+      LOG.warn("cannot write the promise: {}", failure.toString());
+      sealFailed = true;
+    }
+    return createReport();
   }
 
   synchronized boolean handleInstall(InstallRequest request) throws IOException {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** The remote calls between voters. */
 final class VoterMethods {
   /** Asks a node to stop its server and to promise {@code generation}. */
-  record SealRequest(String clusterId, long generation) {}
+  record SealRequest(String clusterId, long generation, boolean rebuild) {}
 
   /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
   record JoinRequest(Lineage lineage, long term, @Nullable Member voter) {}
@@ -77,6 +77,10 @@ final class VoterMethods {
   static final RpcMethod<SealRequest, Boolean> SEAL =
       RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);
 
+  /** Updates {@link VoterReport#sealFailed} without a new promise; the request is the caller. */
+  static final RpcMethod<String, VoterReport> CHECK_WRITE =
+      RpcMethod.forJson("consensus.check_write", String.class, VoterReport.class);
+
   static final RpcMethod<InstallRequest, Boolean> INSTALL =
       new RpcMethod<>(
           "consensus.install",
@@ -90,7 +94,7 @@ final class VoterMethods {
   static final RpcMethod<VerifyRequest, Boolean> VERIFY =
       RpcMethod.forJson("consensus.verify", VerifyRequest.class, Boolean.class);
 
-  /** Asks the holder of the best log to rebuild it; the request lists the nodes to seal. */
+  /** Asks the holder of the best log to rebuild it; the request lists the nodes to survey. */
   static final RpcMethod<String[], ReplicatedLog.Rebuild> REBUILD =
       RpcMethod.forJson("consensus.rebuild", String[].class, ReplicatedLog.Rebuild.class);
 

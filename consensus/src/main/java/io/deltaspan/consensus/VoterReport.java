@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param contactAddresses nodes that recently treated this node as a voter
  * @param knownVoters the voters that a leader last named to it; null from an earlier release
  * @param sealFailed whether it could not write its latest promise, and has run no server since
+ * @param rebuildGeneration the latest rebuild that sealed the node since it last set its logs
+ *     aside, or 0
+ * @param knownLeader the leader that named {@code knownVoters}
  */
 record VoterReport(
     String address,
@@ -26,7 +29,13 @@ record VoterReport(
     @Nullable ServerStatus server,
     List<String> contactAddresses,
     @Nullable List<String> knownVoters,
-    boolean sealFailed) {
+    boolean sealFailed,
+    long rebuildGeneration,
+    Seeds.@Nullable KnownLeader knownLeader) {
+  boolean hasLog() {
+    return !logs.isEmpty() || !movedLogs.isEmpty();
+  }
+
   List<String> listKnownVoters() {
     return knownVoters == null ? List.of() : knownVoters;
   }

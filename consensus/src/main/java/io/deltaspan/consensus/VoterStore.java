@@ -1,7 +1,6 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DurableFiles;
-import io.deltaspan.common.FileScrubber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's consensus directory: its promise, the bootstrap marker and its member directories. */
+/** A node's consensus directory: its promises, the bootstrap marker and its member directories. */
 final class VoterStore {
   private static final Logger LOG = LoggerFactory.getLogger(VoterStore.class);
   private static final String BOOTSTRAP_FILE = "bootstrap";
   private static final String PROMISE_FILE = "promise";
+  private static final String REBUILD_PROMISE_FILE = "rebuild-promise";
   private static final String MEMBER_PREFIX = "member-";
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
   private static final String RETAINED_PREFIX = "retained-";
@@ -28,36 +28,18 @@ final class VoterStore {
   private final String address;
   private final Map<MemberDirectory, LogSummary> stoppedLogs = new LinkedHashMap<>();
   private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
-  private final FileScrubber promiseScrubber;
-  private long promisedGeneration;
+  private final PromiseFile promise;
+  private final PromiseFile rebuildPromise;
   private @Nullable MemberDirectory latestMember;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
   VoterStore(Path root, String address) throws IOException {
     this.root = root;
     this.address = address;
-    promiseScrubber =
-        new FileScrubber(root.resolve(PROMISE_FILE)) {
-          @Override
-          protected boolean isIntact(Path file) throws IOException {
-            return promisedGeneration == 0
-                || CheckedFile.readFile(file, Long.class) == promisedGeneration;
-          }
-
-          @Override
-          protected void rewriteFile(Path file) throws IOException {
-            CheckedFile.writeFile(file, promisedGeneration);
-          }
-        };
+    promise = new PromiseFile(root, PROMISE_FILE);
+    rebuildPromise = new PromiseFile(root, REBUILD_PROMISE_FILE);
     for (Path path : listMemberPaths(root)) {
       loadLog(path);
-    }
-    if (Files.exists(root.resolve(PROMISE_FILE))) {
-      try {
-        promisedGeneration = CheckedFile.readFile(root.resolve(PROMISE_FILE), Long.class);
-      } catch (IOException failure) {
-        LOG.warn("ignoring an unreadable promise: {}", failure.toString());
-      }
     }
   }
 
@@ -80,15 +62,26 @@ final class VoterStore {
   }
 
   long getPromisedGeneration() {
-    return promisedGeneration;
+    return promise.getGeneration();
   }
 
   void promiseGeneration(long generation) throws IOException {
-    if (generation > promisedGeneration) {
-      DurableFiles.createDirectories(root);
-      CheckedFile.writeFile(root.resolve(PROMISE_FILE), generation);
-      promisedGeneration = generation;
+    if (generation > promise.getGeneration()) {
+      promise.writeGeneration(generation);
     }
+  }
+
+  void rewritePromise() throws IOException {
+    promise.writeGeneration(promise.getGeneration());
+  }
+
+  long getRebuildGeneration() {
+    return rebuildPromise.getGeneration();
+  }
+
+  /** Records, until {@link #removeMembers}, that a rebuild may have superseded the logs. */
+  void promiseRebuild(long generation) throws IOException {
+    rebuildPromise.writeGeneration(generation);
   }
 
   /** Frees the padding of the stopped logs if the disk has less than {@code minFreeBytes}. */
@@ -111,7 +104,8 @@ final class VoterStore {
   }
 
   void scrubPromise() {
-    promiseScrubber.scrubFile();
+    promise.scrubFile();
+    rebuildPromise.scrubFile();
   }
 
   /** Returns the logs that only a rebuild may use: from another address, or damaged. */
@@ -217,6 +211,7 @@ final class VoterStore {
         MemberDirectory.deleteDirectory(path);
       }
     }
+    rebuildPromise.deleteFile();
   }
 
   void retainMovedLogs() throws IOException {

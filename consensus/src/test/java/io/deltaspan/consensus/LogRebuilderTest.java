@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +107,114 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.wipeDisk(witness);
     cluster.startNodes(witness);
     assertThat(awaitRebuild(source, false).complete()).as("other promise").isFalse();
+  }
+
+  @Test
+  void rebuildMayLackTheCommitsOfAnEarlierSourceThatIsAbsent() throws IOException {
+    moveAllVoters();
+    awaitRebuild(10, false);
+    cluster.commitCommands(1);
+    int source = cluster.awaitLeader().index();
+    cluster.close();
+    int[] others = IntStream.range(10, 15).filter(index -> index != source).toArray();
+    for (int index : others) {
+      // These are the files of a node that stopped before it saw the new leader.
+      moveRetainedLogsBack(cluster.getDirectory(index));
+    }
+    cluster.startNodes(others);
+    waitUntil("all logs are found", () -> awaitRebuild(others[0], true).logAddresses().size() == 4);
+    assertThat(awaitRebuild(others[0], false).complete()).isFalse();
+    assertThat(cluster.awaitLeader().state().hasPossibleLoss()).isTrue();
+  }
+
+  @Test
+  void voterThatARebuildSealedCompletesNoMajorityOfFormerVoters() {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.killNodes(1);
+    cluster.commitCommands(1);
+    cluster.awaitEqualStates(0);
+    cluster.close();
+    cluster.network.failCallsFrom(TestCluster.getAddress(1));
+    cluster.startNodes(0, 1);
+    waitUntil("both logs are found", () -> awaitRebuild(0, true).logAddresses().size() == 2);
+    awaitRebuild(0, false);
+    cluster.commitCommands(1);
+    cluster.killNodes(0);
+    cluster.network.healLinks();
+    cluster.startNodes(2, 3);
+    cluster.assertRefusal(2, "[host1:7000] took part in a rebuild");
+  }
+
+  @Test
+  void rebuildsWithoutAnUnwritableNodeUnlessThatMayLoseCommits() throws IOException {
+    moveAllVoters();
+    String preferred = awaitRebuild(10, true).sourceAddress();
+    int first = getAddresses(10, 11, 12, 13, 14).indexOf(preferred);
+    int[] blocked = IntStream.range(first, first + 3).map(index -> 10 + index % 5).toArray();
+    cluster.killNodes(blocked);
+    List<Path> promises = new ArrayList<>();
+    for (int index : blocked) {
+      promises.add(cluster.blockPromise(index));
+    }
+    cluster.startNodes(blocked);
+    waitUntil(
+        "all logs are found",
+        () -> IntStream.of(blocked).allMatch(index -> cluster.surveyNode(index).hasLog()));
+    assertThatThrownBy(() -> cluster.getNode(10).log().rebuildLog(false))
+        .hasMessageContainingAll(preferred, "cannot write to raft/");
+
+    Files.delete(promises.getLast());
+    assertThat(awaitRebuild(10, false).complete()).isTrue();
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void votersOfAnAbandonedRebuildWaitBesideANodeThatKnowsTheLaterOne() {
+    cluster.awaitEqualStates(0, 1);
+    cluster.close();
+    cluster.startNodes(0, 5, 6);
+    awaitRebuild(0, false);
+    cluster.changeVoters(0, 5, 6);
+    cluster.close();
+    cluster.startNodes(1, 7, 8);
+    awaitRebuild(1, false);
+    cluster.changeVoters(1, 7, 8);
+    cluster.commitCommands(1);
+    cluster.rememberLeader(9);
+    cluster.close();
+
+    cluster.setSeeds(9);
+    cluster.startNodes(9, 0, 5, 6);
+    cluster.assertRefusal(0, "host9:7000 remembers a later leader");
+    assertThat(awaitRebuild(0, true).complete()).isFalse();
+    cluster.startNodes(1, 7, 8);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void rebuildOutranksAKnownLeaderWhoseClockWasAhead() {
+    String clusterId = cluster.surveyNode(0).server().lineage().clusterId();
+    long term = System.currentTimeMillis() + 3_600_000;
+    cluster.killNodes(VOTERS);
+    cluster.knownLeaders.put(5, new Seeds.KnownLeader(clusterId, term));
+    cluster.setSeeds(5);
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.commitCommands(1);
+    LogPosition applied = cluster.surveyNode(0).server().applied();
+    assertThat(applied.generation()).isGreaterThan(term);
+    assertThat(applied.term()).isGreaterThan(term);
+  }
+
+  private void moveAllVoters() throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.close();
+    for (int index : VOTERS) {
+      Files.move(cluster.getDirectory(index), cluster.getDirectory(10 + index));
+    }
+    cluster.setSeeds(10, 11, 12, 13, 14);
+    cluster.startNodes(10, 11, 12, 13, 14);
+    waitUntil("all logs are found", () -> awaitRebuild(10, true).logAddresses().size() == 5);
   }
 
   @Test
@@ -333,7 +442,14 @@ final class LogRebuilderTest extends FormedClusterTest {
     for (Path path : MemberDirectory.listFiles(directory)) {
       if (path.getFileName().toString().startsWith("member-")) {
         MemberDirectory.deleteDirectory(path);
-      } else if (Files.isDirectory(path)) {
+      }
+    }
+    moveRetainedLogsBack(directory);
+  }
+
+  private static void moveRetainedLogsBack(Path directory) throws IOException {
+    for (Path path : MemberDirectory.listFiles(directory)) {
+      if (path.getFileName().toString().startsWith("retained-")) {
         Path retained = MemberDirectory.listFiles(path).getFirst();
         Files.move(retained, directory.resolve(retained.getFileName()));
       }

@@ -140,7 +140,9 @@ final class ModelState {
         null,
         List.of(),
         List.of(),
-        false);
+        false,
+        0,
+        null);
   }
 
   List<VoterReport> createReports(int mask) {

@@ -103,6 +103,7 @@ final class TestCluster implements AutoCloseable {
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
   final Map<Integer, List<String>> knownVoters = new ConcurrentHashMap<>();
+  final Map<Integer, Seeds.KnownLeader> knownLeaders = new ConcurrentHashMap<>();
   volatile Duration restoreDelay = Duration.ZERO;
   volatile int faultTolerance = 2;
 
@@ -160,6 +161,15 @@ final class TestCluster implements AutoCloseable {
     seedAddresses = getAddresses(indexes);
   }
 
+  /** Makes the node remember the current leader and its voters, as a probe does. */
+  void rememberLeader(int index) {
+    Node leader = awaitLeader();
+    VoterReport.ServerStatus server = surveyNode(leader.index()).server();
+    knownVoters.put(index, leader.log().getVoterAddresses());
+    knownLeaders.put(
+        index, new Seeds.KnownLeader(server.lineage().clusterId(), server.applied().term()));
+  }
+
   /** Makes the nodes that start from now on wait for every voter, however slow the host is. */
   void disallowAbsentVoters() {
     settings =
@@ -200,7 +210,8 @@ final class TestCluster implements AutoCloseable {
               new Seeds(
                   () -> seedAddresses,
                   () -> knownVoters.getOrDefault(index, List.of()),
-                  faultTolerance),
+                  () -> Optional.ofNullable(knownLeaders.get(index)),
+                  () -> faultTolerance),
               state,
               listener,
               settings.scaleTimeouts(endpoint::getTimeoutScale));

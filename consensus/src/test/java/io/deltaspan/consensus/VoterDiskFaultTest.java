@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -127,6 +128,50 @@ final class VoterDiskFaultTest {
     Files.write(file, padded);
     segment.removePadding();
     assertThat(file).hasBinaryContent(padded);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberThatCannotWriteItsSyncMarkAcknowledgesNothing(boolean isLeader) throws IOException {
+    formCluster();
+    int leader = cluster.awaitLeader().index();
+    int index = isLeader ? leader : (leader + 1) % VOTERS.length;
+    cluster.killNodes((leader + 2) % VOTERS.length, (leader + 3) % VOTERS.length);
+    Files.delete(findFile(index, CommitMark.SYNC_MARK_FILE));
+    cluster.commitCommands(1);
+    cluster.killNodes(VOTERS);
+    assertThat(cluster.listFiles(index)).anyMatch(file -> file.endsWith(CommitMark.SYNC_MARK_FILE));
+    cluster.startNodes(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void logOfADiscardedHistoryDoesNotReplaceTheRestoredOne() throws IOException {
+    formCluster();
+    cluster.killNodes(VOTERS);
+    List<Path> backups = new ArrayList<>();
+    for (int index : VOTERS) {
+      backups.add(cluster.backUpDisk(index));
+    }
+    cluster.startNodes(VOTERS);
+    cluster.commitCommands(30);
+    cluster.awaitEqualStates(VOTERS);
+    cluster.killNodes(VOTERS);
+    Path discarded = cluster.backUpDisk(4);
+    long discardedTerm = cluster.leaderTerms.getLast();
+    for (int index : VOTERS) {
+      cluster.restoreDisk(index, backups.get(index));
+    }
+    cluster.startNodes(VOTERS);
+    cluster.commitCommands(1);
+    cluster.awaitVoters(VOTERS);
+    cluster.killNodes(VOTERS);
+
+    cluster.restoreDisk(4, discarded);
+    cluster.disallowAbsentVoters();
+    cluster.startNodes(VOTERS);
+    cluster.assertRefusal(0, "node host4:7000 has the committed entry");
+    assertThat(cluster.leaderTerms.getLast()).isGreaterThan(discardedTerm);
   }
 
   @Test

@@ -127,7 +127,10 @@ public final class ControlNode implements AutoCloseable {
             settings.dataDirectory().resolve(LOG_DIRECTORY),
             endpoint,
             new Seeds(
-                leader::getSeedAddresses, identity::getVoterAddresses, settings.faultTolerance()),
+                leader::getSeedAddresses,
+                identity::getVoterAddresses,
+                identity::findKnownLeader,
+                () -> identity.findFaultTolerance().orElse(settings.faultTolerance())),
             leaderService.getState(),
             leaderService,
             spaceProvider.andThen(_ -> store.getDiskMonitor().runWriteHook()));

@@ -141,6 +141,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(int index) {
+    startNode(index, faultTolerance);
+  }
+
+  void startNode(int index, int faultToleranceOption) {
     RpcEndpoint endpoint = network.openEndpoint("node" + index + ":" + port);
     BlobStore store = new BlobStore(getDirectory(index).resolve("blobs"));
     BlobClient blobClient = new BlobClient(endpoint, store);
@@ -154,7 +158,7 @@ final class TestCluster implements AutoCloseable {
             1,
             1,
             NODE_MEMORY_BYTES,
-            faultTolerance);
+            faultToleranceOption);
     StepDriver driver =
         new FakeStepDriver(endpoint.getAddress(), blobClient, () -> hook, () -> taskHook);
     TaskExecutor executor = new TaskExecutor(1, new MemoryPool(NODE_MEMORY_BYTES, "tasks"));

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
+import io.deltaspan.control.agent.NodeIdentity;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -26,6 +27,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loss of a majority of the voters: prevented across zones, and otherwise repaired. */
 class VoterLossTest {
@@ -178,6 +181,65 @@ class VoterLossTest {
       restoreLogsAfter(cluster, () -> cluster.getControlPlane().revokeToken("ana", null));
       assertThat(cluster.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningWorkerAcceptsTheLeaderOfRestoredVoters(boolean isVolumeSnapshot) throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+      Path log = cluster.getDirectory(0).resolve("raft");
+      Path backup = directory.resolve("backup");
+      cluster.killNode(0);
+      copyTree(log, backup);
+      cluster.startNode(1);
+      for (int restartCount = 0; restartCount < 2; restartCount++) {
+        cluster.startNode(0);
+        cluster.waitUntilHealthy();
+        cluster.loadSnapshot("lost" + restartCount);
+        cluster.killNode(0);
+      }
+      waitUntil(
+          "the worker has stored a term",
+          () -> readIdentity(cluster, 1).findKnownLeader().isPresent());
+      if (isVolumeSnapshot) {
+        try (var files = Files.walk(backup)) {
+          for (Path file : files.filter(each -> each.endsWith("creation-time")).toList()) {
+            Files.delete(file);
+          }
+        }
+      }
+      Files.move(log, directory.resolve("lost"));
+      Files.move(backup, log);
+      cluster.startNode(0);
+      cluster.waitUntilHealthy();
+      assertThat(cluster.loadSnapshot("roads").load().artifactId()).isBetween(1L, 1L << 53);
+      waitUntil(
+          "both nodes know the restored leader",
+          () ->
+              readIdentity(cluster, 1)
+                  .findKnownLeader()
+                  .equals(readIdentity(cluster, 0).findKnownLeader()));
+      cluster.waitUntilHealthy();
+    }
+  }
+
+  @Test
+  void rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs() {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      waitUntil(
+          "the voters are stored", () -> readIdentity(cluster, 0).getVoterAddresses().size() == 3);
+      IntStream.range(0, 3).forEach(cluster::killNode);
+      cluster.startNode(0);
+      cluster.getNode(0).control().rebuildCatalog(false);
+      cluster.killNode(0);
+      cluster.startNode(0, 0);
+      // A node that would lead by itself refuses this request.
+      assertThat(cluster.getNode(0).control().rebuildCatalog(true).complete()).isFalse();
+    }
+  }
+
+  private static NodeIdentity readIdentity(TestCluster cluster, int index) {
+    return new NodeIdentity(cluster.getDirectory(index).resolve("node.json"));
   }
 
   /** Backs up the logs of all voters, runs {@code lostChange}, and restarts from the backups. */

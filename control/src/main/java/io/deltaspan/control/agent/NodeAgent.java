@@ -12,10 +12,10 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,9 +43,11 @@ public final class NodeAgent {
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
   private volatile int nodeId;
+  private volatile int clusterFaultTolerance;
   private volatile boolean registrationNeeded = true;
   private volatile long probedAtNanos = System.nanoTime();
   private volatile long tombstoneCount;
+  private volatile boolean isStoreFailureLogged;
 
   private volatile NodeProtocol.Directory directory =
       new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
@@ -109,6 +111,7 @@ public final class NodeAgent {
         MAINTENANCE_INTERVAL,
         () -> {
           identity.scrubFile();
+          storeLeader();
           collectGarbage();
         });
   }
@@ -197,9 +200,27 @@ public final class NodeAgent {
     if (registrationNeeded) {
       registerNode();
     }
-    List<String> voterAddresses = directory.voterAddresses();
-    if (!voterAddresses.isEmpty()) {
-      identity.updateCluster(Objects.requireNonNull(identity.getClusterId()), voterAddresses);
+    if (!directory.voterAddresses().equals(identity.getVoterAddresses())) {
+      storeLeader();
+    }
+  }
+
+  private void storeLeader() {
+    NodeProtocol.Directory latest = directory;
+    if (nodeId == 0 || latest.voterAddresses().isEmpty()) {
+      return;
+    }
+    try {
+      identity.updateLeader(
+          latest.nodeListVersion().term(), latest.voterAddresses(), clusterFaultTolerance);
+      isStoreFailureLogged = false;
+    } catch (UncheckedIOException failure) {
+      // A node with a full disk must still collect garbage.
+      if (!isStoreFailureLogged) {
+        LOG.warn(
+            "cannot store the leader's term and voters: {}", String.valueOf(failure.getCause()));
+      }
+      isStoreFailureLogged = true;
     }
   }
 
@@ -227,6 +248,7 @@ public final class NodeAgent {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
     }
     identity.updateCluster(enrollment.clusterId(), identity.getVoterAddresses());
+    clusterFaultTolerance = enrollment.faultTolerance();
     nodeId = enrollment.nodeId();
     registrationNeeded = false;
     LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());

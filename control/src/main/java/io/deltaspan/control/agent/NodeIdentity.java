@@ -4,6 +4,7 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
+import io.deltaspan.consensus.Seeds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -22,9 +23,19 @@ import org.slf4j.LoggerFactory;
 
 /** The file that ties a data directory to a cluster, and remembers where its voters were. */
 public final class NodeIdentity extends FileScrubber {
-  /** The content of the file. */
+  /**
+   * The content of the file.
+   *
+   * @param leaderTerm the term of the leader that named {@code voterAddresses}
+   * @param faultTolerance that of the cluster, which the node's option need not equal
+   */
   record Content(
-      int version, String diskId, @Nullable String clusterId, List<String> voterAddresses) {}
+      int version,
+      String diskId,
+      @Nullable String clusterId,
+      List<String> voterAddresses,
+      @Nullable Long leaderTerm,
+      @Nullable Integer faultTolerance) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
@@ -41,7 +52,8 @@ public final class NodeIdentity extends FileScrubber {
   public NodeIdentity(Path file) {
     super(file);
     this.file = file;
-    content = new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of());
+    content =
+        new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of(), null, null);
     Content stored = readContent(file).orElse(null);
     if (stored == null) {
       if (Files.exists(file)) {
@@ -51,7 +63,13 @@ public final class NodeIdentity extends FileScrubber {
       return;
     }
     content =
-        new Content(FORMAT_VERSION, stored.diskId(), stored.clusterId(), stored.voterAddresses());
+        new Content(
+            FORMAT_VERSION,
+            stored.diskId(),
+            stored.clusterId(),
+            stored.voterAddresses(),
+            stored.leaderTerm(),
+            stored.faultTolerance());
     if (RELEASED_VERSIONS.contains(stored.version())) {
       try {
         writeContent(content);
@@ -85,8 +103,40 @@ public final class NodeIdentity extends FileScrubber {
     return content.voterAddresses();
   }
 
+  public Optional<Seeds.KnownLeader> findKnownLeader() {
+    Content current = content;
+    return current.clusterId() == null || current.leaderTerm() == null
+        ? Optional.empty()
+        : Optional.of(new Seeds.KnownLeader(current.clusterId(), current.leaderTerm()));
+  }
+
+  public Optional<Integer> findFaultTolerance() {
+    return Optional.ofNullable(content.faultTolerance());
+  }
+
   synchronized void updateCluster(String clusterId, List<String> voterAddresses) {
-    Content updated = new Content(FORMAT_VERSION, content.diskId(), clusterId, voterAddresses);
+    updateContent(
+        new Content(
+            FORMAT_VERSION,
+            content.diskId(),
+            clusterId,
+            voterAddresses,
+            content.leaderTerm(),
+            content.faultTolerance()));
+  }
+
+  synchronized void updateLeader(long term, List<String> voterAddresses, int faultTolerance) {
+    updateContent(
+        new Content(
+            FORMAT_VERSION,
+            content.diskId(),
+            content.clusterId(),
+            voterAddresses,
+            term,
+            faultTolerance));
+  }
+
+  private void updateContent(Content updated) {
     if (!updated.equals(content)) {
       writeContent(updated);
       content = updated;

@@ -50,6 +50,9 @@ final class ArtifactTable {
 
   private static final long IDS_PER_TERM = 1_000_000_000L;
 
+  /** A later term comes from the clock, after a restore or rebuild; its entries have a base. */
+  private static final long MAX_TERM_WITH_RANGE = (1L << 53) / IDS_PER_TERM;
+
   private final Long2ObjectSortedMap<ArtifactEntry> artifacts = new Long2ObjectAVLTreeMap<>();
   private final Map<Long, PlacementTable> tables = new TreeMap<>();
   private final Map<Long, Integer> artifactCountsByTable = new HashMap<>();
@@ -78,7 +81,7 @@ final class ArtifactTable {
   }
 
   long allocateId(long term, long nowMillis) {
-    if (lastId < term * IDS_PER_TERM) {
+    if (term <= MAX_TERM_WITH_RANGE && lastId < term * IDS_PER_TERM) {
       lastId = term * IDS_PER_TERM + Math.floorMod(nowMillis, IDS_PER_TERM / 2);
     }
     return ++lastId;

@@ -312,9 +312,12 @@ final class JobTable {
   /**
    * Skips the numbers that entries lost in a rebuild may have given to other jobs. Those entries
    * may include another rebuild, so the number also follows the clock, which advances faster.
+   * Behind the numbers, the clock still varies the gap.
    */
   void skipLostNumbers(long nowMillis) {
-    lastJobNumber = Math.max(lastJobNumber + 1_000_000, nowMillis);
+    long minimum = lastJobNumber + 1_000_000;
+    lastJobNumber =
+        nowMillis > minimum ? nowMillis : minimum + Math.floorMod(nowMillis, 500_000_000L);
   }
 
   Image saveImage() {

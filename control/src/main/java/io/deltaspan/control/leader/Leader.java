@@ -129,7 +129,8 @@ final class Leader implements AutoCloseable {
       }
     }
     int nodeId = context.commitCommand(command).asInt();
-    return new LeaderProtocol.Enrollment(catalog.getSettings().clusterId(), nodeId);
+    return new LeaderProtocol.Enrollment(
+        catalog.getSettings().clusterId(), nodeId, catalog.getSettings().faultTolerance());
   }
 
   /** The repetition of a committed submission needs no memory. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
 public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
-  public record Enrollment(String clusterId, int nodeId) {}
+  public record Enrollment(String clusterId, int nodeId, int faultTolerance) {}
 
   /** A submission that the leader does not append to its log from {@code deadlineMillis} on. */
   public record TimedRequest(JobRequest request, long deadlineMillis) {}

@@ -96,6 +96,10 @@ class CatalogTest {
 
   @Test
   void repeatsNoJobIdAfterASecondRebuildFromTheSameLog() throws InterruptedException {
+    assertDistinctJobIdsAfterTwoRebuilds();
+  }
+
+  private void assertDistinctJobIdsAfterTwoRebuilds() throws InterruptedException {
     byte[] oldLog = CatalogSnapshots.saveSnapshot(catalog);
     catalog.recordPossibleLoss();
     String lostJobId = submitJob(createLoad("first", null));
@@ -104,6 +108,12 @@ class CatalogTest {
     CatalogSnapshots.restoreSnapshot(catalog, oldLog);
     catalog.recordPossibleLoss();
     assertThat(submitJob(createLoad("second", null))).isNotEqualTo(lostJobId);
+  }
+
+  @Test
+  void repeatsNoJobIdWhileTheClockIsBehindTheIds() throws InterruptedException {
+    catalog.recordRecoveryFromCopies();
+    assertDistinctJobIdsAfterTwoRebuilds();
   }
 
   @Test
