@@ -15,3 +15,4 @@ and the advised rebuild took the abandoned log: an acknowledged snapshot and job
 
 **Still open.** The abandoned source does not vote, and blocks a recovery until it is stopped: `LogRebuilderTest.formerVotersRecoverBesideAnAbandonedRebuild`.
 No automatic choice was tried. The source may have acknowledged commits of its own, such as a token's revocation, so either choice can lose some.
+The logs' positions cannot show that it has none, since every leader also commits its own registration.

@@ -18,3 +18,6 @@ if all witnesses respond, still have that rebuild's promise, and remember either
 
 **Still open.** The source does not resume by itself: `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself`. A [later rebuild](bug-abandoned-rebuild-takes-over.md) from a backup,
 or from a voter that was absent, may have reached no witness, and only the operator knows that.
+
+**Why no fix is safe.** In one run, the source and its witnesses stop and restart. In another, the operator meanwhile rebuilds from a backup on other machines, and commits there.
+The returning nodes have the same files and messages in both. The first run asks for a leader, which in the second is a second cluster. Waiting loses nothing.
