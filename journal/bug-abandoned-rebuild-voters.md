@@ -8,6 +8,8 @@
 
 **Fix.** A node reports the term of its latest leader. If the best log lacks that term, a recovery waits for most of that leader's voters, and a rebuild is suspended.
 
+**What failed.** Comparing cluster ids too: the id in `node.json` is the catalog's, not the log's, so the rule never applied. Only real processes showed that.
+
 **Test.** `LogRebuilderTest.votersOfAnAbandonedRebuildWaitBesideANodeThatKnowsTheLaterOne`.
 
 **Cost.** A node that remembers a discarded history can block a recovery until it is stopped. The refusal names it.

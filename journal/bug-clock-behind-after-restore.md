@@ -6,7 +6,7 @@
 
 **Cause.** Behind the ids, the gap was constant. A rebuild's generation considered only nodes with a log.
 
-**Fix.** The clock varies the gap also while it is behind. A generation exceeds the promises and remembered terms of all responding nodes.
+**Fix.** The clock varies the gap also while it is behind. A rebuild's generation exceeds the promises and remembered terms of all responding nodes, which then promise it.
 
 **Test.** `CatalogTest.repeatsNoJobIdWhileTheClockIsBehindTheIds`, `LogRebuilderTest.rebuildOutranksAKnownLeaderWhoseClockWasAhead`.
 

@@ -76,6 +76,10 @@ final class LogRebuilder {
     if (sealed.size() < targets.size() || !plan.sourceAddress().equals(endpoint.getAddress())) {
       throw new IOException("the logs changed, or one of " + targets + " failed");
     }
+    // Any of these promises orders a later rebuild after this one, whatever its clock shows.
+    List<String> others = new ArrayList<>(listAddresses(writable));
+    others.removeAll(targets);
+    client.sealNodes(others, new SealRequest(best.lineage().clusterId(), generation, false));
     LogSummary source = findBestLog(sealed);
     LOG.warn("rebuilding generation {} from {}: {}", generation, source.last(), plan);
     Map<String, List<String>> knownVotersByWitness =

@@ -206,9 +206,7 @@ final class RecoveryRules {
     return reports.stream()
         .filter(
             report ->
-                report.knownLeader() != null
-                    && report.knownLeader().clusterId().equals(log.lineage().clusterId())
-                    && report.knownLeader().term() > log.last().term())
+                report.knownLeader() != null && report.knownLeader().term() > log.last().term())
         .toList();
   }
 

@@ -19,5 +19,5 @@ public record Seeds(
     Supplier<Optional<KnownLeader>> knownLeader,
     IntSupplier faultTolerance) {
   /** A leader that has committed an entry in {@code term}. */
-  public record KnownLeader(String clusterId, long term) {}
+  public record KnownLeader(long term) {}
 }

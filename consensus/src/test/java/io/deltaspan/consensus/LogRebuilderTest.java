@@ -193,10 +193,9 @@ final class LogRebuilderTest extends FormedClusterTest {
 
   @Test
   void rebuildOutranksAKnownLeaderWhoseClockWasAhead() {
-    String clusterId = cluster.surveyNode(0).server().lineage().clusterId();
     long term = System.currentTimeMillis() + 3_600_000;
     cluster.killNodes(VOTERS);
-    cluster.knownLeaders.put(5, new Seeds.KnownLeader(clusterId, term));
+    cluster.knownLeaders.put(5, new Seeds.KnownLeader(term));
     cluster.setSeeds(5);
     cluster.startNodes(0);
     awaitRebuild(0, false);
@@ -204,6 +203,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     LogPosition applied = cluster.surveyNode(0).server().applied();
     assertThat(applied.generation()).isGreaterThan(term);
     assertThat(applied.term()).isGreaterThan(term);
+    assertThat(cluster.surveyNode(5).promisedGeneration()).isEqualTo(applied.generation());
   }
 
   private void moveAllVoters() throws IOException {

@@ -166,8 +166,7 @@ final class TestCluster implements AutoCloseable {
     Node leader = awaitLeader();
     VoterReport.ServerStatus server = surveyNode(leader.index()).server();
     knownVoters.put(index, leader.log().getVoterAddresses());
-    knownLeaders.put(
-        index, new Seeds.KnownLeader(server.lineage().clusterId(), server.applied().term()));
+    knownLeaders.put(index, new Seeds.KnownLeader(server.applied().term()));
   }
 
   /** Makes the nodes that start from now on wait for every voter, however slow the host is. */

@@ -203,7 +203,10 @@ class VoterLossTest {
           () -> readIdentity(cluster, 1).findKnownLeader().isPresent());
       if (isVolumeSnapshot) {
         try (var files = Files.walk(backup)) {
-          for (Path file : files.filter(each -> each.endsWith("creation-time")).toList()) {
+          for (Path file :
+              files
+                  .filter(each -> each.endsWith("creation-time") || each.endsWith("sync-mark"))
+                  .toList()) {
             Files.delete(file);
           }
         }

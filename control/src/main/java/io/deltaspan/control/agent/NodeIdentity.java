@@ -104,10 +104,7 @@ public final class NodeIdentity extends FileScrubber {
   }
 
   public Optional<Seeds.KnownLeader> findKnownLeader() {
-    Content current = content;
-    return current.clusterId() == null || current.leaderTerm() == null
-        ? Optional.empty()
-        : Optional.of(new Seeds.KnownLeader(current.clusterId(), current.leaderTerm()));
+    return Optional.ofNullable(content.leaderTerm()).map(Seeds.KnownLeader::new);
   }
 
   public Optional<Integer> findFaultTolerance() {
