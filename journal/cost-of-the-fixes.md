@@ -37,3 +37,15 @@ The same after the [synced mark of the log](bug-torn-log-write.md) and the [acco
 | Tree | 0.48, 0.47, 0.58 | 0.45, 0.55, 0.53 |
 
 The medians of the index and of the depots are 4% and 20% higher. The share of each fix was not measured.
+
+The same after the [smaller index build](bug-accepted-job-exhausts-heap.md) and the [deadlines of changes](bug-effect-after-unavailable.md).
+
+| Step | fe5e171 | With these fixes |
+|---|---|---|
+| Generating and loading | 15.5, 11.9, 12.3 | 11.9, 12.2, 12.2 |
+| Index | 11.7, 11.6, 12.1 | 12.5, 13.4, 12.6 |
+| 500 depots | 1.44, 0.87, 0.98 | 0.92, 1.13, 1.01 |
+| One source | 0.20, 0.22, 0.22 | 0.24, 0.24, 0.25 |
+| Tree | 0.34, 0.28, 0.30 | 0.33, 0.34, 0.31 |
+
+The medians of the index and of one source are 8% and 10% higher. The others lie within the range of fe5e171.
