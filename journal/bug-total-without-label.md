@@ -6,4 +6,4 @@
 - **Fix.** A label in an endpoint counts in any format. Without a label, a row is a total if its weight and its ids are the sums of five or more rows; one id may be text. From eight rows on the ids suffice, and joined text counts as a sum, as pandas computes it.
 - **Test.** `AmbiguousInputTest.refusesASumOfAllColumnsWithoutAKnownLabel`; `test_refuses_total_row_of_a_frame`.
 - **Cost.** The ids of each file's last chunk are read once more. An edge that does equal these sums must move to another row.
-- **Open.** Only last rows are checked. No fix has been tried; it needs the sums of every load. `refusesATotalThatIsNotTheLastRow` is expected to fail.
+- **Open.** The heaviest row of each chunk is checked too (`refusesATotalThatASortHasMoved`), at the cost of reading its weights once more. But the parser keeps no ignored fields, so only a last row's label is known, and without one a short table's total is also an ordinary edge. `refusesATotalThatIsNotTheLastRow` is expected to fail.

@@ -13,7 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.IntStream;
 
-/** Refuses a file whose last row is a total that sums the ids above it. */
+/** Refuses a file whose last or heaviest row is a total that sums the other ids. */
 record TotalRowValidator(Exchange exchange, ParsedInput input) {
 
   /** A collective call. */
@@ -23,7 +23,10 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         .getOwnChunks()
         .forEach(
             (chunk, parsed) ->
-                ownCandidates[chunk.fileIndex()] += mayEndWithTotal(chunk, parsed) ? 1 : 0);
+                ownCandidates[chunk.fileIndex()] +=
+                    mayEndWithTotal(chunk, parsed) || findHeaviestRow(chunk, parsed).isPresent()
+                        ? 1
+                        : 0);
     long[] candidates = exchange.allReduce(ownCandidates, Exchange.Reducer.SUM);
     for (int fileIndex = 0; fileIndex < candidates.length; fileIndex++) {
       if (candidates[fileIndex] > 0) {
@@ -44,7 +47,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         .forEach(
             (chunk, parsed) -> {
               if (chunk.fileIndex() >= firstFileIndex && chunk.fileIndex() <= fileIndex) {
-                TotalRow row = new TotalRow(parsed, input.getLayout(chunk));
+                TotalRow row = getLastRow(chunk, parsed);
                 row.addIds(ownSums);
                 ownWeights.add(row.sumWeights());
               }
@@ -62,9 +65,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         input.locateFirstRow(
             (chunk, parsed) ->
                 chunk.fileIndex() == fileIndex
-                        && mayEndWithTotal(chunk, parsed)
-                        && new TotalRow(parsed, input.getLayout(chunk)).matchesSums(sums, weightSum)
-                    ? OptionalInt.of(parsed.getRowCount() - 1)
+                    ? findTotal(chunk, parsed, sums, weightSum)
                     : OptionalInt.empty());
     if (row.isPresent()) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, row.get() + ": " + TotalRow.MESSAGE);
@@ -76,12 +77,33 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         .allMatch(index -> input.countRowsOfFile(index) == 0);
   }
 
+  private OptionalInt findTotal(Chunk chunk, ParsedChunk parsed, long[] sums, double weightSum) {
+    TotalRow last = getLastRow(chunk, parsed);
+    if (mayEndWithTotal(chunk, parsed) && last.matchesSums(sums, weightSum)) {
+      return OptionalInt.of(last.row());
+    }
+    return findHeaviestRow(chunk, parsed).stream()
+        .filter(row -> row.matchesAllSums(sums, weightSum))
+        .mapToInt(TotalRow::row)
+        .findFirst();
+  }
+
   private boolean mayEndWithTotal(Chunk chunk, ParsedChunk parsed) {
-    return input.hasLastRowOfFile(chunk)
-        && new TotalRow(parsed, input.getLayout(chunk))
-            .mayBeTotal(
-                isLastWithRows(chunk.fileIndex())
-                    ? input.getRowCount()
-                    : input.countRowsOfFile(chunk.fileIndex()));
+    return input.hasLastRowOfFile(chunk) && getLastRow(chunk, parsed).mayBeTotal(countRows(chunk));
+  }
+
+  private TotalRow getLastRow(Chunk chunk, ParsedChunk parsed) {
+    return new TotalRow(parsed, input.getLayout(chunk), parsed.getRowCount() - 1);
+  }
+
+  private Optional<TotalRow> findHeaviestRow(Chunk chunk, ParsedChunk parsed) {
+    return TotalRow.findHeaviestRow(parsed, input.getLayout(chunk), countRows(chunk));
+  }
+
+  /** Counts the rows that a total in {@code chunk} may sum. */
+  private long countRows(Chunk chunk) {
+    return isLastWithRows(chunk.fileIndex())
+        ? input.getRowCount()
+        : input.countRowsOfFile(chunk.fileIndex());
   }
 }

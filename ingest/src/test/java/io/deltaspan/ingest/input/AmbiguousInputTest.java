@@ -385,6 +385,23 @@ class AmbiguousInputTest extends LoadFixture {
         .allSatisfy(error -> assertThat(error).contains("line 3: ", marker));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "15,20,10.5 ! true",
+        "Total,20,10.5 ! true",
+        "All,All,10.5 ! true",
+        "15,21,10.5 ! false",
+        "15,20,1e9 ! false"
+      })
+  void refusesATotalThatASortHasMoved(String row, boolean isTotal) {
+    String text = "u,v,km\n1,2,2.5\n" + row + "\n2,3,2\n3,4,2\n4,5,2\n5,6,2\n";
+    assertThat(List.of(upload("a", text), upload("a", text, 33)))
+        .map(file -> load(file).error())
+        .allMatch(error -> error.matches(isTotal ? ".*line 3: the row is a total.*" : ""));
+  }
+
   @Test
   @ExpectedFailure("error of the load")
   void refusesATotalThatIsNotTheLastRow() {

@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -10,10 +11,12 @@ import java.util.stream.IntStream;
 
 /**
  * Recognizes the row in which a spreadsheet has summed a table, by the values of a file's chunks.
+ *
+ * @param row the index in {@code chunk} of the row that may be the total
  */
-public record TotalRow(ParsedChunk chunk, FileLayout layout) {
+public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   public static final String MESSAGE =
-      "the row is a total, whose id is the sum or the count of those above it; remove the row";
+      "the row is a total, whose id is the sum or the count of the others; remove the row";
 
   /** The sums of the sources, of the targets and of the edge ids, and the row count. */
   public static final int SUM_COUNT = 4;
@@ -56,6 +59,25 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     return Arrays.stream(readWeights()).sum();
   }
 
+  /** Returns the heaviest row of an edge list's chunk, if its ids may be sums. */
+  public static Optional<TotalRow> findHeaviestRow(
+      ParsedChunk chunk, FileLayout layout, long fileRowCount) {
+    if (chunk.getRowCount() == 0
+        || fileRowCount < MIN_UNLABELLED_ROW_COUNT
+        || !layout.hasColumn(ColumnRole.SOURCE)
+        || layout.isGraphFormat()) {
+      return Optional.empty();
+    }
+    WeightColumn weights = chunk.getWeights();
+    WeightRange range = new WeightRange(weights.getMaxMantissas());
+    int decimalCount = range.getDecimalCountOfLargestWeight();
+    TotalRow heaviest = new TotalRow(chunk, layout, weights.getMaxMantissaRow(decimalCount));
+    double limit = (2 + WEIGHT_TOLERANCE) * range.getMaxWeight(decimalCount).doubleValue();
+    return weights.hasSumBelow(limit) && heaviest.mayHaveSums(chunk.getEndpoints().readUnpacked())
+        ? Optional.of(heaviest)
+        : Optional.empty();
+  }
+
   /** Returns whether the last row has a label, or an endpoint as large as the chunk's sum. */
   public boolean mayBeTotal(long fileRowCount) {
     if (chunk.getRowCount() == 0
@@ -65,26 +87,28 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return hasLabel(endpoints)
-        || endsWithMargin(endpoints)
-        || (fileRowCount >= MIN_UNLABELLED_ROW_COUNT
-            && (endsWithTextLoop(endpoints)
-                || listIdColumns(endpoints).stream()
-                    .anyMatch(ids -> mayEndWithSum(endpoints, ids))));
+        || isMargin(endpoints)
+        || (fileRowCount >= MIN_UNLABELLED_ROW_COUNT && mayHaveSums(endpoints));
+  }
+
+  private boolean mayHaveSums(EndpointColumns endpoints) {
+    return isTextLoop(endpoints)
+        || listIdColumns(endpoints).stream().anyMatch(ids -> mayBeSum(endpoints, ids));
   }
 
   /** A pivot table repeats its label, such as All, in both id columns. */
-  private boolean endsWithTextLoop(EndpointColumns endpoints) {
-    List<Long> ids = listIdColumns(endpoints).stream().map(LongArrayList::topLong).toList();
+  private boolean isTextLoop(EndpointColumns endpoints) {
+    List<Long> ids = listIdColumns(endpoints).stream().map(column -> column.getLong(row)).toList();
     return !ExportHeader.isExport(layout)
         && findInteger(endpoints, ids.getFirst()).isEmpty()
         && endpoints.formatId(ids.getFirst()).equals(endpoints.formatId(ids.getLast()));
   }
 
   /** The margins of a pivot table may be means, and include subtotals, so no sum matches. */
-  private boolean endsWithMargin(EndpointColumns endpoints) {
-    return endsWithTextLoop(endpoints)
+  private boolean isMargin(EndpointColumns endpoints) {
+    return isTextLoop(endpoints)
         && endpoints
-            .formatId(endpoints.getColumn(ColumnRole.SOURCE).topLong())
+            .formatId(endpoints.getColumn(ColumnRole.SOURCE).getLong(row))
             .equalsIgnoreCase("all");
   }
 
@@ -92,32 +116,33 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
   private boolean hasLabel(EndpointColumns endpoints) {
     return chunk.findTotalLabel().isPresent()
         || listIdColumns(endpoints).stream()
-            .anyMatch(ids -> LABEL.matcher(endpoints.formatId(ids.topLong())).matches());
+            .anyMatch(ids -> LABEL.matcher(endpoints.formatId(ids.getLong(row))).matches());
   }
 
-  private static boolean mayEndWithSum(EndpointColumns endpoints, LongArrayList ids) {
-    OptionalLong last = findInteger(endpoints, ids.topLong());
-    if (last.isEmpty()) {
-      return endsWithConcatenation(endpoints, ids);
+  private boolean mayBeSum(EndpointColumns endpoints, LongArrayList ids) {
+    OptionalLong value = findInteger(endpoints, ids.getLong(row));
+    if (value.isEmpty()) {
+      return isConcatenation(endpoints, ids);
     }
-    double limit = Math.abs((double) last.getAsLong());
+    double limit = Math.abs((double) value.getAsLong());
     double sum = 0;
     // With ids of both signs, a partial sum may exceed the total.
-    for (int row = ids.size() - 2; row >= 0 && Math.abs(sum) <= 2 * limit; row--) {
-      OptionalLong id = findInteger(endpoints, ids.getLong(row));
+    for (int index = ids.size() - 1; index >= 0 && Math.abs(sum) <= 2 * limit; index--) {
+      OptionalLong id =
+          index == row ? OptionalLong.of(0) : findInteger(endpoints, ids.getLong(index));
       sum += id.isPresent() ? (double) id.getAsLong() : Double.POSITIVE_INFINITY;
     }
     return Math.abs(sum) <= limit + ids.size() * Math.ulp(limit);
   }
 
   /** pandas sums text by joining it. Earlier chunks have the start. */
-  private static boolean endsWithConcatenation(EndpointColumns endpoints, LongArrayList ids) {
-    String last = endpoints.formatId(ids.topLong());
+  private boolean isConcatenation(EndpointColumns endpoints, LongArrayList ids) {
+    String value = endpoints.formatId(ids.getLong(row));
     StringBuilder joined = new StringBuilder();
-    for (int row = 0; row < ids.size() - 1 && joined.length() <= last.length(); row++) {
-      joined.append(endpoints.formatId(ids.getLong(row)));
+    for (int index = 0; index < row && joined.length() <= value.length(); index++) {
+      joined.append(endpoints.formatId(ids.getLong(index)));
     }
-    return ids.size() > 2 && last.endsWith(joined.toString());
+    return row > 1 && value.endsWith(joined.toString());
   }
 
   /** Returns whether the last row has half of the sums over the whole file. */
@@ -130,8 +155,14 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return (hasLabel(endpoints) && matchesEndpoints(endpoints, sums))
-        || endsWithMargin(endpoints)
+        || isMargin(endpoints)
         || matchesWithoutLabel(endpoints, sums, weightSum);
+  }
+
+  /** Like {@link #matchesSums} for a row that a sort has moved, whose label is unknown. */
+  public boolean matchesAllSums(long[] sums, double weightSum) {
+    return matchesWeights(weightSum)
+        && matchesWithoutLabel(chunk.getEndpoints().readUnpacked(), sums, weightSum);
   }
 
   /** Each id is a sum, or one is a sum and the other is text, which may be a label. */
@@ -139,15 +170,15 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     List<LongArrayList> columns = listIdColumns(endpoints);
     int sumCount = 0;
     for (int index = 0; index < columns.size(); index++) {
-      OptionalLong last = findInteger(endpoints, columns.get(index).topLong());
-      if (last.isPresent() && (last.getAsLong() == 0 || sums[index] != 2 * last.getAsLong())) {
+      OptionalLong value = findInteger(endpoints, columns.get(index).getLong(row));
+      if (value.isPresent() && (value.getAsLong() == 0 || sums[index] != 2 * value.getAsLong())) {
         return false;
       }
-      sumCount += last.isPresent() || endsWithConcatenation(endpoints, columns.get(index)) ? 1 : 0;
+      sumCount += value.isPresent() || isConcatenation(endpoints, columns.get(index)) ? 1 : 0;
     }
     long rowCount = sums[ROW_COUNT_INDEX];
     return (sumCount == columns.size() && rowCount >= MIN_UNWEIGHTED_ROW_COUNT)
-        || ((sumCount > 0 || endsWithTextLoop(endpoints))
+        || ((sumCount > 0 || isTextLoop(endpoints))
             && rowCount >= MIN_UNLABELLED_ROW_COUNT
             && matchesWeights(weightSum));
   }
@@ -157,10 +188,10 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
     List<LongArrayList> columns = listIdColumns(endpoints);
     boolean hasSum = false;
     for (int index = 0; index < columns.size(); index++) {
-      long id = columns.get(index).topLong();
-      OptionalLong last = findInteger(endpoints, id);
-      if (last.isPresent() && isTotal(last.getAsLong(), sums, index)) {
-        hasSum |= last.getAsLong() != 0;
+      long id = columns.get(index).getLong(row);
+      OptionalLong value = findInteger(endpoints, id);
+      if (value.isPresent() && isTotal(value.getAsLong(), sums, index)) {
+        hasSum |= value.getAsLong() != 0;
       } else if (!LABEL.matcher(endpoints.formatId(id)).matches()) {
         return false;
       }
@@ -170,15 +201,14 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout) {
 
   /** The ids 1, 2, 3 end with their sum too, so a label after the id needs the weights' sum. */
   private boolean matchesChange(long[] sums, double weightSum) {
-    return isTotal(chunk.getEdgeIds().topLong(), sums, EDGE_ID_INDEX)
+    return isTotal(chunk.getEdgeIds().getLong(row), sums, EDGE_ID_INDEX)
         && (chunk.findTotalLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
             || matchesWeights(weightSum));
   }
 
   private boolean matchesWeights(double weightSum) {
-    double[] weights = readWeights();
-    double last = weights[weights.length - 1];
-    return Math.abs(weightSum - 2 * last) < WEIGHT_TOLERANCE * last;
+    double value = readWeights()[row];
+    return Math.abs(weightSum - 2 * value) < WEIGHT_TOLERANCE * value;
   }
 
   /** Returns whether the last id of a column is the sum or the count of the others. */

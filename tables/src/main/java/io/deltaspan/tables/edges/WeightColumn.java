@@ -13,8 +13,10 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -195,16 +197,28 @@ public final class WeightColumn {
 
   /** Returns the nearest double of each weight, and 0 for a missing arc. */
   double[] readDoubles() {
+    return streamDoubles().toArray();
+  }
+
+  /** Converts no more weights than it needs to reach {@code limit}. */
+  boolean hasSumBelow(double limit) {
+    PrimitiveIterator.OfDouble weights = streamDoubles().iterator();
+    double sum = 0;
+    while (sum < limit && weights.hasNext()) {
+      sum += weights.nextDouble();
+    }
+    return sum < limit;
+  }
+
+  private DoubleStream streamDoubles() {
     LongArrayList values = mantissaColumn.getValues();
     IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::readBytes);
-    double[] weights = new double[values.size()];
-    Arrays.setAll(
-        weights,
-        row ->
-            values.getLong(row) == NO_ARC
-                ? 0
-                : convertToDouble(values.getLong(row), decimalCountOfRow.applyAsInt(row)));
-    return weights;
+    return IntStream.range(0, values.size())
+        .mapToDouble(
+            row ->
+                values.getLong(row) == NO_ARC
+                    ? 0
+                    : convertToDouble(values.getLong(row), decimalCountOfRow.applyAsInt(row)));
   }
 
   /** Removes the weights and returns them in {@code format}, which must fit all of them. */
