@@ -126,6 +126,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 
 - [A second rebuild preferred an abandoned one to the former voters' commits](bug-abandoned-rebuild-and-former-voters.md)
 - [The source of an abandoned rebuild returned and hid the real catalog](bug-abandoned-rebuild-takes-over.md)
+- [The voters of an abandoned rebuild formed a second cluster](bug-abandoned-rebuild-voters.md)
 - [An accepted job exhausted the heap](bug-accepted-job-exhausts-heap.md)
 - [A job was accepted and then failed for disk](bug-accepted-then-no-disk.md)
 - [The uploads of an accepted load expired](bug-accepted-uploads-expire.md)
@@ -134,6 +135,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A derivation failed if every added row was skipped](bug-all-additions-skipped.md)
 - [Artifact ids repeated after a restore of all voters](bug-artifact-ids-after-restore.md)
 - [The cache of stage assignments held 32 copies of a long source list](bug-assignment-cache.md)
+- [Background work stopped silently after an exhausted heap](bug-background-work-after-full-heap.md)
 - [A rebuild from old backups reported that no commit was missing](bug-backups-pass-as-current.md)
 - [A blocked job failed as soon as the last node returned](bug-blocked-start-time.md)
 - [The time bounds of a job started again under each leader](bug-bounds-restart-under-new-leader.md)
@@ -148,18 +150,21 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A change file was read from another weight column](bug-change-weight-column.md)
 - [A change in metres was applied to a base in kilometres](bug-change-weight-unit.md)
 - [A restore without preserved times passed as the original log](bug-checksum-restore-passes-as-original.md)
+- [Job ids repeated, and rebuilds were misordered, if the clock was behind](bug-clock-behind-after-restore.md)
 - [A comment above a change became its header](bug-comment-as-ignored-key.md)
 - [A comment in the default order stopped a load](bug-comment-in-default-order.md)
 - [A flag below a commented header became the weight](bug-commented-header-without-weight.md)
 - [An update below `# km,osmid` changed another edge](bug-commented-key-second.md)
+- [Commented headers were skipped as prose](bug-commented-names-skipped.md)
 - [Concurrent depot runs ended nodes](bug-concurrent-depot-runs.md)
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
-- [Currency symbols are not compared in Windows-1252](bug-currency-in-other-encodings.md)
+- [Currency symbols were not compared in Windows-1252](bug-currency-in-other-encodings.md)
 - [Weights in two currencies were added](bug-currency-symbols.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
 - [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
 - [A damaged Parquet page could hang a worker](bug-damaged-parquet.md)
+- [A resumed server-side export published a damaged part](bug-damaged-staged-part.md)
 - [A job's plots disagreed with its metrics](bug-dashboard-plots.md)
 - [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
 - [A dataset of a sorted Arrow table gave its `RangeIndex` to other rows](bug-dataset-range-index.md)
@@ -176,10 +181,14 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An index shared parts that had two copies](bug-derived-index-shares-lost-copy.md)
 - [A new leader accepted a drain that left four live machines](bug-drain-after-leader-change.md)
 - [A drained node had the only copy of a queued load's upload](bug-drain-loses-uploads.md)
+- [A change took effect after its call had ended with `UNAVAILABLE`](bug-effect-after-unavailable.md)
 - [An empty column was refused as a possible reverse weight](bug-empty-column-as-reverse-weight.md)
+- [A submission to a busy cluster never ended while a node was cut off](bug-endless-busy-retries.md)
 - [An excluded holder blocked a repair for five minutes](bug-excluded-holder-blocks-repair.md)
+- [The command line exited with 4 while its attempt was still valid](bug-exit-before-attempt-expired.md)
 - [A download that spanned the upgrade had missing and repeated rows](bug-export-across-upgrade.md)
 - [An export failed beside a running job](bug-export-fails-beside-job.md)
+- [An export of short doubles loaded as decimals](bug-export-of-short-doubles.md)
 - [A loaded export behaved unlike its snapshot](bug-export-reload-semantics.md)
 - [An error suggested the internal fields of an export](bug-export-request-fields.md)
 - [An exported snapshot did not load as the same graph](bug-export-round-trip.md)
@@ -188,15 +197,22 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Exports took the memory of a running job](bug-export-takes-job-memory.md)
 - [An export's empty `reverse_weight` was refused in a change](bug-export-with-empty-reverse-weight.md)
 - [A failed server-side export was listed as running](bug-failed-export-listed-as-running.md)
+- [A node closed healthy connections on an overloaded host](bug-false-dropped-connections.md)
 - [A healthy `verify` of a large tree was restarted as stalled](bug-false-stall.md)
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
+- [Former voters form a second cluster with a recognized copy](bug-former-voters-with-copy.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
+- [A full export disk was reported as a defect](bug-full-export-disk.md)
+- [A graph's attribute became the direction of an added edge](bug-graph-attribute-as-direction.md)
 - [Beside a table, a graph's attributes became its endpoints](bug-graph-attribute-as-endpoint.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
 - [A graph in `add_edges` changed the endpoints of a table beside it](bug-graph-overrides-base-columns.md)
 - [A new leader could miss the fault that caused the handover](bug-handover-loses-fault.md)
+- [A backup of hard links passes as the original log](bug-hard-link-backup.md)
+- [A read discarded a healthy copy that had just been written](bug-healthy-copy-discarded.md)
+- [A hung export directory blocked downloads on every node](bug-hung-export-blocks-downloads.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
 - [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
@@ -210,6 +226,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A job of high priority waited for an index build of low priority](bug-index-priority-inversion.md)
 - [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
 - [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
+- [`install-node` accepted directories that the service would not find](bug-install-wrong-directory.md)
 - [A crash right after a rebuild left a cluster that could neither recover nor be rebuilt](bug-interrupted-rebuild.md)
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
@@ -217,8 +234,10 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A test waited in vain for the deletion of a failed stage's parts](bug-late-write-outlives-collection.md)
 - [A leader stayed among machines that could not run a stage](bug-leader-in-partition.md)
 - [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
+- [The first ids of a list were skipped as titles](bug-list-loses-first-ids.md)
 - [The loader guessed where a file had two readings](bug-loader-guesses.md)
 - [What the loader still guessed](bug-loader-remainders.md)
+- [Very small or large doubles exceeded an export's piece](bug-long-doubles-exceed-piece.md)
 - [Reads of jobs with long source lists exhaust the heap](bug-long-source-list-reads.md)
 - [Long source lists exhausted the heap of one leader after another](bug-long-source-lists.md)
 - [A lost response made one command submit two jobs](bug-lost-response-second-job.md)
@@ -226,24 +245,30 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [One missing locale garbled arguments](bug-missing-locale.md)
 - [A rolling restart from fe5e171 failed accepted loads](bug-mixed-releases.md)
 - [The command line printed JVM warnings for a compressed Parquet list](bug-native-access-warning.md)
+- [A negative weight below an export's header was skipped](bug-negative-weight-in-added-export.md)
 - [Python ignored the direction of an added graph](bug-networkx-addition-direction.md)
 - [Python read the oneway attribute of an added graph](bug-networkx-addition-oneway.md)
 - [A new cluster could stay without a leader](bug-new-members-stop-during-formation.md)
 - [A new cluster secret invalidated every token](bug-new-secret-invalidates-tokens.md)
 - [The nightly script accepted a blank `times.csv` and a cut UTF-16 list](bug-nightly-blank-or-utf16-file.md)
 - [The nightly script accepted an empty or cut file](bug-nightly-cut-file.md)
+- [The nightly script refused an empty file with a byte order mark](bug-nightly-empty-file-with-mark.md)
 - [No documented alert fired without a leader](bug-no-alert-without-leader.md)
 - [Voters without free inodes elected no leader](bug-no-free-inodes.md)
 - [No test dropped unsynced writes, and three could skip in CI](bug-no-power-loss-test.md)
 - [A null element in a request got status 500](bug-null-request-element.md)
+- [Bearings were refused in Parquet and ignored in CSV](bug-numeric-bearings-in-parquet.md)
 - [Changes to snapshots of earlier releases were misread](bug-old-snapshot-changes.md)
 - [One job's exception stopped the scheduling of all](bug-one-job-stops-scheduler.md)
 - [A base whose reverse weights were all -1 forgot that it had them](bug-one-way-base-loses-reverse-role.md)
+- [A run that fitted the disks failed after a leader restart](bug-open-stage-counted-twice.md)
 - [Ordinary files were refused as ambiguous](bug-ordinary-files-refused.md)
 - [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
+- [Partitions by direction loaded without it](bug-partition-key-with-role.md)
 - [The load of a skewed graph never finished](bug-partitioner-recursion.md)
 - [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
 - [`path` was refused in a large zero-weight region](bug-path-refused-in-zero-weight-region.md)
+- [Each leader could stop a stage twice more](bug-preemptions-under-new-leader.md)
 - [Leader changes let jobs of low priority starve](bug-priority-delay-under-new-leader.md)
 - [Prune deleted a snapshot that took a planned name](bug-prune-by-name.md)
 - [Prune measured age by the client's clock](bug-prune-client-clock.md)
@@ -256,7 +281,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A quoted depot lost its padding](bug-quoted-depot.md)
 - [Damage under a Raft log went unnoticed, and a restart dropped later commits](bug-raft-damage.md)
 - [Three failures that were each seen once](bug-rare-consensus-failures.md)
+- [Rare forms of input that were misread](bug-rare-input-forms.md)
 - [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
+- [One unwritable node made a rebuild fail](bug-rebuild-beside-unwritable-node.md)
 - [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
 - [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
 - [A reindex failed because an earlier build was deleted](bug-reindex-beside-deletion.md)
@@ -271,25 +298,36 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Changes under an ignored key's name hit other edges](bug-removal-key-name-dropped.md)
 - [A repaired link still counted as broken](bug-repaired-link.md)
 - [Repeating an interrupted lossless rebuild revoked every token](bug-repeated-lossless-rebuild.md)
+- [Python's Parquet export gave up at its second failure](bug-repeated-stream-times-out.md)
 - [A depot run with the index exhausted the heap](bug-replicated-top-exhausts-heap.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)
 - [Another spelling of a base's id became a second vertex](bug-respelled-vertex-id.md)
+- [After a restore, one old disk replaced the catalog of four intact voters](bug-restore-repeats-generation.md)
+- [Running nodes refused the leader of restored voters](bug-restore-repeats-terms.md)
 - [The CSV of a stored result changed its bytes with the upgrade](bug-result-csv-bytes.md)
 - [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
+- [The reverse of a weight was ignored under some names](bug-reverse-of-named-weight.md)
 - [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
 - [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
 - [The copies of a wave's rows exhausted the heap](bug-row-copies-exhaust-heap.md)
+- [A table with long ids exceeded a worker's memory](bug-row-groups-of-long-ids.md)
 - [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
+- [Behind a sentinel weight, all distances were in one bucket](bug-search-behind-sentinel.md)
+- [A second rebuild lost the first one's commits, and called itself lossless](bug-second-rebuild-misses-first-source.md)
 - [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
 - [A cancelled server-side export started again](bug-server-export-cancellation.md)
 - [Server-side exports shared a name, and passed to a new token](bug-server-export-name-and-owner.md)
 - [`redundancy full` held after a loss](bug-silent-node-counts-as-up.md)
+- [A voter acknowledged entries without its sync mark](bug-silent-sync-mark-failure.md)
+- [A submission whose body took over 60 s always expired](bug-slow-body-always-expires.md)
 - [Python downloaded pieces repeatedly on a slow link](bug-slow-link-duplicates-pieces.md)
 - [A damaged copy counted for hours](bug-slow-scrubber.md)
 - [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
 - [Leaving out a small node could put two copies in one zone](bug-small-node-zone.md)
 - [One small node failed jobs that the others could run](bug-small-node.md)
+- [A node's own option let an abandoned rebuild lead](bug-sole-voter-option.md)
+- [One node's failing spill file failed its job](bug-spill-fills-disk.md)
 - [A stage that was longer than the time between faults never ended](bug-stage-longer-than-faults.md)
 - [A poll of a healthy export got the error of a cancelled run](bug-stale-export-failure.md)
 - [A node kept an outdated list of nodes](bug-stale-node-list.md)
@@ -302,14 +340,19 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
 - [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
+- [The Java client kept the socket of a timed-out probe](bug-tls-probe-leaks-socket.md)
 - [An error about `client.json` printed the token](bug-token-in-config-error.md)
 - [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
 - [A power loss during a log write left the cluster without a leader](bug-torn-log-write.md)
 - [The word total in a change file caused an internal error](bug-total-in-change-file.md)
+- [A total without a visible label became an edge](bug-total-without-label.md)
 - [Two hung disks in one zone were never excluded](bug-two-hung-disks-in-one-zone.md)
+- [A moving vote gave one machine two](bug-two-votes-on-one-machine.md)
+- [Memory estimates ignored reverse weights](bug-two-way-rows-estimate.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
+- [A restarted node reported its own time as the leader's](bug-unprobed-node-clock.md)
 - [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
 - [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
