@@ -296,6 +296,15 @@ def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name, tmp_p
     assert read_column(client, snapshot, "weight") == [7, 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no marker column")
+def test_selected_edges_of_short_doubles_keep_their_arithmetic(client, snapshot_name):
+    base = client.load_snapshot(snapshot_name, create_frame([0.1, 0.1 + 0.2]), directed=True)
+    derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=[1])
+    edges = client.select_edges(derived).to_arrow()
+    reloaded = client.load_snapshot(snapshot_name + "-reloaded", edges, directed=True)
+    assert reloaded.weight_type == derived.weight_type
+
+
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])
 def test_export_of_short_doubles_keeps_their_arithmetic(client, snapshot_name, tmp_path, suffix):
     frame = pd.DataFrame({"u": [1, 2, 3], "v": [2, 3, 1], "km": [0.1, 0.2, 0.1 + 0.2]})

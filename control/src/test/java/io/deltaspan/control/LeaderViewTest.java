@@ -133,14 +133,16 @@ class LeaderViewTest {
     int leader = cluster.getLeaderIndex();
     ControlPlane control = cluster.getNode(leader).control().getControlPlane();
     String address = getAddress((leader + 1) % 3);
+    AtomicLong delayedCount = new AtomicLong();
     cluster.network.setDeliveryHook(
         (destination, method) -> {
           if (method.equals(PROBE) && destination.equals(address)) {
+            delayedCount.incrementAndGet();
             LockSupport.parkNanos(TestCluster.TIMEOUT.toNanos());
           }
         });
-    // Other responses keep a node up for three timeouts.
-    long deadlineNanos = System.nanoTime() + 5 * TIMINGS.probeTimeout().toNanos();
+    waitUntil("a probe is delayed", () -> delayedCount.get() > 0);
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
     waitUntil(
         "the probes have been late for many timeouts",
         () -> {

@@ -227,6 +227,20 @@ class ChangeSchemaTest {
   }
 
   @Test
+  void refusesAnUpdateThatIsPartitionedByDirection() throws IOException {
+    StoredSnapshot base =
+        new ChangeScript(directory).loadTable("u,v,cost,reverse_cost 1,2,5,6 2,3,7,8");
+    List<InputFile> files = new ArrayList<>();
+    for (String partition : List.of("direction=forward", "direction=backward")) {
+      Path part = Files.createDirectory(directory.resolve(partition)).resolve("a");
+      Files.writeString(part, "edge_id,cost\n" + files.size() + ",60\n");
+      files.add(new InputFile(partition + "/a", null).withChange(Change.UPDATE_WEIGHTS));
+    }
+    assertThatThrownBy(() -> base.deriveFiles(files, Map.of(), 1 << 30))
+        .hasMessageContaining("the partition key 'direction'");
+  }
+
+  @Test
   void takesNoProofOfADecimalPointFromAnotherFile() throws IOException {
     StoredSnapshot base =
         new ChangeScript(directory).loadTable("u|v|cost 1|2|1,5 2|3|1 --decimal_separator=,");

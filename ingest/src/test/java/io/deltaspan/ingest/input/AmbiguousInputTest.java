@@ -231,6 +231,9 @@ class AmbiguousInputTest extends LoadFixture {
     "car_oneway=no, car_oneway=no, true, true",
     "Type=Directed, Type=Undirected, false, true",
     "reverse=False, dir=exports, true, false",
+    "direction=B, direction=B, true, true",
+    "symmetric=true, symmetric=true, true, true",
+    "province=AB/province=M, province=BA, false, false",
     "toll=true, toll=false, true, false",
     "bucket=0, bucket=1, true, false"
   })
@@ -330,6 +333,7 @@ class AmbiguousInputTest extends LoadFixture {
         "All,All,10 ! true",
         "a,a,2 ! false",
         "All,All,2 ! true",
+        "ALL,ALL,0 ! false",
         "15,20,3 ! false",
         "15,21,10 ! false",
         "a,b,10 ! false"
@@ -408,6 +412,13 @@ class AmbiguousInputTest extends LoadFixture {
     assertThat(loadText("name,u,v,km/Total,6,9,12/a,1,2,5/b,2,3,4/c,3,4,3", null).error())
         .as("error of the load")
         .contains("the row is a total");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'#¡REF!', windows-1252", "'#VÆRDI!', windows-1252", "'#Н/Д', windows-1251"})
+  void skipsNoSpreadsheetErrorInACodePage(String marker, Charset charset) {
+    byte[] content = ("u;v;km\n1;2;5\n" + marker + ";3;6\n").getBytes(charset);
+    assertThat(load(upload("a", content)).error()).contains("line 3: ");
   }
 
   @Test

@@ -116,7 +116,7 @@ public record IdList(List<String> ids, @Nullable String note) {
             .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
             .boxed()
             .toList();
-    refusePartitionedIds(path, header, idColumn);
+    refusePartitionedIds(path, header, idColumn, hasTextIds);
     if (idColumn != null && header.size() == 1) {
       requireName(header.getFirst(), idColumn);
     }
@@ -152,11 +152,21 @@ public record IdList(List<String> ids, @Nullable String note) {
 
   /** Throws if the ids are in the directories of {@code path}, and not in {@code header}. */
   private static void refusePartitionedIds(
-      Path path, List<String> header, @Nullable String idColumn) {
-    for (String key : new PartitionColumns(List.of(path.toString())).getKeys()) {
-      if (isIdName(key, idColumn)
-          && !header.isEmpty()
-          && header.stream().noneMatch(name -> isIdName(name, idColumn))) {
+      Path path, List<String> header, @Nullable String idColumn, BooleanSupplier hasTextIds) {
+    for (var entry : new PartitionColumns(List.of(path.toString())).getValuesByKey().entrySet()) {
+      String key = entry.getKey();
+      boolean isNumeric = entry.getValue().stream().allMatch(NumberParser::isNumeric);
+      boolean outranksColumns =
+          idColumn != null
+              ? !ColumnNames.findColumns(List.of(key), idColumn).isEmpty()
+                  && ColumnNames.findColumns(header, idColumn).isEmpty()
+              : ColumnNames.matchesName(ColumnNames.VERTEX, key)
+                  ? findIdColumns(header, ColumnNames.VERTEX).isEmpty()
+                      && (isNumeric || hasTextIds.getAsBoolean())
+                  : isNumeric
+                      && isIdName(key, null)
+                      && header.stream().noneMatch(name -> isIdName(name, null));
+      if (outranksColumns) {
         throw new InvalidRowException(
             "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column"
                 .formatted(InvalidRowException.quoteText(key)));

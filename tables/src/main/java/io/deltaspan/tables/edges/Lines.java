@@ -36,7 +36,8 @@ public final class Lines {
   static boolean startsWithId(String text) {
     Matcher word = FIRST_WORD.matcher(text);
     return word.find()
-        && (NumberParser.isNumeric(word.group()) || NullMarkers.mayBeMissing(word.group()));
+        && (NumberParser.isNumeric(word.group())
+            || (!word.group().matches("\\W+") && NullMarkers.mayBeMissing(word.group())));
   }
 
   static String stripCommentPrefix(String text) {

@@ -10,9 +10,10 @@ final class NullMarkers {
       Pattern.compile(
           "NaT|(?i)n/?a|<na>|nan|null|[(<\\[]null[)>\\]]|none|nil|undefined|\\\\{1,2}N");
 
-  /** Errors such as #REF!, and #N/A in the languages of Excel. */
+  /** Errors such as #REF!, and #N/A in the languages of Excel, whose code pages are not UTF-8. */
   static final String SPREADSHEET_ERROR =
-      "#(N/A|(N/[DB]|NV|I/T|Н/Д|Δ/Υ|YOK|HIÁNYZIK)(?![\\p{L}\\p{N}_])|[¡¿]?[\\p{Lu}/0]+[!?])";
+      "#(N/A|(N/[DB]|NV|I/T|[НΔ\ufffd]/[ДΥ\ufffd]|YOK|HI.NYZIK|NEN._K_DISPOZICI)(?![\\p{L}\\p{N}_])"
+          + "|[¡¿]?[\\p{Lu}\ufffd/0]+[!?])";
 
   /** Placeholders, SAS's missing value, and the errors of spreadsheets. */
   private static final Pattern PLACEHOLDER = Pattern.compile("[-?.]|--|" + SPREADSHEET_ERROR);

@@ -19,7 +19,11 @@ public final class PartitionColumns {
 
   /** Keys whose values 0 and 1 number the parts. */
   private static final Pattern BUCKET =
-      Pattern.compile(".|.*(bucket|shard|chunk|split|fold|batch|file|hash|tile|block|cell|bin).*");
+      Pattern.compile(
+          ".|.*(bucket|shard|chunk|split|fold|batch|file|hash|tile|block|cell|bin|worker|task|thread|district|area).*");
+
+  /** A longer word without a meaning, as in dir=exports, is no code of a direction. */
+  private static final int MAX_CODE_LENGTH = 3;
 
   private final Map<String, Set<String>> valuesByKey = new TreeMap<>();
 
@@ -33,8 +37,8 @@ public final class PartitionColumns {
                     .add(decodeEscapes(match.group(2))));
   }
 
-  Set<String> getKeys() {
-    return valuesByKey.keySet();
+  Map<String, Set<String>> getValuesByKey() {
+    return valuesByKey;
   }
 
   /** Throws if a key would change the arcs of a file with {@code layout}, were it a column. */
@@ -42,7 +46,9 @@ public final class PartitionColumns {
     valuesByKey.forEach(
         (key, values) -> {
           ColumnRole role = findRole(key, List.copyOf(values), layout, columns, directed);
-          if (columns.listUniformRoles().contains(role)
+          // A change by edge id has no direction, but must not join the rows of several.
+          if ((columns.listUniformRoles().contains(role)
+                  || (role == DIRECTION && values.size() > 1))
               && !layout.hasColumn(role)
               && !columns.getOption().isAssigned(role)
               && ColumnNames.findColumns(layout.header(), key).isEmpty()) {
@@ -65,28 +71,32 @@ public final class PartitionColumns {
     }
     DirectionReader reader = new DirectionReader(key);
     List<Optional<Direction>> meanings = values.stream().map(reader::findMeaning).toList();
-    boolean isRedundant =
-        meanings.stream()
-                .allMatch(Optional.of(directed ? Direction.FORWARD : Direction.BOTH)::equals)
-            || (ColumnNames.matchesName(ColumnNames.BEARING, key)
-                && meanings.stream().allMatch(Optional::isEmpty)
-                && (values.size() == 1
-                    || values.stream()
-                        .allMatch(
-                            value ->
-                                ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value))));
-    boolean mayBeFlag =
-        directed
-            && values.size() > 1
-            && !ColumnNames.matchesName(BUCKET, key)
-            && UnknownColumns.mayBeDirections(key, values);
+    // Under a name such as symmetric, the meaning of true is unknown.
+    boolean agreesWithLoad =
+        role == DIRECTION
+            && meanings.stream()
+                .allMatch(Optional.of(directed ? Direction.FORWARD : Direction.BOTH)::equals);
+    boolean isUnrelated =
+        ColumnNames.matchesName(ColumnNames.BEARING, key)
+            && (values.stream()
+                    .allMatch(
+                        value -> ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, value))
+                || (values.size() == 1
+                    && meanings.getFirst().isEmpty()
+                    && values.getFirst().length() > MAX_CODE_LENGTH));
+    boolean hasDirectionValues =
+        DirectionReader.areMixedDirections(values)
+            ? meanings.stream().allMatch(Optional::isPresent)
+            : directed
+                && values.size() > 1
+                && !ColumnNames.matchesName(BUCKET, key)
+                && UnknownColumns.mayBeDirections(key, values);
     boolean mayBeDirection =
         role == DIRECTION
             || (!layout.hasColumn(REVERSE_WEIGHT)
-                && (mayBeFlag
-                    || DirectionReader.areMixedDirections(values)
+                && (hasDirectionValues
                     || ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, key)));
-    return mayBeDirection && !isRedundant ? DIRECTION : ColumnRole.IGNORED;
+    return mayBeDirection && !agreesWithLoad && !isUnrelated ? DIRECTION : ColumnRole.IGNORED;
   }
 
   private static String decodeEscapes(String text) {

@@ -171,7 +171,7 @@ final class TextTable implements Table {
             .toList();
     return ids.size() > 2
         && (ids.stream().mapToLong(Long::longValue).sum() == 2 * ids.getLast()
-            || ids.getLast() == ids.size() - 1);
+            || (ids.getLast() == ids.size() - 1 && ids.getFirst() != 0));
   }
 
   /** Returns whether {@code comment} is a row if a first field such as #12 is only a label. */

@@ -109,7 +109,8 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     return isTextLoop(endpoints)
         && endpoints
             .formatId(endpoints.getColumn(ColumnRole.SOURCE).getLong(row))
-            .equalsIgnoreCase("all");
+            .equalsIgnoreCase("all")
+        && readWeights()[row] > 0;
   }
 
   /** Of Parquet, only the columns with a role are read. */

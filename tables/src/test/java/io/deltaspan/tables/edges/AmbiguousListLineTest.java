@@ -110,12 +110,28 @@ class AmbiguousListLineTest {
     assertThat(readIds("trucks\n5\n", "stop|trucks", false)).containsExactly("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",trucks\n0,5\n", "trucks\n5\n", "depot\n5\n"})
+  void refusesAListThatIsPartitionedByItsIds(String text) throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve("vertex=17")).resolve("a"), text);
+    for (String idColumn : new String[] {null, "vertex"}) {
+      assertThatThrownBy(() -> IdList.readFile(directory, idColumn, () -> false))
+          .hasMessageFindingMatch("(the partition key|there is no column) 'vertex'");
+    }
+  }
+
   @Test
-  void refusesAListThatIsPartitionedByItsIds() throws IOException {
-    Files.writeString(
-        Files.createDirectory(directory.resolve("vertex=17")).resolve("a"), ",trucks\n0,5\n");
-    assertThatThrownBy(() -> IdList.readFile(directory, null, () -> false))
-        .hasMessageContaining("the partition key 'vertex'");
+  void readsAListThatIsPartitionedByNames() throws IOException {
+    Path part = Files.createDirectory(directory.resolve("depot=Leeds")).resolve("a");
+    Files.writeString(part, ",osmid\n0,5\n");
+    assertThat(IdList.readFile(directory, null, () -> false).ids()).containsExactly("5");
+  }
+
+  @Test
+  void refusesATotalThatCountsTheRowsUnlessTheyStartAtZero() throws IOException {
+    assertThatThrownBy(() -> readIds("name,node\na,7\nb,9\nTotal,2\n", null, false))
+        .hasMessageContaining("the row is a total");
+    assertThat(readIds("node,brand\n0,a\n1,b\n2,Total\n", null, false)).hasSize(3);
   }
 
   @Test
