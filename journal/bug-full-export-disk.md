@@ -6,7 +6,7 @@
 
 **Cause.** Every failed write had that code, and the failure of a run waited for the next request.
 
-**Fix.** The code is `INSUFFICIENT_CAPACITY`, and a request with `"start": true` replaces such a run.
+**Fix.** The code is `INSUFFICIENT_CAPACITY`, and a request with `"start": true` replaces such a run [once](bug-export-start-hides-full-disk.md).
 
 **Test.** `ExportDirectoryTest.reportsAFullDiskAsInsufficientCapacity` covers the code only.
 

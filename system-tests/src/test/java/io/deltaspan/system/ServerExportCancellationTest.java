@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-/** The name, the owner and the cancellation of an unfinished server-side export. */
+/** The name, the owner, the failure and the cancellation of an unfinished server-side export. */
 class ServerExportCancellationTest {
   private final TestCluster cluster = TestCluster.getShared();
   private final String name = TestCluster.createName() + "-export";
@@ -61,15 +63,74 @@ class ServerExportCancellationTest {
     String address = cluster.getClientConfig().addresses().getLast();
     Map<String, Object> poll = Map.of("name", name, "start", false);
     pollExport(address, poll, 0);
+    waitUntilInterrupted();
+    cluster.run("server-export", "cancel", name).requireSuccess();
+    createInterruptedExport(2, "");
+    assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
+  }
+
+  @Test
+  void newRequestIgnoresFailedSizeCheckOfEarlierRun() throws Exception {
+    Path staging = createInterruptedExport(1, "");
+    // An intact part that exceeds both the estimate and max_size_bytes stops the run.
+    byte[] part = new byte[2 << 20];
+    CRC32C checksum = new CRC32C();
+    checksum.update(part);
+    Files.write(staging.resolve("part-0000000.csv"), part);
+    Files.createFile(
+        staging.resolve(".part-0000000.csv.%08x.checksum".formatted(checksum.getValue())));
+    String address = cluster.getClientConfig().addresses().getLast();
+    createUnreportedFailure(address, Map.of("name", name, "max_size_bytes", 1 << 20));
+    assertThat(pollExport(address, Map.of("name", name, "start", true)).toString())
+        .contains("\"state\":\"complete\"");
+  }
+
+  @Test
+  void pollsWithStartReportDiskWithoutInodes(@TempDir Path directory) throws Exception {
+    TmpfsDisks.requireNamespaces();
+    Path staging = createInterruptedExport(1, "");
+    Path mountPoint = Files.createDirectory(directory.resolve("node-0"));
+    try (MountNamespace namespace = new MountNamespace(directory, true)) {
+      // The root directory and _origin.json take both inodes.
+      namespace.runForEachNode("mount -t tmpfs -o nr_inodes=2 tmpfs \"$node\"");
+      Path disk = namespace.resolvePath(mountPoint);
+      Files.copy(staging.resolve("_origin.json"), disk.resolve("_origin.json"));
+      Files.move(staging, staging.resolveSibling(name + "-original"));
+      Files.createSymbolicLink(staging, disk);
+      try {
+        String address = cluster.getClientConfig().addresses().getLast();
+        Map<String, Object> poll = Map.of("name", name, "start", true);
+        createUnreportedFailure(address, poll);
+        JsonNode response = pollExport(address, poll, 0);
+        if (response.has("state")) {
+          waitUntilInterrupted();
+          response = pollExport(address, poll, 0);
+        }
+        assertThat(response.toString()).contains("INSUFFICIENT_CAPACITY", "No space left");
+      } finally {
+        Files.delete(staging);
+      }
+    }
+  }
+
+  /** Repeats {@code request} if its run fails before the response, which reports the failure. */
+  private void createUnreportedFailure(String address, Map<String, Object> request)
+      throws Exception {
+    JsonNode response = pollExport(address, request, 0);
+    for (int attempt = 0; attempt < 100 && !response.has("state"); attempt++) {
+      response = pollExport(address, request, 0);
+    }
+    assertThat(response.toString()).contains("\"state\":\"running\"");
+    waitUntilInterrupted();
+  }
+
+  private void waitUntilInterrupted() {
     TestCluster.waitUntil(
         "the run has failed",
         () ->
             listExports()
                 .anyMatch(
                     export -> export.name().equals(name) && export.state().equals("interrupted")));
-    cluster.run("server-export", "cancel", name).requireSuccess();
-    createInterruptedExport(2, "");
-    assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
   }
 
   @Test

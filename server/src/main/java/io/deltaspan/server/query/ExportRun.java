@@ -64,6 +64,7 @@ final class ExportRun {
   private final List<ExportDirectory.Part> parts = Collections.synchronizedList(new ArrayList<>());
   private final AtomicLong sizeBytes = new AtomicLong();
   private volatile ExportDirectory.@Nullable Origin origin;
+  private volatile boolean isRetry;
 
   ExportRun(
       ResultCatalog.Result result,
@@ -103,6 +104,28 @@ final class ExportRun {
    */
   boolean isSuperseded() throws IOException {
     return directory.findOrigin().filter(staged -> !staged.equals(origin)).isPresent();
+  }
+
+  /** Synchronized, so that {@link #isRetryable} sees every failure that the listing has shown. */
+  synchronized void recordFailure(Throwable failure) {
+    directory.markInterrupted();
+    completion.completeExceptionally(failure);
+  }
+
+  /**
+   * Returns whether the run has failed for lack of capacity, which may be available by now. A retry
+   * is never retryable, so that polls report a failure that persists.
+   */
+  synchronized boolean isRetryable() {
+    return !isRetry
+        && completion.isCompletedExceptionally()
+        && DeltaspanException.from(completion.exceptionNow()).getCode()
+            == ErrorCode.INSUFFICIENT_CAPACITY;
+  }
+
+  /** Records that this run replaces one whose failure no request has reported. */
+  void markAsRetry() {
+    isRetry = true;
   }
 
   int countParts() {

@@ -251,15 +251,16 @@ public final class ServerExports {
       Optional<ExportDirectory.Manifest> manifest = directory.findManifest();
       List<String> notes = List.of();
       if (manifest.isEmpty()) {
-        if (earlier != null
-            && (!isStaged
-                || earlier.isSuperseded()
-                // A new run checks the free space again.
-                || (Boolean.TRUE.equals(request.start())
-                    && earlier.completion.state() == Future.State.FAILED
-                    && isDiskFull(earlier.completion.exceptionNow()))
-                || earlier.completion.state() == Future.State.SUCCESS)) {
-          runs.remove(directory, earlier);
+        boolean isRetry = false;
+        if (earlier != null) {
+          if (!isStaged
+              || earlier.isSuperseded()
+              || earlier.completion.state() == Future.State.SUCCESS) {
+            runs.remove(directory, earlier);
+          } else if (Boolean.TRUE.equals(request.start()) && earlier.isRetryable()) {
+            runs.remove(directory, earlier);
+            isRetry = true;
+          }
         }
         if (!isStaged && !mayStart(request, requester, directory)) {
           throw describeCancellation(directory.name());
@@ -269,6 +270,9 @@ public final class ServerExports {
                 runs,
                 directory,
                 () -> startRun(result, export, directory, requester, isStaged, maxSizeBytes));
+        if (isRetry) {
+          run.markAsRetry();
+        }
         notes = run.describeProgress().notes();
         if (!awaitRun(directory, run, timeout)) {
           return run.describeProgress();
@@ -380,8 +384,7 @@ public final class ServerExports {
       run.completion.complete(null);
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       LOG.warn("the export to {} ended: {}", directory.getPath(), failure.toString());
-      directory.markInterrupted();
-      run.completion.completeExceptionally(
+      run.recordFailure(
           failure instanceof IOException cause ? describeFailure(directory, cause) : failure);
     }
     CompletableFuture.delayedExecutor(FAILURE_RETENTION.toMillis(), TimeUnit.MILLISECONDS)
@@ -442,8 +445,9 @@ public final class ServerExports {
         failure);
   }
 
-  /** The JDK has no type for ENOSPC, and the failure may be that of another node. */
-  private static boolean isDiskFull(Throwable failure) {
-    return failure.toString().contains("No space left on device");
+  /** The JDK has no type for ENOSPC or EDQUOT, whose message depends on the C library. */
+  private static boolean isDiskFull(IOException failure) {
+    String message = failure.toString().toLowerCase(Locale.ROOT);
+    return message.contains("no space left on device") || message.contains("quota exceeded");
   }
 }

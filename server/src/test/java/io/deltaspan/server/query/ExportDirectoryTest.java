@@ -194,12 +194,13 @@ class ExportDirectoryTest {
     };
   }
 
-  @Test
-  void reportsAFullDiskAsInsufficientCapacity() {
+  @ParameterizedTest
+  @ValueSource(strings = {"No space left on device", "Disk quota exceeded", "Quota exceeded"})
+  void reportsAFullDiskAsInsufficientCapacity(String message) {
     DeltaspanException failure =
         ServerExports.describeFailure(
             new ExportDirectory(Path.of("exports"), "monday", UUID.randomUUID().toString()),
-            new IOException("No space left on device"));
+            new IOException(message));
     assertThat(failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
   }
 }
