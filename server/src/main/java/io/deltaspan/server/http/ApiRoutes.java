@@ -35,6 +35,7 @@ import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
 import io.deltaspan.server.job.ReindexRequest;
 import io.deltaspan.server.query.DecodedJobCache;
+import io.deltaspan.server.query.ResultCatalog;
 import io.deltaspan.server.upload.UploadService;
 import java.io.IOException;
 import java.time.Duration;
@@ -212,18 +213,24 @@ public record ApiRoutes(
                 .serveAction(
                     request ->
                         mutations.runAction(request, bound -> deleteSnapshot(bound, request))));
-    return Stream.concat(routes.stream(), results.listRoutes().stream())
-        .map(
-            route ->
-                route.template().startsWith("/v1/jobs/{job_id}") ? pinJob(route, cache) : route)
+    return Stream.concat(
+            routes.stream().map(route -> pinJob(route, cache, Job.class)),
+            results.listRoutes().stream()
+                .map(route -> pinJob(route, cache, ResultCatalog.Result.class)))
         .toList();
   }
 
-  /** Returns a route that pins the job in its path until the response is sent. */
-  private static Route pinJob(Route route, DecodedJobCache cache) {
+  /**
+   * If the path has a job, the returned route pins its value of {@code type} until the response is
+   * sent.
+   */
+  private static Route pinJob(Route route, DecodedJobCache cache, Class<?> type) {
+    if (!route.template().startsWith("/v1/jobs/{job_id}")) {
+      return route;
+    }
     return route.withHandler(
         (request, body) -> {
-          request.holdPin(cache.pinJobInTurn(request.getPathParameter()));
+          request.holdPin(cache.pinJobInTurn(request.getPathParameter(), type));
           return route.handler().handleRequest(request, body);
         });
   }

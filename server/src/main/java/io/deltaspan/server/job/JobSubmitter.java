@@ -181,7 +181,7 @@ public record JobSubmitter(
         request,
         submission -> {
           String jobId = requireField("job_id", request.jobId());
-          try (var _ = results.getCache().pinJobInTurn(jobId)) {
+          try (var _ = results.getCache().pinJobInTurn(jobId, ResultCatalog.Result.class)) {
             return prepareVerify(submission, request, results.openResult(jobId));
           }
         });

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of a node's decoded jobs, whose source lists take up to megabytes each. Readers
- * share a value, and pin its job for as long as they use it. A large value is decoded only if it
- * fits beside those of the other pinned jobs, or if they have no large one. Thread-safe.
+ * share a value, and pin it for as long as they use it. A large value is decoded only if it fits
+ * beside the pinned ones, or if no other job has a large pinned one. Thread-safe.
+ *
+ * <p>A reader pins only the type of value that it reads, so it holds no memory while it waits for
+ * memory. Otherwise the readers of different jobs could deadlock.
  */
 public final class DecodedJobCache {
   /** Reads and decodes a value. It is called again after a wait for memory. */
@@ -31,14 +34,21 @@ public final class DecodedJobCache {
     T loadValue(LongConsumer reserveBytes);
   }
 
-  /** Keeps the values of a job counted until it is closed. */
+  /** Keeps a job's value of one type counted until it is closed. */
   public interface Pin extends AutoCloseable {
     @Override
     void close();
   }
 
-  /** {@code variant} distinguishes the values of one job and type. */
-  public record Key<T>(String jobId, Class<T> type, List<?> variant) {}
+  /** A value replaces that of the same job and type with another {@code variant}. */
+  public record Key<T>(String jobId, Class<T> type, List<?> variant) {
+    private Slot toSlot() {
+      return new Slot(jobId, type);
+    }
+  }
+
+  /** The unit of pins and reservations. */
+  private record Slot(String jobId, Class<?> type) {}
 
   /** How long a client's request waits for the readers of other jobs. */
   public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -66,9 +76,9 @@ public final class DecodedJobCache {
   private final Signal changes = new Signal();
 
   // Guarded by this.
-  private final Map<Key<?>, Long> reservedBytes = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<Key<?>, Long> deferredBytes = new HashMap<>();
-  private final Map<String, Integer> pinCounts = new HashMap<>();
+  private final Map<Slot, Long> reservedBytes = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Slot, Long> deferredBytes = new HashMap<>();
+  private final Map<Slot, Integer> pinCounts = new HashMap<>();
   private final Deque<String> waitingJobIds = new ArrayDeque<>();
 
   /** {@code memoryBytes} is the node's budget. */
@@ -87,20 +97,17 @@ public final class DecodedJobCache {
   }
 
   /**
-   * Pins the job of a new request. It first yields to a reader that waits for this job's memory,
-   * which overlapping requests would otherwise never release.
+   * Pins the job's value of {@code type} for a new request. It first yields to a reader that waits
+   * for that value's memory, which overlapping requests would otherwise never release.
    */
-  public Pin pinJobInTurn(String jobId) {
-    var _ = changes.waitUntil(() -> !blocksOtherJob(jobId), YIELD_TIMEOUT);
-    return pinJob(jobId);
+  public Pin pinJobInTurn(String jobId, Class<?> type) {
+    Slot slot = new Slot(jobId, type);
+    var _ = changes.waitUntil(() -> !blocksOtherJob(slot), YIELD_TIMEOUT);
+    return pinJob(jobId, type);
   }
 
-  private synchronized boolean blocksOtherJob(String jobId) {
-    return !isNext(jobId)
-        && reservedBytes.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getKey().jobId().equals(jobId) && entry.getValue() >= MIN_LARGE_BYTES);
+  private synchronized boolean blocksOtherJob(Slot slot) {
+    return !isNext(slot.jobId()) && reservedBytes.getOrDefault(slot, 0L) >= MIN_LARGE_BYTES;
   }
 
   private boolean isNext(String jobId) {
@@ -108,22 +115,23 @@ public final class DecodedJobCache {
   }
 
   /** Does not block. */
-  synchronized Pin pinJob(String jobId) {
-    Pin pin = () -> unpinJob(jobId);
-    pinCounts.merge(jobId, 1, Integer::sum);
+  synchronized Pin pinJob(String jobId, Class<?> type) {
+    Slot slot = new Slot(jobId, type);
+    Pin pin = () -> unpinJob(slot);
+    pinCounts.merge(slot, 1, Integer::sum);
     return pin;
   }
 
-  private synchronized void unpinJob(String jobId) {
-    if (pinCounts.computeIfPresent(jobId, (_, count) -> count == 1 ? null : count - 1) == null) {
-      deferredBytes.keySet().removeIf(key -> key.jobId().equals(jobId));
+  private synchronized void unpinJob(Slot slot) {
+    if (pinCounts.computeIfPresent(slot, (_, count) -> count == 1 ? null : count - 1) == null) {
+      deferredBytes.remove(slot);
       changes.notifyChange();
     }
   }
 
   /** Returns the cached or loaded value; fails with {@code BUSY} without memory for it in time. */
   public <T> T getOrLoad(Key<T> key, Duration timeout, Loader<T> loader) {
-    try (Pin _ = pinJob(key.jobId())) {
+    try (Pin _ = pinJob(key.jobId(), key.type())) {
       while (true) {
         awaitDeferredBytes(key, timeout);
         try {
@@ -139,11 +147,12 @@ public final class DecodedJobCache {
     if (!reserveDeferredBytes(key)) {
       throw new LoadDeferredException();
     }
+    values.keySet().removeIf(other -> !other.equals(key) && other.toSlot().equals(key.toSlot()));
     return loader.loadValue(sizeBytes -> reserveOrDefer(key, sizeBytes));
   }
 
   private synchronized void reserveOrDefer(Key<?> key, long sizeBytes) {
-    deferredBytes.put(key, sizeBytes);
+    deferredBytes.put(key.toSlot(), sizeBytes);
     if (!reserveDeferredBytes(key) || values.containsKey(key)) {
       throw new LoadDeferredException();
     }
@@ -173,24 +182,24 @@ public final class DecodedJobCache {
   /** Returns false if the value's size is known and there is no memory for it. */
   private synchronized boolean reserveDeferredBytes(Key<?> key) {
     // The lookup also marks the value as recently used.
-    boolean isReserved = reservedBytes.get(key) != null;
-    Long sizeBytes = deferredBytes.get(key);
+    boolean isReserved = reservedBytes.get(key.toSlot()) != null;
+    Long sizeBytes = deferredBytes.get(key.toSlot());
     if (sizeBytes != null && !isReserved) {
       if (sizeBytes >= MIN_LARGE_BYTES && !hasRoom(key.jobId(), sizeBytes)) {
         return false;
       }
-      reservedBytes.put(key, sizeBytes);
+      reservedBytes.put(key.toSlot(), sizeBytes);
       evictValues();
     }
-    deferredBytes.remove(key);
+    deferredBytes.remove(key.toSlot());
     return true;
   }
 
   private boolean hasRoom(String jobId, long sizeBytes) {
     long pinnedBytes = 0;
     boolean hasOtherJob = false;
-    for (Map.Entry<Key<?>, Long> entry : reservedBytes.entrySet()) {
-      if (entry.getValue() >= MIN_LARGE_BYTES && pinCounts.containsKey(entry.getKey().jobId())) {
+    for (Map.Entry<Slot, Long> entry : reservedBytes.entrySet()) {
+      if (entry.getValue() >= MIN_LARGE_BYTES && pinCounts.containsKey(entry.getKey())) {
         pinnedBytes += entry.getValue();
         hasOtherJob |= !entry.getKey().jobId().equals(jobId);
       }
@@ -198,16 +207,16 @@ public final class DecodedJobCache {
     return isNext(jobId) && (!hasOtherJob || pinnedBytes + sizeBytes <= capacityBytes);
   }
 
-  /** Evicts the least recently used values of unpinned jobs, until the others fit. */
+  /** Evicts the least recently used unpinned values, until the others fit. */
   private void evictValues() {
     long totalBytes = reservedBytes.values().stream().mapToLong(Long::longValue).sum();
     for (var entries = reservedBytes.entrySet().iterator();
         entries.hasNext()
             && (totalBytes > capacityBytes || reservedBytes.size() > MAX_VALUE_COUNT); ) {
-      Map.Entry<Key<?>, Long> entry = entries.next();
-      if (!pinCounts.containsKey(entry.getKey().jobId())) {
+      Map.Entry<Slot, Long> entry = entries.next();
+      if (!pinCounts.containsKey(entry.getKey())) {
         totalBytes -= entry.getValue();
-        values.remove(entry.getKey());
+        values.keySet().removeIf(key -> key.toSlot().equals(entry.getKey()));
         entries.remove();
       }
     }

@@ -236,7 +236,7 @@ public final class ResultCatalog {
    */
   <T> CompletableFuture<T> startRead(
       Reference reference, Function<Result, CompletableFuture<T>> reader) {
-    DecodedJobCache.Pin pin = cache.pinJob(reference.jobId());
+    DecodedJobCache.Pin pin = cache.pinJob(reference.jobId(), Result.class);
     try {
       CompletableFuture<T> read = reader.apply(loadResult(reference));
       var _ = read.whenComplete((_, _) -> pin.close());

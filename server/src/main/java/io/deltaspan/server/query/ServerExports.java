@@ -376,7 +376,7 @@ public final class ServerExports {
   }
 
   private void executeRun(String jobId, ExportDirectory directory, ExportRun run) {
-    try (var _ = results.getCache().pinJob(jobId)) {
+    try (var _ = results.getCache().pinJob(jobId, ResultCatalog.Result.class)) {
       // Two parts per thread, so that a node encodes one while it syncs another.
       int windowSize = 2 * knownNodes.get().stream().mapToInt(NodeRecord::threadCount).sum();
       ScatterGather.Read read = holders.startRead(ScatterGather.Workload.BULK);

@@ -30,7 +30,7 @@ class DecodedJobCacheTest {
 
   @Test
   void refusesOnlyAnotherLargeJobWhileOneIsPinned() {
-    try (var _ = cache.pinJob("first")) {
+    try (var _ = cache.pinJob("first", String.class)) {
       loadJob("first", LARGE_BYTES, Duration.ZERO);
       assertThatThrownBy(() -> loadJob("second", LARGE_BYTES, Duration.ZERO))
           .hasMessageContaining("retry later");
@@ -40,10 +40,41 @@ class DecodedJobCacheTest {
     assertThat(decodedIds).containsExactly("first", "small");
   }
 
+  /** Each job has a cached value of another type, and those fill the capacity. */
+  @Test
+  void evictsTheValuesThatTheReadersOfAJobDoNotUse() {
+    long sizeBytes = 5 << 20;
+    List<String> jobIds = List.of("first", "second", "third");
+    for (String jobId : jobIds) {
+      cache.getOrLoad(
+          new DecodedJobCache.Key<>(jobId, Integer.class, List.of()),
+          Duration.ZERO,
+          reserveBytes -> {
+            reserveBytes.accept(sizeBytes);
+            return 0;
+          });
+    }
+    try (var _ = cache.pinJob("first", String.class);
+        var _ = cache.pinJob("second", String.class);
+        var _ = cache.pinJob("third", String.class)) {
+      jobIds.forEach(jobId -> loadJob(jobId, sizeBytes, Duration.ZERO));
+    }
+    assertThat(decodedIds).isEqualTo(jobIds);
+  }
+
+  @Test
+  void replacesAnotherVariantOfAValue() {
+    var oldKey = new DecodedJobCache.Key<>("job", String.class, List.of("old"));
+    var newKey = new DecodedJobCache.Key<>("job", String.class, List.of("new"));
+    cache.getOrLoad(oldKey, Duration.ZERO, _ -> "old");
+    assertThat(cache.getOrLoad(newKey, Duration.ZERO, _ -> "new")).isEqualTo("new");
+    assertThat(cache.findValue(oldKey)).isNull();
+  }
+
   @Test
   void evictsAJobForAWaitingReaderOnceItIsUnpinned() {
     CompletableFuture<String> waiting;
-    try (var _ = cache.pinJob("first")) {
+    try (var _ = cache.pinJob("first", String.class)) {
       loadJob("first", LARGE_BYTES, Duration.ZERO);
       waiting =
           CompletableFuture.supplyAsync(
