@@ -11,4 +11,4 @@ The three jobs now need 135, 130 and 224 MiB, and complete there without an `Out
 
 **Test.** `FootprintTest.countsBothArcsOfATwoWayRow`.
 
-**Cost.** The memory per worker doubles for such snapshots, also if most rows are one-way. A load in little memory makes up to twice as many cells.
+**Cost.** The memory per worker doubles for such snapshots, unless [that does not fit and rows are one-way](bug-reindex-refused-in-same-memory.md). A load in little memory makes up to twice as many cells.

@@ -90,6 +90,18 @@ public record Cell(
     return rows.arcCodes == null ? rows : rows.expandRows(rows.arcCodes);
   }
 
+  /** Returns the number of edges that {@link #decodeArcs} makes of these rows. */
+  public int countDecodedEdges() {
+    if (arcCodes == null) {
+      return getEdgeCount();
+    }
+    int edgeCount = 0;
+    for (int arc = 0; arc < 2 * arcCodes.length; arc++) {
+      edgeCount += getArcWeight(arcCodes, arc) == EdgeBatch.NO_ARC ? 0 : 1;
+    }
+    return edgeCount;
+  }
+
   public static CellLayout decodeLayout(byte[] content) {
     return CellSections.open(content).layout();
   }

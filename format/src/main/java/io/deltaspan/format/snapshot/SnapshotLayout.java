@@ -110,6 +110,27 @@ public record SnapshotLayout(
         true);
   }
 
+  /**
+   * Returns a layout for memory estimates, whose {@link #countDecodedEdges} are {@code edgeCounts}.
+   */
+  public SnapshotLayout withDecodedEdgeCounts(int[] edgeCounts) {
+    return new SnapshotLayout(
+        directed,
+        weightFormat,
+        vertexCount,
+        edgeCount,
+        hubCount,
+        boundaryVertexCount,
+        cutEdgeCount,
+        directoryShardCount,
+        cellVertexCounts,
+        edgeCounts,
+        directoryOverlayPart,
+        wideCells,
+        maxWeightLength,
+        false);
+  }
+
   /** Bounds the edges that {@link Cell#decodeArcs} returns for the cell. */
   public long countDecodedEdges(int cellIndex) {
     return (twoWayRows ? 2L : 1L) * cellEdgeCounts[cellIndex];

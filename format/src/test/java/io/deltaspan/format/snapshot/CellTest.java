@@ -32,6 +32,7 @@ class CellTest {
 
     assertThat(Cell.decodeRows(content).weights()).containsExactly(0, 1, 2, 3, 4);
     assertThat(Cell.decodeOwnedIds(content)).containsExactly(Long.MIN_VALUE, Long.MAX_VALUE);
+    assertThat(Cell.decodeRows(content).countDecodedEdges()).isEqualTo(8);
     Cell arcs = Cell.decodeArcs(content);
     assertThat(arcs.weights()).containsExactly(0, 1, 2, 3, 3, 4, 4, largest);
     assertThat(arcs.edgeIds()).containsExactly(10, 15, 12, 13, 13, 14, 15, 10);

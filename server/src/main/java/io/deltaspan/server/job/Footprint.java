@@ -18,7 +18,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * A job's estimated minimum memory over all nodes, and the size of one replica of its output. The
@@ -88,8 +90,35 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
         IndexBuilder.isWorthBuilding(layout)
             ? CellContractionTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())
             : 0;
-    long workerBytes = cellBytes + Math.min(cellBytes / 4, MAX_CONTRACTION_MARGIN_BYTES);
+    // The estimate for further words includes the margin, since only the weights grow with them.
+    long oneWordBytes = cellBytes / countWords(layout);
+    long workerBytes =
+        Math.max(
+            cellBytes, oneWordBytes + Math.min(oneWordBytes / 4, MAX_CONTRACTION_MARGIN_BYTES));
     return new Footprint(total.memoryBytes, workerBytes, total.diskBytes);
+  }
+
+  /**
+   * Applies {@code estimator} to {@code layout}. If two edges per row might not fit {@code nodes},
+   * it counts each cell's edges from {@code survey} instead, since most rows may be one-way.
+   */
+  static Footprint estimateWithSurvey(
+      SnapshotLayout layout,
+      List<NodeRecord> nodes,
+      Supplier<int[]> survey,
+      Function<SnapshotLayout, Footprint> estimator) {
+    Footprint bound = estimator.apply(layout);
+    LongSummaryStatistics budgets = streamBudgets(nodes).summaryStatistics();
+    boolean fits = bound.memoryBytes <= (budgets.getMin() - bound.workerBytes) * budgets.getCount();
+    return fits || !layout.twoWayRows()
+        ? bound
+        : estimator.apply(layout.withDecodedEdgeCounts(survey.get()));
+  }
+
+  private static LongStream streamBudgets(List<NodeRecord> nodes) {
+    return nodes.stream()
+        .filter(node -> node.state() == NodeRecord.State.UP)
+        .mapToLong(NodeRecord::memoryBytes);
   }
 
   Footprint scaleDisk(double factor) {
@@ -133,19 +162,18 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
   }
 
   /**
-   * Returns whether a search without the index fits {@code nodes}, but might not if all cells were
-   * wide. That takes half as much again; the rest of the margin is for unequal nodes.
+   * Returns whether a search without the index may fit {@code nodes}, but might not if all cells
+   * were wide. That takes half as much again; the rest of the margin is for unequal nodes.
    */
   private static boolean dependsOnWideCells(SnapshotLayout layout, List<NodeRecord> nodes) {
     LongSummaryStatistics budgets =
-        nodes.stream()
-            .filter(node -> node.state() == NodeRecord.State.UP)
-            .mapToLong(node -> node.memoryBytes() - estimateDecodingBytes(layout))
+        streamBudgets(nodes)
+            .map(bytes -> bytes - estimateDecodingBytes(layout))
             .filter(bytes -> bytes > 0)
             .summaryStatistics();
     long searchBytes = estimateSearchBytes(layout);
     return layout.weightFormat().equals(WeightFormat.INTEGER)
-        && searchBytes <= budgets.getSum()
+        && (layout.twoWayRows() || searchBytes <= budgets.getSum())
         && 2 * searchBytes > budgets.getMin() * budgets.getCount();
   }
 

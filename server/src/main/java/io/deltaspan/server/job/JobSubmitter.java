@@ -303,7 +303,7 @@ public record JobSubmitter(
         base.load().artifactId(),
         Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
-        Footprint.estimateIndex(layout).scaleDisk(changedShare),
+        estimateFootprint(base, layout, Footprint::estimateIndex).scaleDisk(changedShare),
         createSpec(request.withField("base_id", base.load().artifactId())));
   }
 
@@ -330,8 +330,20 @@ public record JobSubmitter(
     return submission.createRequest(name, baseId, null, index, false, footprint, spec);
   }
 
-  private static JobRequest prepareReindex(Submission submission, SnapshotRecord snapshot) {
-    Footprint footprint = Footprint.estimateIndex(LoadDetail.decodeLayout(snapshot));
+  private Footprint estimateFootprint(
+      SnapshotRecord snapshot,
+      SnapshotLayout layout,
+      Function<SnapshotLayout, Footprint> estimator) {
+    return Footprint.estimateWithSurvey(
+        layout,
+        control.getClusterView().nodes(),
+        () -> wideCells.countDecodedEdges(snapshot.load().artifactId(), layout),
+        estimator);
+  }
+
+  private JobRequest prepareReindex(Submission submission, SnapshotRecord snapshot) {
+    Footprint footprint =
+        estimateFootprint(snapshot, LoadDetail.decodeLayout(snapshot), Footprint::estimateIndex);
     return submission.createRequest(snapshot, null, false, footprint, Map.of());
   }
 
@@ -390,16 +402,15 @@ public record JobSubmitter(
             ? List.of()
             : listSearchResults(snapshot);
     Footprint footprint =
-        Footprint.estimateSssp(
-            usesIndex
-                ? layout
-                : Footprint.completeLayout(
+        usesIndex
+            ? Footprint.estimateSssp(layout, plan, true, earlierResults)
+            : estimateFootprint(
+                snapshot,
+                Footprint.completeLayout(
                     LoadDetail.decode(snapshot),
                     nodes,
                     () -> wideCells.measureSnapshot(snapshot.load().artifactId(), layout)),
-            plan,
-            usesIndex,
-            earlierResults);
+                measured -> Footprint.estimateSssp(measured, plan, false, earlierResults));
     return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
   }
 
@@ -432,7 +443,7 @@ public record JobSubmitter(
         snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
   }
 
-  private static JobRequest prepareVerify(
+  private JobRequest prepareVerify(
       Submission submission, VerifyRequest request, ResultCatalog.Result result) {
     DistanceResult distances = result.distances();
     VerifySpec spec =
@@ -442,7 +453,11 @@ public record JobSubmitter(
                 + result.job().steps().stream()
                     .mapToLong(step -> step.output().getSizeBytes())
                     .sum());
-    Footprint footprint = Footprint.estimateVerify(result.layout(), distances == null);
+    Footprint footprint =
+        estimateFootprint(
+            result.snapshot(),
+            result.layout(),
+            layout -> Footprint.estimateVerify(layout, distances == null));
     return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
   }
 

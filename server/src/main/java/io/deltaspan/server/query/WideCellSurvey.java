@@ -10,12 +10,20 @@ import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** Has the holders measure the {@link WideCells} of a snapshot that has not recorded them. */
+/**
+ * Has the holders measure what a snapshot has not recorded: its {@link WideCells} and decoded
+ * edges.
+ */
 public final class WideCellSurvey {
-  private record Task(BlobId cell, boolean directed, int edgeCount) {}
+  private record Task(BlobId cell, boolean directed, WeightFormat format, int edgeCount) {}
+
+  private record Measurement(WideCells wideCells, int decodedEdgeCount) {}
+
+  private record Totals(WideCells wideCells, int[] decodedEdgeCounts) {}
 
   private static final int WINDOW_CELL_COUNT = 256;
 
@@ -23,15 +31,15 @@ public final class WideCellSurvey {
   private static final long BYTES_PER_EDGE = 64;
 
   private final ScatterGather holders;
-  private final ScatterGather.Service<Task, WideCells> measuring;
-  private final Cache<Long, WideCells> results = Caffeine.newBuilder().maximumSize(256).build();
-  private final SingleFlight<Long, WideCells> surveys = new SingleFlight<>();
+  private final ScatterGather.Service<Task, Measurement> measuring;
+  private final Cache<Long, Totals> results = Caffeine.newBuilder().maximumSize(256).build();
+  private final SingleFlight<Long, Totals> surveys = new SingleFlight<>();
 
   public WideCellSurvey(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {
     this.holders = holders;
     measuring =
         holders.registerService(
-            RpcMethod.forJson("cells.measure-wide", Task.class, WideCells.class),
+            RpcMethod.forJson("cells.measure-wide", Task.class, Measurement.class),
             task ->
                 resources
                     .tables()
@@ -39,33 +47,51 @@ public final class WideCellSurvey {
                         BYTES_PER_EDGE * task.edgeCount(), () -> measureCell(artifacts, task)));
   }
 
-  private static WideCells measureCell(ArtifactReader artifacts, Task task) {
+  private static Measurement measureCell(ArtifactReader artifacts, Task task) {
     Cell rows =
         Cell.decodeRows(
             artifacts.openArtifact(task.cell().artifactId()).readPart(task.cell().partIndex()));
-    return WideCells.measureCell(rows, task.directed(), WeightFormat.INTEGER);
+    return new Measurement(
+        WideCells.measureCell(rows, task.directed(), task.format()), rows.countDecodedEdges());
   }
 
-  /** Reads every cell of a snapshot with integer weights, once per node that asks. */
   public WideCells measureSnapshot(long artifactId, SnapshotLayout layout) {
+    return measureCells(artifactId, layout).wideCells();
+  }
+
+  /** Returns the {@link Cell#countDecodedEdges} of each cell. */
+  public int[] countDecodedEdges(long artifactId, SnapshotLayout layout) {
+    return measureCells(artifactId, layout).decodedEdgeCounts();
+  }
+
+  private static Totals combineMeasurements(List<Measurement> cells) {
+    return new Totals(
+        cells.stream().map(Measurement::wideCells).reduce(WideCells.NONE, WideCells::add),
+        cells.stream().mapToInt(Measurement::decodedEdgeCount).toArray());
+  }
+
+  /** Reads every cell of the snapshot, once per node that asks. */
+  private Totals measureCells(long artifactId, SnapshotLayout layout) {
     return surveys.getOrLoad(
         results.asMap(),
         artifactId,
         () ->
-            IntStream.range(0, layout.countCells())
-                .mapToObj(
-                    cell ->
-                        new Task(
-                            new BlobId(artifactId, cell),
-                            layout.directed(),
-                            layout.cellEdgeCounts()[cell]))
-                .map(task -> new ScatterGather.Request<>(task.cell(), task))
-                .gather(Gatherers.windowFixed(WINDOW_CELL_COUNT))
-                .flatMap(
-                    requests ->
-                        holders
-                            .gatherResponses(ScatterGather.Workload.TABLE, measuring, requests)
-                            .stream())
-                .reduce(WideCells.NONE, WideCells::add));
+            combineMeasurements(
+                IntStream.range(0, layout.countCells())
+                    .mapToObj(
+                        cell ->
+                            new Task(
+                                new BlobId(artifactId, cell),
+                                layout.directed(),
+                                layout.weightFormat(),
+                                layout.cellEdgeCounts()[cell]))
+                    .map(task -> new ScatterGather.Request<>(task.cell(), task))
+                    .gather(Gatherers.windowFixed(WINDOW_CELL_COUNT))
+                    .flatMap(
+                        requests ->
+                            holders
+                                .gatherResponses(ScatterGather.Workload.TABLE, measuring, requests)
+                                .stream())
+                    .toList()));
   }
 }

@@ -6,6 +6,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.SearchMethod;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WordScale;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.server.record.JobTotals;
@@ -140,6 +141,48 @@ class FootprintTest {
         .isEqualTo(Footprint.estimateIndex(arcs).workerBytes());
     assertThat(Footprint.estimateVerify(rows, false).workerBytes())
         .isEqualTo(Footprint.estimateVerify(arcs, false).workerBytes());
+  }
+
+  @Test
+  void countsAOneWayRowOnceIfTwoEdgesPerRowDoNotFit() {
+    SnapshotLayout rows =
+        createDirectedCell(EDGE_COUNT, Map.of(ColumnRole.REVERSE_WEIGHT, "column"));
+    int arcCount = EDGE_COUNT * 6 / 5;
+    Supplier<int[]> survey = () -> new int[] {arcCount};
+    assertThat(
+            Footprint.estimateWithSurvey(
+                    rows, createNodes(64 << 20), survey, Footprint::estimateIndex)
+                .workerBytes())
+        .isLessThan(64 << 20)
+        .isEqualTo(Footprint.estimateIndex(createDirectedCell(arcCount, Map.of())).workerBytes());
+    assertThat(
+            Footprint.estimateWithSurvey(
+                rows, createNodes(1 << 30), survey, Footprint::estimateIndex))
+        .as("the estimate if two edges per row fit")
+        .isEqualTo(Footprint.estimateIndex(rows));
+  }
+
+  /** A load plans for 132 bytes per edge and word, and fills its cells to 92% on average. */
+  @Test
+  void acceptsTheReindexOfTheLargestCellThatALoadPlans() {
+    long budgetBytes = 100 << 20;
+    for (int wordCount = 2; wordCount <= 4; wordCount++) {
+      int edgeCount = (int) (budgetBytes / (0.92 * 132 * wordCount));
+      SnapshotLayout layout =
+          new SnapshotLayout(
+              false,
+              new WeightFormat(true, 0, new WordScale(wordCount, -80)),
+              VERTEX_COUNT,
+              edgeCount,
+              0,
+              0,
+              0,
+              1,
+              new int[] {VERTEX_COUNT},
+              new int[] {edgeCount});
+      assertThat(Footprint.estimateIndex(layout).workerBytes())
+          .isBetween(budgetBytes / 2, budgetBytes);
+    }
   }
 
   /** The leader projected 1,374 MiB from the first batch of this job. */
