@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -39,7 +38,7 @@ final class EarlyElection {
   private final RaftServer.Division division;
   private final EndpointRpc rpc;
   private final LogSettings settings;
-  private final AtomicBoolean running = new AtomicBoolean();
+  private final SingleTaskRunner runner = new SingleTaskRunner(Thread.ofVirtual().factory());
 
   EarlyElection(
       RaftMember member, RaftServer.Division division, EndpointRpc rpc, LogSettings settings) {
@@ -52,15 +51,13 @@ final class EarlyElection {
   /** Called once per poll interval; does not block. */
   void checkLeader() {
     RaftPeerId leaderId = division.getInfo().getLeaderId();
-    if (leaderId != null && division.getInfo().isFollower() && running.compareAndSet(false, true)) {
-      Thread.startVirtualThread(
+    if (leaderId != null && division.getInfo().isFollower()) {
+      runner.startIfIdle(
           () -> {
             try {
               standIfRefused(leaderId);
             } catch (IOException | RuntimeException failure) {
               LOG.debug("no early election: {}", failure.toString());
-            } finally {
-              running.set(false);
             }
           });
     }

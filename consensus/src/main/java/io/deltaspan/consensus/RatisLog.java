@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -43,7 +42,7 @@ public final class RatisLog implements ReplicatedLog {
   private final CompletableFuture<VoterHost> loadedHost = new CompletableFuture<>();
   private final CompletableFuture<LogRebuilder> rebuilder = new CompletableFuture<>();
   private final CountDownLatch closeSignal = new CountDownLatch(1);
-  private final AtomicBoolean maintenanceRunning = new AtomicBoolean();
+  private final SingleTaskRunner maintenance = new SingleTaskRunner(RatisLog::createThread);
   private final StallDetector stalls = new StallDetector();
   private volatile String refusalReason = "";
 
@@ -183,7 +182,7 @@ public final class RatisLog implements ReplicatedLog {
     return callLeader(
         leader ->
             CompletableFuture.runAsync(
-                () -> membership.changeVoters(leader, voters), RatisLog::startThread));
+                () -> membership.changeVoters(leader, voters), task -> createThread(task).start()));
   }
 
   @Override
@@ -280,8 +279,8 @@ public final class RatisLog implements ReplicatedLog {
   /** Runs the tasks that wait for Ratis on their own thread, so that they cannot delay surveys. */
   private void startMaintenance(RaftMember member) {
     boolean needsRepair = member.isLeader() && membership.needsRepair(member);
-    if ((needsRepair || member.needsSnapshot()) && maintenanceRunning.compareAndSet(false, true)) {
-      startThread(
+    if (needsRepair || member.needsSnapshot()) {
+      maintenance.startIfIdle(
           () -> {
             try {
               if (member.needsSnapshot()) {
@@ -298,8 +297,6 @@ public final class RatisLog implements ReplicatedLog {
               }
             } catch (DeltaspanException failure) {
               LOG.warn("a snapshot failed and will be retried: {}", failure.getMessage());
-            } finally {
-              maintenanceRunning.set(false);
             }
           });
     }
@@ -348,8 +345,8 @@ public final class RatisLog implements ReplicatedLog {
         });
   }
 
-  private static void startThread(Runnable task) {
-    Thread.ofPlatform().name("voter-maintenance").daemon().start(task);
+  private static Thread createThread(Runnable task) {
+    return Thread.ofPlatform().name("voter-maintenance").daemon().unstarted(task);
   }
 
   private static <T> CompletableFuture<T> createFailure(ErrorCode code, String message) {
