@@ -14,4 +14,5 @@
 
 **Cost.** A node that remembers a discarded history can block a recovery until it is stopped. The refusal names it.
 
-**Limit.** If no responding node knows the later rebuild, the voters have the files and messages of an ordinary restart, and must recover. The first step of a rebuild excludes that case.
+**Still open.** If no responding node knows the later rebuild, the voters have the files and messages of an ordinary restart, and must recover. The first step of a rebuild excludes that case.
+`LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** Job ids may skip up to 5 * 10^8 more.
 
-**Limit.** With a clock that is behind, a repeated id is improbable, not impossible. Only the clocks order two rebuilds if no responding node was sealed or led by the first.
+**Still open.** With a clock that is behind, a repeated id is improbable, not impossible. Only the clocks order two rebuilds if no responding node was sealed or led by the first.
+`LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` is expected to fail.

@@ -7,6 +7,6 @@ They elected a leader, denied a confirmed snapshot and completed a job. Once the
 
 **Cause.** `RecoveryRules.decideRecovery` accepts a copy if all voters of the best log respond. The drained nodes respond, but deleted their logs when they were removed.
 
-**Open.** The tester suggests refusing a recovery that relies on copies while a node remembers other voters.
+**Fix.** The drained nodes [remember a later leader](bug-abandoned-rebuild-voters.md), so the recovery waits for most of that leader's voters.
 
-**Test.** `FormerVotersTest.formNoSecondClusterWithARecognizedCopy` is expected to fail.
+**Test.** `FormerVotersTest.formNoSecondClusterWithARecognizedCopy`.

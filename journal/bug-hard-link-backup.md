@@ -7,6 +7,10 @@ With `cp -a`, the rebuild is suspended and the token is refused.
 
 **Cause.** `MemberDirectory.isCopy` compares the creation times of two files, and a hard link keeps them.
 
-**Open.** No fix was tried. A member could also record the creation time of its directory, which no link keeps, on file systems that have such times.
+**Fix.** The sync mark also records the creation time of its directory, which no link keeps.
 
-**Test.** `HardLinkBackupTest.recognizesABackupOfHardLinksAsACopy` is expected to fail.
+**Test.** `HardLinkBackupTest.recognizesABackupOfHardLinksAsACopy`.
+
+**Cost.** 16 more bytes in each mark.
+
+**Limit.** A file system without creation times, or an older mark, gives no such evidence.

@@ -12,4 +12,5 @@
 
 **Cost.** One more field there and in the response to a registration.
 
-**Limit.** The option still applies until the value is stored, as after the loss of `node.json`.
+**Still open.** The option still applies until the value is stored, as after the loss of `node.json`.
+`VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` is expected to fail.

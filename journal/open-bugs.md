@@ -45,8 +45,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |
-| [A backup of hard links passes as the original](bug-hard-link-backup.md) | `HardLinkBackupTest.recognizesABackupOfHardLinksAsACopy` | The check for a copy, not the rebuild |
-| [Former voters with a recognized copy](bug-former-voters-with-copy.md) | `FormerVotersTest.formNoSecondClusterWithARecognizedCopy` | |
+| [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | The election, not the nodes that start later |
+| [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
+| [A sole voter without `node.json` uses its option](bug-sole-voter-option.md) | `VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` | |
 | [A pending change of voters](bug-rare-consensus-failures.md) | `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` | An injected error |
 
 ## Without a test

@@ -7,7 +7,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.stream.Stream;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,12 +46,14 @@ final class CommitMark {
 
   /**
    * Takes the inode and the block, so that later writes succeed on a full disk. They keep the
-   * file's creation time, which follows the index.
+   * creation times of the file and of its directory, which follow the index.
    */
   void createFile() throws IOException {
     Files.write(file, encodeValue(0));
-    Files.write(
-        file, encodeValue(readAttributes().creationTime().toMillis()), StandardOpenOption.APPEND);
+    for (BasicFileAttributes attributes : readAttributes()) {
+      Files.write(
+          file, encodeValue(attributes.creationTime().toMillis()), StandardOpenOption.APPEND);
+    }
   }
 
   /** For a mark on which no acknowledgement depends; the next call repeats a failed write. */
@@ -85,25 +87,32 @@ final class CommitMark {
   }
 
   /**
-   * Returns whether a copy has replaced the file. False if that is unknown, as on a file system
-   * that reports the modification time as the creation time.
+   * Returns whether a copy has replaced the file or its directory; a hard link keeps only the file.
+   * False if that is unknown, as on a file system that reports the modification time as the
+   * creation time.
    */
   boolean isReplaced() throws IOException {
-    long creationMillis = readValue(VALUE_BYTES);
-    if (creationMillis == 0) {
+    if (readValue(VALUE_BYTES) == 0) {
       return false;
     }
-    BasicFileAttributes attributes = readAttributes();
-    // A small copy is created and written within one clock tick, so the directory counts too.
-    return Stream.of(
-                attributes,
-                Files.readAttributes(file.resolveSibling("."), BasicFileAttributes.class))
-            .anyMatch(each -> !each.creationTime().equals(each.lastModifiedTime()))
-        && attributes.creationTime().toMillis() != creationMillis;
+    boolean hasCreationTimes = false;
+    boolean hasChanged = false;
+    int offset = 0;
+    for (BasicFileAttributes attributes : readAttributes()) {
+      offset += VALUE_BYTES;
+      long creationMillis = readValue(offset);
+      // A small copy is created and written within one clock tick, so either difference counts.
+      hasCreationTimes |= !attributes.creationTime().equals(attributes.lastModifiedTime());
+      hasChanged |= creationMillis != 0 && attributes.creationTime().toMillis() != creationMillis;
+    }
+    return hasCreationTimes && hasChanged;
   }
 
-  private BasicFileAttributes readAttributes() throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class);
+  /** Returns the attributes of the file and of its directory. */
+  private List<BasicFileAttributes> readAttributes() throws IOException {
+    return List.of(
+        Files.readAttributes(file, BasicFileAttributes.class),
+        Files.readAttributes(file.resolveSibling("."), BasicFileAttributes.class));
   }
 
   private long readValue(int offset) {

@@ -18,6 +18,10 @@ public record Seeds(
     Supplier<List<String>> knownVoters,
     Supplier<Optional<KnownLeader>> knownLeader,
     IntSupplier faultTolerance) {
-  /** A leader that has committed an entry in {@code term}. */
-  public record KnownLeader(long term) {}
+  /**
+   * A leader that has committed an entry in {@code term}, which is 0 if unknown.
+   *
+   * @param catalogId the cluster id of its catalog, which is unrelated to that of a log
+   */
+  public record KnownLeader(String catalogId, long term) {}
 }

@@ -136,6 +136,22 @@ final class VoterClient {
                   reports.put(address, report);
                 }
               });
+      removeForeignWorkers(reports.values());
+    }
+  }
+
+  /** Removes the nodes without a log that belong to another catalog than those with one. */
+  private static void removeForeignWorkers(Collection<VoterReport> reports) {
+    List<String> catalogIds =
+        reports.stream()
+            .filter(VoterReport::hasLog)
+            .flatMap(report -> report.findCatalogId().stream())
+            .toList();
+    if (!catalogIds.isEmpty()) {
+      reports.removeIf(
+          report ->
+              report.server() == null
+                  && report.findCatalogId().filter(id -> !catalogIds.contains(id)).isPresent());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ record VoterReport(
     Seeds.@Nullable KnownLeader knownLeader) {
   boolean hasLog() {
     return !logs.isEmpty() || !movedLogs.isEmpty();
+  }
+
+  Optional<String> findCatalogId() {
+    return Optional.ofNullable(knownLeader).map(Seeds.KnownLeader::catalogId);
   }
 
   List<String> listKnownVoters() {

@@ -1,10 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -12,7 +9,6 @@ import org.junit.jupiter.api.Test;
 /** All five former voters start while the current ones are down. */
 final class FormerVotersTest extends FormedClusterTest {
   @Test
-  @ExpectedFailure("a second leader")
   void formNoSecondClusterWithARecognizedCopy() throws IOException {
     cluster.awaitEqualStates(0, 1, 2, 3, 4);
     Path backup = cluster.backUpDisk(2);
@@ -22,13 +18,15 @@ final class FormerVotersTest extends FormedClusterTest {
     cluster.changeVoters(5, 6, 7, 8, 9);
     cluster.commitCommands(1);
     for (int index : new int[] {3, 4}) {
-      cluster.knownVoters.put(index, getAddresses(5, 6, 7, 8, 9));
+      cluster.rememberLeader(index);
       waitUntil("the log is released", () -> cluster.surveyNode(index).logs().isEmpty());
     }
     cluster.close();
 
     cluster.restoreDisk(2, backup);
     cluster.startNodes(0, 1, 2, 3, 4);
-    assertThat(cluster.electsLeader()).as("a second leader").isFalse();
+    cluster.assertRefusal(0, "remembers a later leader");
+    cluster.startNodes(5, 6, 7, 8, 9);
+    cluster.assertNoCommandLost();
   }
 }

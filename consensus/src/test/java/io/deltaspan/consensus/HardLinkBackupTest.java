@@ -2,7 +2,6 @@ package io.deltaspan.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 /** A backup of {@code cp -al} shares its files, and their creation times, with the original. */
 final class HardLinkBackupTest extends FormedClusterTest {
   @Test
-  @ExpectedFailure("the linked log is a copy")
   void recognizesABackupOfHardLinksAsACopy() throws IOException {
     cluster.close();
     Path original = findMemberDirectory();

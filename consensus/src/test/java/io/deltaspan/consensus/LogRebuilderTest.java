@@ -168,8 +168,8 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.assertNoCommandLost();
   }
 
-  @Test
-  void votersOfAnAbandonedRebuildWaitBesideANodeThatKnowsTheLaterOne() {
+  /** Leaves the voters 0, 5 and 6 of one rebuild, and 1, 7 and 8 of a later one that 9 knows. */
+  private void rebuildTwiceWithThreeVoters() {
     cluster.awaitEqualStates(0, 1);
     cluster.close();
     cluster.startNodes(0, 5, 6);
@@ -182,7 +182,19 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.commitCommands(1);
     cluster.rememberLeader(9);
     cluster.close();
+  }
 
+  @Test
+  @ExpectedFailure("a leader of the abandoned rebuild")
+  void votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves() {
+    rebuildTwiceWithThreeVoters();
+    cluster.startNodes(0, 5, 6);
+    assertThat(cluster.electsLeader()).as("a leader of the abandoned rebuild").isFalse();
+  }
+
+  @Test
+  void votersOfAnAbandonedRebuildWaitBesideANodeThatKnowsTheLaterOne() {
+    rebuildTwiceWithThreeVoters();
     cluster.setSeeds(9);
     cluster.startNodes(9, 0, 5, 6);
     cluster.assertRefusal(0, "host9:7000 remembers a later leader");
@@ -191,16 +203,46 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.assertNoCommandLost();
   }
 
-  @Test
-  void rebuildOutranksAKnownLeaderWhoseClockWasAhead() {
-    long term = System.currentTimeMillis() + 3_600_000;
+  private LogPosition rebuildAfterKnownTerm(long term) {
     cluster.killNodes(VOTERS);
-    cluster.knownLeaders.put(5, new Seeds.KnownLeader(term));
+    cluster.knownLeaders.put(5, new Seeds.KnownLeader(TestCluster.CATALOG_ID, term));
     cluster.setSeeds(5);
     cluster.startNodes(0);
     awaitRebuild(0, false);
     cluster.commitCommands(1);
-    LogPosition applied = cluster.surveyNode(0).server().applied();
+    return cluster.surveyNode(0).server().applied();
+  }
+
+  @Test
+  @ExpectedFailure("generation of the later rebuild")
+  void rebuildOutranksAnUnknownOneWhoseClockWasAhead() {
+    // The first rebuild gets the generation that a clock one hour ahead would give it.
+    LogPosition abandoned = rebuildAfterKnownTerm(System.currentTimeMillis() + 3_600_000);
+    cluster.close();
+    cluster.startNodes(1);
+    awaitRebuild(1, false);
+    cluster.commitCommands(1);
+    assertThat(cluster.surveyNode(1).server().applied().generation())
+        .as("generation of the later rebuild")
+        .isGreaterThan(abandoned.generation());
+  }
+
+  @Test
+  void workerOfAnotherClusterDoesNotBlockARecovery() {
+    IntStream.of(VOTERS).forEach(cluster::rememberLeader);
+    cluster.killNodes(VOTERS);
+    cluster.knownVoters.put(5, getAddresses(20));
+    cluster.knownLeaders.put(5, new Seeds.KnownLeader("other", 1_000_000));
+    cluster.setSeeds(5);
+    cluster.startNodes(VOTERS);
+    assertThat(cluster.electsLeader()).isTrue();
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void rebuildOutranksAKnownLeaderWhoseClockWasAhead() {
+    long term = System.currentTimeMillis() + 3_600_000;
+    LogPosition applied = rebuildAfterKnownTerm(term);
     assertThat(applied.generation()).isGreaterThan(term);
     assertThat(applied.term()).isGreaterThan(term);
     assertThat(cluster.surveyNode(5).promisedGeneration()).isEqualTo(applied.generation());

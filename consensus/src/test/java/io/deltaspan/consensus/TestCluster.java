@@ -38,6 +38,8 @@ import java.util.stream.Stream;
 
 /** Nodes with real Ratis servers in one JVM. Their state is the list of applied command ids. */
 final class TestCluster implements AutoCloseable {
+  static final String CATALOG_ID = "catalog";
+
   private static final LogSettings FAST_SETTINGS =
       new LogSettings(Duration.ofMillis(200), Duration.ofMillis(400), 64, 8192);
 
@@ -166,7 +168,7 @@ final class TestCluster implements AutoCloseable {
     Node leader = awaitLeader();
     VoterReport.ServerStatus server = surveyNode(leader.index()).server();
     knownVoters.put(index, leader.log().getVoterAddresses());
-    knownLeaders.put(index, new Seeds.KnownLeader(server.applied().term()));
+    knownLeaders.put(index, new Seeds.KnownLeader(CATALOG_ID, server.applied().term()));
   }
 
   /** Makes the nodes that start from now on wait for every voter, however slow the host is. */

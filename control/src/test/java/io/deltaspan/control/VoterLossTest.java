@@ -15,6 +15,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
@@ -200,7 +201,11 @@ class VoterLossTest {
       }
       waitUntil(
           "the worker has stored a term",
-          () -> readIdentity(cluster, 1).findKnownLeader().isPresent());
+          () ->
+              readIdentity(cluster, 1)
+                  .findKnownLeader()
+                  .filter(leader -> leader.term() > 0)
+                  .isPresent());
       if (isVolumeSnapshot) {
         try (var files = Files.walk(backup)) {
           for (Path file :
@@ -229,16 +234,75 @@ class VoterLossTest {
   @Test
   void rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs() {
     try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
-      waitUntil(
-          "the voters are stored", () -> readIdentity(cluster, 0).getVoterAddresses().size() == 3);
-      IntStream.range(0, 3).forEach(cluster::killNode);
-      cluster.startNode(0);
-      cluster.getNode(0).control().rebuildCatalog(false);
+      rebuildFromOneOfThreeVoters(cluster);
       cluster.killNode(0);
       cluster.startNode(0, 0);
       // A node that would lead by itself refuses this request.
       assertThat(cluster.getNode(0).control().rebuildCatalog(true).complete()).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedFailure("the rebuilt voter leads")
+  void rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      rebuildFromOneOfThreeVoters(cluster);
+      cluster.killNode(0);
+      Files.delete(cluster.getDirectory(0).resolve("node.json"));
+      cluster.startNode(0, 0);
+      assertThat(findsLeaderBeforeRefusal(cluster, 0, "was rebuilt"))
+          .as("the rebuilt voter leads")
+          .isFalse();
+    }
+  }
+
+  @Test
+  void formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild() {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      rebuildFromOneOfThreeVoters(cluster);
+      IntStream.of(3, 4).forEach(cluster::startNode);
+      awaitThreeStoredVoters(cluster, 3);
+      cluster.startNode(5);
+      awaitThreeStoredVoters(cluster, 5);
+      IntStream.of(5, 0, 3, 4).forEach(cluster::killNode);
+
+      IntStream.of(5, 1, 2).forEach(cluster::startNode);
+      assertThat(findsLeaderBeforeRefusal(cluster, 1, "node5:1 remembers a later leader"))
+          .as("a former voter leads")
+          .isFalse();
+    }
+  }
+
+  private static void rebuildFromOneOfThreeVoters(TestCluster cluster) {
+    awaitThreeStoredVoters(cluster, 0);
+    IntStream.range(0, 3).forEach(cluster::killNode);
+    cluster.startNode(0);
+    cluster.getNode(0).control().rebuildCatalog(false);
+  }
+
+  private static void awaitThreeStoredVoters(TestCluster cluster, int index) {
+    waitUntil(
+        "the voters are stored", () -> fetchHint(cluster, index).voterAddresses().size() == 3);
+  }
+
+  private static boolean findsLeaderBeforeRefusal(
+      TestCluster cluster, int index, String expectedReason) {
+    waitUntil(
+        "the node knows a leader or refuses with: " + expectedReason,
+        () -> {
+          NodeProtocol.LeaderHint hint = fetchHint(cluster, index);
+          return hint.leaderAddress() != null
+              || String.valueOf(hint.refusalReason()).contains(expectedReason);
+        });
+    return fetchHint(cluster, index).leaderAddress() != null;
+  }
+
+  private static NodeProtocol.LeaderHint fetchHint(TestCluster cluster, int index) {
+    return cluster
+        .getNode(index)
+        .endpoint()
+        .call(TestCluster.getAddress(index), NodeProtocol.FIND_LEADER, true, Duration.ofMinutes(1))
+        .join();
   }
 
   private static NodeIdentity readIdentity(TestCluster cluster, int index) {

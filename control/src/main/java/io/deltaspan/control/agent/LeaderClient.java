@@ -78,11 +78,6 @@ public final class LeaderClient {
         .toList();
   }
 
-  /** Returns whether a voter has refused to recover since the latest message from a leader. */
-  boolean isRecoveryRefused() {
-    return !refusalSuffix.isEmpty();
-  }
-
   long estimateLeaderMillis() {
     return getMonotonicMillis() + clockOffsetMillis;
   }
@@ -221,7 +216,7 @@ public final class LeaderClient {
     return DISCOVERY_TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
   }
 
-  private boolean isProbed() {
+  synchronized boolean isProbed() {
     return leaderTerm > 0
         && System.nanoTime() - probedAtNanos < 3 * getDiscoveryTimeout().toNanos();
   }

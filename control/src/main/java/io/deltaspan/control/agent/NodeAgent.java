@@ -225,8 +225,8 @@ public final class NodeAgent {
   }
 
   private void announceLeadership(ReplicatedLog log) {
-    if (leader.isRecoveryRefused()) {
-      // The first voter waits for other nodes, which need not be its seeds.
+    if (!leader.isProbed()) {
+      // A bootstrap or recovery must learn what this node remembers, even if it is no seed.
       log.contactSeeds();
     }
     String address = endpoint.getAddress();

@@ -104,7 +104,9 @@ public final class NodeIdentity extends FileScrubber {
   }
 
   public Optional<Seeds.KnownLeader> findKnownLeader() {
-    return Optional.ofNullable(content.leaderTerm()).map(Seeds.KnownLeader::new);
+    Content current = content;
+    long term = Optional.ofNullable(current.leaderTerm()).orElse(0L);
+    return Optional.ofNullable(current.clusterId()).map(id -> new Seeds.KnownLeader(id, term));
   }
 
   public Optional<Integer> findFaultTolerance() {
