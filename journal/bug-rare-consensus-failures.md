@@ -10,3 +10,6 @@ The consensus fault test and the independent check found them. `RandomFaultTest`
 
 **The pending change** had [no sender for its new member](voter-rejoin.md). One error that is injected into that sender gives the same state: the leader lists only its four old followers, and steps down
 when the change times out after 10 s. What ended the sender in the original run is unknown. `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` is expected to fail. No fix was tried.
+
+**Two more** occurred in one run of the consensus tests, at a load of about 100 on 32 cores. Neither has a known cause.
+`FormedClusterTest.formCluster` found no leader for 90 s, and `RatisLogTest.keepsASilentLeaderWhileTheTimeoutsAreScaled` saw a second election.

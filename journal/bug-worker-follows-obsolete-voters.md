@@ -8,7 +8,7 @@
 
 **Fix.** Every node that no leader probes contacts its seeds once a second.
 
-**Test.** `VoterLossTest.formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild`.
+**Test.** `VoterLossTest.workerWithoutALeaderContactsASeedThatHasNotRefused`. `formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild` covers the refusal that follows.
 
 **Cost.** Up to 16 calls a second from each such node. A survey reaches more workers, and waits for its timeout if one hangs.
 

@@ -51,6 +51,13 @@ record Lineage(String clusterId, List<Fork> forks) {
     return forks.stream().anyMatch(fork -> fork.rebuilt() && fork.generation() > generation);
   }
 
+  /** Returns whether a recovery from restored logs has superseded {@code generation}. */
+  boolean hasRestoreAfter(long generation) {
+    return forks.stream()
+        .anyMatch(
+            fork -> !fork.rebuilt() && fork.firstTerm() != null && fork.generation() > generation);
+  }
+
   /** Returns an empty map unless a lossless rebuild started this generation. */
   Map<String, List<String>> findKnownVotersByWitness() {
     return Objects.requireNonNullElse(forks.getLast().knownVotersByWitness(), Map.of());

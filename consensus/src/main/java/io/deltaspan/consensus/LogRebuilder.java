@@ -244,8 +244,9 @@ final class LogRebuilder {
   }
 
   /**
-   * Former voters may have continued after a rebuild, in a lower generation. Only the operator can
-   * choose between their commits and those of the rebuild, if it has one voter or they a majority.
+   * Former voters may have continued after a rebuild or restore, in a lower generation. Only the
+   * operator can choose between their commits and those of the rebuild, if it has one voter or they
+   * a majority.
    */
   private static void checkSingleHistory(
       LogSummary best, VoterReport source, List<VoterReport> holders) {
@@ -253,7 +254,8 @@ final class LogRebuilder {
     List<LogSummary> omittedLogs = new ArrayList<>();
     for (VoterReport holder : holders) {
       LogSummary log = findBestLog(List.of(holder));
-      if (best.lineage().hasRebuildAfter(log.last().generation())
+      long generation = log.last().generation();
+      if ((best.lineage().hasRebuildAfter(generation) || best.lineage().hasRestoreAfter(generation))
           && best.lineage().omitsEntry(log.last())
           && best.lineage().omitsEntry(log.committed())) {
         addresses.add(holder.address());
@@ -265,11 +267,15 @@ final class LogRebuilder {
             && omittedLogs.stream()
                 .anyMatch(log -> includesEveryCommit(omittedLogs, log.configuration()));
     if (hasMajority || (!omittedLogs.isEmpty() && best.configuration().members().size() == 1)) {
+      String cause =
+          best.lineage().hasRebuildAfter(omittedLogs.getFirst().last().generation())
+              ? "rebuild"
+              : "restore";
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          ("the logs on %s have commits that an earlier rebuild on %s lacks. To keep them, stop the nodes"
-                  + " of that rebuild and move their raft/ directories away; to discard them, stop %s and rebuild again")
-              .formatted(addresses, source.address(), addresses));
+          ("the logs on %s have commits that an earlier %s on %s lacks. To keep them, stop the nodes"
+                  + " of that %s and move their raft/ directories away; to discard them, stop %s and rebuild again")
+              .formatted(addresses, cause, source.address(), cause, addresses));
     }
   }
 

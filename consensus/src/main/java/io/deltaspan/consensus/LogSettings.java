@@ -100,8 +100,8 @@ record LogSettings(
 
   /** Returns how long surveys must continuously allow {@code recovery} before it starts. */
   Duration getRecoveryDelay(RecoveryRules.Recover recovery) {
-    // An incomplete configuration may be obsolete; the current voters need time to make contact.
-    Duration delay = recovery.complete() ? Duration.ZERO : getLeaderTimeout();
+    // Any configuration may be obsolete; nodes that know a later leader need time to make contact.
+    Duration delay = getLeaderTimeout();
     // Running servers normally elect a leader. Ratis cannot if it needs a new member's first vote.
     Duration electionDelay =
         recovery.quorumRunning() ? getLeaderTimeout().multipliedBy(5) : Duration.ZERO;

@@ -44,24 +44,16 @@ final class RecoveryRules {
    * The holder of {@code source} may start a generation, after a delay that depends on the rest.
    *
    * @param absentCount the voters that did not respond
-   * @param complete whether five or more voters responded, each with a log of its member id
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
    * @param reliesOnCopies whether the original logs alone are no majority
    */
-  record Recover(
-      LogSummary source,
-      int absentCount,
-      boolean complete,
-      boolean quorumRunning,
-      boolean reliesOnCopies)
+  record Recover(LogSummary source, int absentCount, boolean quorumRunning, boolean reliesOnCopies)
       implements Decision {
     /** Returns whether {@link #checkSoleVoter} must also allow the holder of the source. */
     boolean hasSoleVoter() {
       return source.configuration().listAddresses().equals(List.of(source.member().address()));
     }
   }
-
-  private static final int FULL_VOTER_COUNT = 5;
 
   private static final long CLOCK_OFFSET_RANGE = 1_000_000;
 
@@ -93,7 +85,9 @@ final class RecoveryRules {
     }
     Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
     if (conflict.isPresent()) {
-      return new Refuse(conflict.get());
+      return new Refuse(
+          "the latest generation is on %s, but %s"
+              .formatted(best.member().address(), conflict.get()));
     }
     List<String> damaged = listLogsWithLaterCommits(best, streamLogs(reports));
     if (!damaged.isEmpty()) {
@@ -147,11 +141,7 @@ final class RecoveryRules {
             .map(ServerStatus::member)
             .toList();
     return new Recover(
-        best,
-        voters.size() - responses.size(),
-        holders.size() == voters.size() && voters.size() >= FULL_VOTER_COUNT,
-        configuration.hasQuorum(running),
-        reliesOnCopies);
+        best, voters.size() - responses.size(), configuration.hasQuorum(running), reliesOnCopies);
   }
 
   /**

@@ -1,13 +1,30 @@
 package io.deltaspan.consensus;
 
 import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** All five former voters start while the current ones are down. */
 final class FormerVotersTest extends FormedClusterTest {
+  @Test
+  void recoveryOfFiveIntactVotersWaitsForTheContactsOfWorkers() {
+    cluster.close();
+    // No voter can reach another, so the reports remain those of a restart.
+    TestCluster.getAddresses(0, 1, 2, 3, 4).forEach(cluster.network::failCallsFrom);
+    cluster.startNodes(0, 1, 2, 3, 4);
+    var recovery =
+        (RecoveryRules.Recover)
+            RecoveryRules.decideRecovery(
+                IntStream.range(0, 5).mapToObj(cluster::surveyNode).toList());
+    Duration contactInterval = Duration.ofSeconds(1);
+    assertThat(LogSettings.DEFAULT.getRecoveryDelay(recovery)).isGreaterThan(contactInterval);
+  }
+
   @Test
   void formNoSecondClusterWithARecognizedCopy() throws IOException {
     cluster.awaitEqualStates(0, 1, 2, 3, 4);

@@ -227,6 +227,53 @@ final class LogRebuilderTest extends FormedClusterTest {
         .isGreaterThan(abandoned.generation());
   }
 
+  private void restartBesideAnUndoneRestore() throws IOException {
+    cluster.close();
+    for (int index : VOTERS) {
+      Files.move(cluster.getDirectory(index), cluster.getDirectory(10 + index));
+      cluster.restoreDisk(index, cluster.getDirectory(10 + index));
+    }
+    cluster.startNodes(VOTERS);
+    cluster.awaitVoters(VOTERS);
+    cluster.close();
+    for (int index = 0; index < 4; index++) {
+      cluster.wipeDisk(index);
+      Files.move(cluster.getDirectory(10 + index), cluster.getDirectory(index));
+    }
+    cluster.startNodes(0, 1, 2, 3);
+    cluster.commitCommands(3);
+    cluster.awaitEqualStates(0, 1, 2, 3);
+    cluster.close();
+
+    cluster.disallowAbsentVoters();
+    cluster.startNodes(VOTERS);
+    IntStream.of(VOTERS).forEach(cluster::surveyNode);
+  }
+
+  @Test
+  @ExpectedFailure("a leader of the original logs")
+  void originalVotersRecoverBesideAnUndoneRestore() throws IOException {
+    restartBesideAnUndoneRestore();
+    waitUntil(
+        "a node leads or reports the conflict",
+        () ->
+            cluster.findLeader().isPresent()
+                || cluster.getNode(0).log().getRefusalReason().contains("has the committed entry"));
+    assertThat(cluster.findLeader()).as("a leader of the original logs").isPresent();
+  }
+
+  @Test
+  void refusesToPreferAnUndoneRestoreToTheOriginalLogs() throws IOException {
+    restartBesideAnUndoneRestore();
+    assertThatThrownBy(() -> cluster.getNode(0).log().rebuildLog(false))
+        .hasMessageContaining("an earlier restore on host4:7000 lacks");
+    cluster.assertRefusal(0, "the latest generation is on host4:7000");
+    cluster.killNodes(4);
+    cluster.wipeDisk(4);
+    cluster.startNodes(4);
+    cluster.assertNoCommandLost();
+  }
+
   @Test
   void workerOfAnotherClusterDoesNotBlockARecovery() {
     IntStream.of(VOTERS).forEach(cluster::rememberLeader);

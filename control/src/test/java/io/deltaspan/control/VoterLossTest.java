@@ -18,12 +18,15 @@ import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -270,6 +273,20 @@ class VoterLossTest {
       assertThat(findsLeaderBeforeRefusal(cluster, 1, "node5:1 remembers a later leader"))
           .as("a former voter leads")
           .isFalse();
+    }
+  }
+
+  @Test
+  void workerWithoutALeaderContactsASeedThatHasNotRefused() {
+    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS);
+        RpcEndpoint seed = cluster.network.openEndpoint(TestCluster.getAddress(1))) {
+      CompletableFuture<String> caller = new CompletableFuture<>();
+      seed.register(
+          RpcMethod.forJson("consensus.survey", String.class, Boolean.class), caller::complete);
+      cluster.startNode(5);
+      assertThat(caller)
+          .succeedsWithin(Duration.ofSeconds(30))
+          .isEqualTo(TestCluster.getAddress(5));
     }
   }
 

@@ -216,7 +216,7 @@ public final class LeaderClient {
     return DISCOVERY_TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
   }
 
-  synchronized boolean isProbed() {
+  private boolean isProbed() {
     return leaderTerm > 0
         && System.nanoTime() - probedAtNanos < 3 * getDiscoveryTimeout().toNanos();
   }

@@ -54,6 +54,7 @@ public final class NodeAgent {
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
   private @Nullable Long fetchFailedAtNanos;
+  private long registeredAtNanos = System.nanoTime();
   private long collectedTombstoneCount;
   private long collectionNanos;
   private long collectedAtNanos = System.nanoTime();
@@ -196,6 +197,10 @@ public final class NodeAgent {
     Duration isolationTimeout = getTimings().probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
     if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
       steps.abortSteps();
+      // A restored or rebuilt catalog may lack this node, and then its leader sends no probe.
+      if (System.nanoTime() - registeredAtNanos > isolationTimeout.toNanos()) {
+        registrationNeeded = true;
+      }
     }
     if (registrationNeeded) {
       registerNode();
@@ -225,7 +230,8 @@ public final class NodeAgent {
   }
 
   private void announceLeadership(ReplicatedLog log) {
-    if (!leader.isProbed()) {
+    if (nodeId == 0
+        || System.nanoTime() - probedAtNanos > getTimings().probeTimeout().toNanos() / 2) {
       // A bootstrap or recovery must learn what this node remembers, even if it is no seed.
       log.contactSeeds();
     }
@@ -251,6 +257,7 @@ public final class NodeAgent {
     clusterFaultTolerance = enrollment.faultTolerance();
     nodeId = enrollment.nodeId();
     registrationNeeded = false;
+    registeredAtNanos = System.nanoTime();
     LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());
   }
 

@@ -1,0 +1,13 @@
+# A rebuild preferred an undone restore to four original logs
+
+**Found by** the independent tester of the recovery fixes.
+
+**Symptom.** A cluster ran from copies, and then from its originals again. One voter was later restored from the discarded copy. No leader was elected, the error named only an intact voter, and `cluster rebuild` lost a confirmed load.
+
+**Cause.** A restore takes its generation from the clock, so it outranks the originals. `LogRebuilder.checkSingleHistory` considered only rebuilds.
+
+**Fix.** It also considers restores, and names the node whose `raft/` to move away. The refusal of the recovery names the holders of both histories.
+
+**Test.** `LogRebuilderTest.refusesToPreferAnUndoneRestoreToTheOriginalLogs`.
+
+**Still open.** No leader is elected until that log is moved away: `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` is expected to fail. An automatic choice was not tried.
