@@ -8,6 +8,6 @@
 
 **Fix.** The first term after a rebuild or a restore equals its generation, which follows the clock. Each node stores its latest leader's term, so a responding node also reveals a restore that no file shows.
 
-**Test.** `VoterLossTest.runningWorkerAcceptsTheLeaderOfRestoredVoters`.
+**Test.** `VoterLossTest.runningWorkerAcceptsTheLeaderOfRestoredVoters`, `ArtifactIdRangeTest`.
 
 **Cost.** Such terms have 13 digits. Every node writes `node.json` after each change of leader.
