@@ -172,6 +172,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Changes to a base with decimal commas were off by 1000](bug-decimal-comma-changes.md)
 - [An added DIMACS file gave a zero-based graph a further vertex](bug-declared-phantom-vertex.md)
 - [One DIMACS arc could not be added to a large base](bug-declared-vertices-capacity.md)
+- [Readers of jobs with long source lists blocked each other](bug-decoded-jobs-deadlock.md)
 - [A delayed deletion removed a later snapshot or token](bug-delayed-deletion.md)
 - [A node whose `blobs/` was deleted reported a full disk for good](bug-deleted-blob-directory.md)
 - [A node served a deleted result without the leader](bug-deleted-result-served.md)
@@ -194,6 +195,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An exported snapshot did not load as the same graph](bug-export-round-trip.md)
 - [An export's rows were added back reversed](bug-export-rows-reversed.md)
 - [Python's Parquet export joined two snapshots](bug-export-splices-snapshots.md)
+- [Polls with `"start": true` hid a full export disk](bug-export-start-hides-full-disk.md)
 - [Exports took the memory of a running job](bug-export-takes-job-memory.md)
 - [An export's empty `reverse_weight` was refused in a change](bug-export-with-empty-reverse-weight.md)
 - [A failed server-side export was listed as running](bug-failed-export-listed-as-running.md)
@@ -202,6 +204,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
+- [A worker of another cluster blocked a recovery](bug-foreign-worker-blocks-recovery.md)
 - [Former voters form a second cluster with a recognized copy](bug-former-voters-with-copy.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A full export disk was reported as a defect](bug-full-export-disk.md)
@@ -290,6 +293,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A reindex with a priority could not be repeated after the upgrade](bug-reindex-key-after-upgrade.md)
 - [A repeated reindex key returned another job](bug-reindex-key.md)
 - [A stage used one index and pinned another](bug-reindex-race.md)
+- [An index build was refused in the memory in which the snapshot was loaded](bug-reindex-refused-in-same-memory.md)
 - [A reinstallation replaced the node's JDK, and dropped seeds](bug-reinstall-drops-jdk.md)
 - [`install-node` dropped the options that it was not given](bug-reinstall-drops-options.md)
 - [The released Python client got a false edge from a new node](bug-released-client-false-edge.md)
@@ -350,6 +354,8 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A moving vote gave one machine two](bug-two-votes-on-one-machine.md)
 - [Memory estimates ignored reverse weights](bug-two-way-rows-estimate.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
+- [A rebuild preferred an undone restore to four original logs](bug-undone-restore-outranks-originals.md)
+- [Running workers refused the leader after a restore was undone](bug-undone-restore-workers-stay-down.md)
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [A restarted node reported its own time as the leader's](bug-unprobed-node-clock.md)
@@ -360,7 +366,10 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An accepted load lost its input within the fault tolerance](bug-upload-lost-within-tolerance.md)
 - [Verifications of a job with a long source list exhausted the leader's heap](bug-verify-long-source-list.md)
 - [`verify` rejected a correct forest that has the vertex -1](bug-verify-vertex-minus-one.md)
+- [A thread that could not start ended a voter's maintenance](bug-voter-thread-start.md)
 - [A job that waited before its first stage showed no reason](bug-wait-reason.md)
 - [A depot run that waited for memory blocked one-source searches](bug-waiting-wave-blocks-small-jobs.md)
 - [A wave's width ignored the memory of its upward searches](bug-wave-width-ignores-memory.md)
 - [Four tests had been deleted or weakened](bug-weakened-tests.md)
+- [A worker that was no seed followed obsolete voters](bug-worker-follows-obsolete-voters.md)
+- [A running worker that joined after the backup stayed unregistered](bug-worker-missing-after-restore.md)
