@@ -13,3 +13,4 @@ when the change times out after 10 s. What ended the sender in the original run 
 
 **Two more** occurred in one run of the consensus tests, at a load of about 100 on 32 cores. Neither has a known cause.
 `FormedClusterTest.formCluster` found no leader for 90 s, and `RatisLogTest.keepsASilentLeaderWhileTheTimeoutsAreScaled` saw a second election.
+240 more clusters formed without a failure, at a lower load.

@@ -55,4 +55,4 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Why |
 |---|---|
-| [A connection that closed](bug-rare-consensus-failures.md) | It was seen once, with no known trigger, and not reproduced |
+| [A connection that closed, a new test cluster without a leader, and a second election](bug-rare-consensus-failures.md) | Each was seen once, with no known trigger, and not reproduced |
