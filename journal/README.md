@@ -303,6 +303,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A repaired link still counted as broken](bug-repaired-link.md)
 - [Repeating an interrupted lossless rebuild revoked every token](bug-repeated-lossless-rebuild.md)
 - [Python's Parquet export gave up at its second failure](bug-repeated-stream-times-out.md)
+- [A replaced process evicted its replacement](bug-replaced-node-evicts-replacement.md)
 - [A depot run with the index exhausted the heap](bug-replicated-top-exhausts-heap.md)
 - [A request that was applied while the leader stepped down got no reply](bug-reply-lost-at-step-down.md)
 - [A request id without an idempotency key did not make a success final](bug-request-id-without-key.md)

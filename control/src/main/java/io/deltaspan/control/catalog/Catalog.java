@@ -207,6 +207,11 @@ public final class Catalog implements ReplicatedState {
     return nodes.listNodes();
   }
 
+  /** Returns whether another disk has taken the address of the process {@code incarnation}. */
+  public synchronized boolean isReplaced(String incarnation) {
+    return nodes.isReplaced(incarnation);
+  }
+
   public synchronized Optional<JobEntry> findJob(String jobId) {
     return jobIndex.findJob(jobId);
   }

@@ -25,6 +25,14 @@ final class NodeTable {
     return nodes.values().stream().filter(node -> node.lifecycle() != Lifecycle.REPLACED).toList();
   }
 
+  boolean isReplaced(String incarnation) {
+    return nodes.values().stream()
+        .anyMatch(
+            node ->
+                node.lifecycle() == Lifecycle.REPLACED
+                    && node.registration().incarnation().equals(incarnation));
+  }
+
   int registerNode(Command.RegisterNode command) {
     NodeEntry.Registration registration = command.registration();
     if (command.clusterId() != null && !command.clusterId().equals(settings.clusterId())) {

@@ -117,6 +117,13 @@ final class Leader implements AutoCloseable {
 
   LeaderProtocol.Enrollment registerNode(Command.RegisterNode command) {
     NodeEntry.Registration registration = command.registration();
+    // A replaced process gets no probes, and so registers again for as long as it runs.
+    if (catalog.isReplaced(registration.incarnation())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "another node has replaced this one at %s; stop this process"
+              .formatted(registration.address()));
+    }
     for (NodeEntry entry : catalog.listNodes()) {
       NodeEntry.Registration other = entry.registration();
       if (other.diskId().equals(registration.diskId())
