@@ -128,6 +128,7 @@ public final class Main {
     return main.createCommandLine(selected)
         .registerConverter(Path.class, Main::parsePath)
         .setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
         .setUsageHelpWidth(HELP_WIDTH)
         .setOut(new PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
         .setErr(new PrintWriter(standardError, true, StandardCharsets.UTF_8))
@@ -199,6 +200,13 @@ public final class Main {
   private int reportUsageError(CommandLine.ParameterException failure) {
     CommandLine command = failure.getCommandLine();
     String message = String.valueOf(failure.getMessage()).replaceFirst("^Error: ", "");
+    List<String> unmatched =
+        command.getUnmatchedArguments().stream().filter(text -> text.matches("-[^-].*")).toList();
+    if (failure instanceof CommandLine.MissingParameterException && !unmatched.isEmpty()) {
+      message +=
+          "; '%s' was read as an unknown option; put -- before an id that starts with a dash"
+              .formatted(unmatched.getFirst());
+    }
     int exitCode = reportFailure(new DeltaspanException(ErrorCode.INVALID_INPUT, message));
     if (CommandLine.UnmatchedArgumentException.printSuggestions(failure, standardError)
         || command.getSubcommands().isEmpty()) {

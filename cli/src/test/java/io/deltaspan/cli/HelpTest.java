@@ -88,6 +88,12 @@ class HelpTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"distance job-1 a -hub", "path job-1 -hub a", "sssp roads --sources a -hub"})
+  void refusesArgumentThatStartsLikeTheHelpOption(String typed) {
+    suggestsCorrection(typed, "'-hub'");
+  }
+
+  @ParameterizedTest
   @CsvSource({"sn, snapshot", "token re, revoke", "sssp roads --no-i, --no-index"})
   void completesInBash(String typed, String expected, @TempDir Path directory) throws Exception {
     Path script =

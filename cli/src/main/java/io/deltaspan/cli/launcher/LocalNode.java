@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -94,10 +93,13 @@ public final class LocalNode {
     }
   }
 
-  /** The pid may have been reused by an unrelated process, whose arguments differ. */
+  /**
+   * The pid may have been reused by an unrelated process, whose arguments differ. Of a command line
+   * above 4 KiB, the JDK returns the start, and no list of arguments.
+   */
   private boolean hasNodeArguments(ProcessHandle process) {
-    List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
-    return Collections.indexOfSubList(arguments, listIdentifyingArguments()) >= 0;
+    String expected = " " + String.join(" ", listIdentifyingArguments()) + " --";
+    return process.info().commandLine().orElse("").contains(expected);
   }
 
   private List<String> listIdentifyingArguments() {

@@ -3,6 +3,7 @@ package io.deltaspan.cli.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.cli.Main;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,6 +71,32 @@ class LocalClusterTest {
       assertThat(unrelated.waitFor(Duration.ofMillis(200))).isFalse();
     } finally {
       unrelated.destroyForcibly();
+    }
+  }
+
+  @Test
+  void stopsNodeWithALongCommandLine() throws Exception {
+    LocalCluster cluster = LocalCluster.configure(directory, new ClusterOptions());
+    String dataDirectory = cluster.getNodes().getFirst().getDataDirectory().toString();
+    String longOption = "--import-dir=" + "x".repeat(70_000);
+    Process node =
+        new ProcessBuilder(
+                "sh",
+                "-c",
+                "read line",
+                Main.class.getName(),
+                "node",
+                "--data-dir",
+                dataDirectory,
+                longOption)
+            .start();
+    try {
+      Files.writeString(
+          Files.createDirectory(directory.resolve("run")).resolve("node-0.pid"), node.pid() + "\n");
+      cluster.stop();
+      assertThat(node.waitFor(Duration.ofSeconds(10))).isTrue();
+    } finally {
+      node.destroyForcibly();
     }
   }
 
