@@ -32,12 +32,13 @@ SNAPSHOT = {
     "created_at": "2025-01-01T00:00:00Z",
     "notes": [],
 }
+REVISION_HEADER = "Deltaspan-Api-Revision: 1\r\n"
 
 
-def format_response(status, body):
+def format_response(status, body, revision_header=REVISION_HEADER):
     content = json.dumps(body)
     headers = f"Connection: close\r\nRetry-After: 0\r\nContent-Length: {len(content)}"
-    return f"HTTP/1.1 {status} X\r\n{headers}\r\n\r\n{content}".encode()
+    return f"HTTP/1.1 {status} X\r\n{revision_header}{headers}\r\n\r\n{content}".encode()
 
 
 def format_error(status, code):
@@ -45,7 +46,8 @@ def format_error(status, code):
 
 
 def format_stream(content, is_whole):
-    header = b"HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
+    header = f"HTTP/1.1 200 OK\r\n{REVISION_HEADER}".encode()
+    header += b"Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n"
     return header + b"%x\r\n%s\r\n" % (len(content), content) + (b"0\r\n\r\n" if is_whole else b"")
 
 

@@ -31,6 +31,8 @@ from deltaspan.models import Model
 
 MAX_CONNECTION_COUNT = 32
 REQUEST_ID_HEADER = "Deltaspan-Request-Id"
+_REVISION_HEADER = "Deltaspan-Api-Revision"
+_MIN_REVISION = 1
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
 _CONTROL_TIMEOUT_SECONDS = 30
@@ -84,6 +86,17 @@ class Request:
 
     def limit_timeout(self, timeout: float) -> float:
         return max(_MIN_TIMEOUT_SECONDS, min(timeout, self.deadline - time.monotonic()))
+
+
+class OutdatedNodeError(HTTPError):
+    """The node would ignore a parameter, or omit a check, that this client relies on."""
+
+    def __init__(self, address: str) -> None:
+        super().__init__(
+            f"the node at {address} runs an earlier release than this client: its response lacks"
+            f" the header {_REVISION_HEADER} of at least {_MIN_REVISION}; upgrade the nodes, or use"
+            " the client of their release"
+        )
 
 
 class StalledStreamError(Exception):
@@ -215,18 +228,12 @@ class NodeConnector:
     def _probe_request(self, address: str, request: Request, timeout: float) -> bool:
         """Return whether ``request`` is active, which it is unless the node denies it."""
         path = f"/v1/health?request_id={request.headers[REQUEST_ID_HEADER]}"
-        return self._fetch_health(address, path, timeout).request_active
+        return _parse_health(self._send(address, Request("GET", path), timeout)).request_active
 
-    def fetch_leader_millis(self, address: str, timeout: float) -> int | None:
-        """Return the node's estimate of the leader's time, which an earlier release lacks."""
-        return self._fetch_health(address, "/v1/health", timeout).leader_time_millis
-
-    def _fetch_health(self, address: str, path: str, timeout: float) -> _Health:
-        body = self._send(address, Request("GET", path), timeout).data
-        try:
-            return _Health.model_validate_json(body)
-        except ValidationError:  # A proxy may answer the probe itself.
-            return _Health()
+    def check_node(self, address: str, timeout: float) -> tuple[bool, int | None]:
+        """Return whether the health check has the revision, and its time of the leader."""
+        response = self._send(address, Request("GET", "/v1/health"), timeout)
+        return has_revision(response), _parse_health(response).leader_time_millis
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
         response = self._get_pools().urlopen(
@@ -243,6 +250,18 @@ class NodeConnector:
             response.close()
             raise ProtocolError("the response has no Content-Length, so it may have been cut off")
         return response
+
+
+def has_revision(response: urllib3.BaseHTTPResponse) -> bool:
+    revision = response.headers.get(_REVISION_HEADER, "")
+    return revision.isdecimal() and int(revision) >= _MIN_REVISION
+
+
+def _parse_health(response: urllib3.BaseHTTPResponse) -> _Health:
+    try:
+        return _Health.model_validate_json(response.data)
+    except ValidationError:  # A proxy may answer the probe itself.
+        return _Health()
 
 
 def _start_thread(function: Callable[[], T]) -> Future[T]:

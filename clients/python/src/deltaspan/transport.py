@@ -23,9 +23,11 @@ from deltaspan.config import ClientConfig
 from deltaspan.connector import (
     REQUEST_ID_HEADER,
     NodeConnector,
+    OutdatedNodeError,
     Request,
     StallDetector,
     StalledStreamError,
+    has_revision,
 )
 from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error
 from deltaspan.models import ErrorResponse
@@ -84,6 +86,7 @@ class _Attempts:
     addresses_in_round: set[str] = field(default_factory=set)
     may_have_executed: bool = False
     node_error: str | None = None
+    revision_error: str | None = None
     min_lifetime: float = _MIN_LIFETIME_SECONDS
     latest_start_time: float = field(default_factory=time.monotonic)
     latest_expiry_time: float = -math.inf
@@ -204,6 +207,10 @@ class Transport:
             try:
                 response = self._send_attempt(address, request, attempts)
                 error = None if response.status < 300 else _read_error(response)
+                # A proxy may answer UNAVAILABLE for a change that it has forwarded.
+                if not (has_revision(response) or (error and error.code == "UNAVAILABLE")):
+                    response.close()
+                    raise OutdatedNodeError(address)
             except HTTPError as network_error:
                 self._record_network_failure(attempts, address, network_error)
                 continue
@@ -225,9 +232,18 @@ class Transport:
     def _send_attempt(
         self, address: str, request: Request, attempts: _Attempts
     ) -> BaseHTTPResponse:
+        """A change is not sent to a node without the revision; a read's response is returned."""
         if request.has_side_effect:
             timeout = request.limit_timeout(attempts.probe_timeout)
-            leader_millis = self._connector.fetch_leader_millis(address, timeout)
+            is_supported, leader_millis = self._connector.check_node(address, timeout)
+            if not is_supported:
+                # A proxy may have answered, but it forwards a request that needs the token.
+                read = Request("GET", "/v1/identity", deadline=request.deadline)
+                response = self._connector.send_attempt(
+                    address, _Attempts().add_request_id(read), attempts.probe_timeout
+                )
+                if not has_revision(response):
+                    return response
             if leader_millis is not None:
                 request = attempts.add_deadline(request, leader_millis, self._retry_timeout)
         return self._connector.send_attempt(address, request, attempts.probe_timeout)
@@ -256,7 +272,12 @@ class Transport:
     def _record_network_failure(self, attempts: _Attempts, address: str, error: HTTPError) -> None:
         rejection = _describe_rejection(error)
         attempts.may_have_executed |= rejection is None
-        message = f"no node of the cluster is reachable ({address}: {rejection or error})"
+        if isinstance(error, OutdatedNodeError):
+            attempts.revision_error = rejection
+        message = (
+            attempts.revision_error
+            or f"no node of the cluster is reachable ({address}: {rejection or error})"
+        )
         self._record_failure(attempts, address, message)
         is_misconfigured = not (self._has_reached_cluster or attempts.may_have_executed)
         if is_misconfigured and attempts.addresses_in_round.issuperset(self._addresses):
@@ -301,7 +322,9 @@ class Transport:
 
 
 def _describe_rejection(error: HTTPError) -> str | None:
-    """Return the cause if the node cannot have received the request."""
+    """Return the cause if the node cannot have executed a change."""
+    if isinstance(error, OutdatedNodeError):
+        return str(error)
     if isinstance(error, NewConnectionError):
         return str(error.__cause__ or error)
     for cause in error.args:

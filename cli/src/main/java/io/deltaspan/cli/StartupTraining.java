@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.deltaspan.api.ApiRevision;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
@@ -84,6 +85,7 @@ final class StartupTraining {
       exchange.getRequestBody().readAllBytes();
       boolean isList = exchange.getRequestURI().getPath().equals("/v1/snapshots");
       byte[] content = isList ? new byte[] {'[', ']'} : RESPONSE;
+      exchange.getResponseHeaders().set(ApiRevision.HEADER, String.valueOf(ApiRevision.CURRENT));
       exchange.sendResponseHeaders(200, content.length);
       exchange.getResponseBody().write(content);
     }

@@ -2,6 +2,7 @@ package io.deltaspan.system;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
@@ -148,6 +149,7 @@ final class InterceptingProxy implements AutoCloseable {
 
   private static void sendResponse(HttpExchange exchange, int status, byte[] body)
       throws IOException {
+    exchange.getResponseHeaders().set(ApiRevision.HEADER, String.valueOf(ApiRevision.CURRENT));
     exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
     exchange.getResponseBody().write(body);
   }

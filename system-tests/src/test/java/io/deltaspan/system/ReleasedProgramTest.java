@@ -31,6 +31,7 @@ class ReleasedProgramTest {
   private static TestCluster cluster;
   private static HttpResponse<byte[]> releasedExport;
   private static HttpResponse<byte[]> upgradedExport;
+  private static List<CommandResult> commandsBeforeUpgrade;
 
   @BeforeAll
   @Timeout(600)
@@ -48,6 +49,10 @@ class ReleasedProgramTest {
     Job job = Json.decode(Files.readAllBytes(directory.resolve("output.txt")), Job.class);
     releasedExport = requestParquet(job);
     assertThat(releasedExport.statusCode()).isEqualTo(200);
+    commandsBeforeUpgrade =
+        List.of(
+            CommandResult.runCommand("snapshot", "list", config),
+            CommandResult.runCommand("job", "delete", job.jobId(), config));
     requireSuccess(startRelease("cluster stop", "--data-dir=" + data));
 
     cluster.startNodes();
@@ -99,6 +104,17 @@ class ReleasedProgramTest {
 
   private static void requireSuccess(Process process) throws InterruptedException {
     assertThat(process.waitFor()).as(readOutput()).isZero();
+  }
+
+  /** The export after the upgrade shows that the job was not deleted. */
+  @Test
+  void currentCommandsRefuseTheReleasedNode() {
+    assertThat(commandsBeforeUpgrade)
+        .allSatisfy(
+            result -> {
+              assertThat(result.exitCode()).isEqualTo(4);
+              assertThat(result.error()).contains("runs an earlier release than this client");
+            });
   }
 
   /** The released Python client repeats the request, and skips as many bytes as it has written. */

@@ -17,6 +17,7 @@ final class FailedAttempts {
   private final List<String> listeningAddresses = new ArrayList<>();
   private @Nullable Long firstFailureNanos;
   private @Nullable String nodeError;
+  private @Nullable String revisionError;
   private String networkError = "";
   private boolean isReported;
   private boolean mayHaveExecuted;
@@ -41,6 +42,10 @@ final class FailedAttempts {
   }
 
   void recordNetworkError(String address, IOException failure) {
+    if (failure instanceof OutdatedNodeException) {
+      revisionError = failure.getMessage();
+      return;
+    }
     recordRejection(address, String.valueOf(failure.getMessage()));
     boolean wasRejected =
         failure instanceof ConnectException
@@ -99,6 +104,7 @@ final class FailedAttempts {
         ErrorCode.UNAVAILABLE,
         nodeError != null
             ? "the cluster is unavailable: " + nodeError
-            : "no node of the cluster is reachable (" + networkError + ")");
+            : Objects.requireNonNullElse(
+                revisionError, "no node of the cluster is reachable (" + networkError + ")"));
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -54,6 +56,7 @@ final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
   private static final int TLS_PROBE_MILLIS = 2000;
   private static final int TLS_ALERT_RECORD_TYPE = 21;
+  private static final String HEALTH_PATH = "/v1/health";
   private static final String PLAIN_PROBE = "GET /v1/health HTTP/1.0\r\n\r\n";
   private static final HttpCall<byte[]> IDENTITY_CALL =
       new HttpCall<>(
@@ -140,7 +143,8 @@ final class NodeConnector {
   private boolean probeNode(
       String address, String requestId, Duration timeout, StallDetector detector) {
     try {
-      if (fetchHealth(address, "?request_id=" + requestId, timeout)
+      if (fetchHealth(
+              openConnection(address, HEALTH_PATH + "?request_id=" + requestId, timeout, timeout))
           .path("request_active")
           .asBoolean(true)) {
         detector.recordActivity();
@@ -151,17 +155,30 @@ final class NodeConnector {
     }
   }
 
-  /** Returns the node's estimate of the leader's time, which an earlier release lacks. */
-  @Nullable Long fetchLeaderMillis(String address, Duration timeout) throws IOException {
-    JsonNode time = fetchHealth(address, "", timeout).path("leader_time_millis");
+  /**
+   * Returns the node's estimate of the leader's time, unless a proxy answers. Throws {@link
+   * OutdatedNodeException}, so that no change is sent to such a node.
+   */
+  @Nullable Long fetchLeaderMillis(String address, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpURLConnection connection = openConnection(address, HEALTH_PATH, timeout, timeout);
+    boolean isSupported =
+        readStatus(connection) == HttpURLConnection.HTTP_OK && hasRevision(connection);
+    JsonNode time = fetchHealth(connection).path("leader_time_millis");
+    if (!isSupported) {
+      // A proxy may have answered, but it forwards a request that needs the token.
+      sendAttempt(address, IDENTITY_CALL, UUID.randomUUID().toString(), null, timeout);
+    }
     return time.isIntegralNumber() ? time.asLong() : null;
   }
 
+  private static boolean hasRevision(HttpURLConnection connection) {
+    return ApiRevision.isSupported(connection.getHeaderField(ApiRevision.HEADER));
+  }
+
   /** Returns no fields if a proxy answers the request itself. */
-  private JsonNode fetchHealth(String address, String query, Duration timeout) throws IOException {
-    HttpURLConnection connection = openConnection(address, "/v1/health" + query, timeout, timeout);
-    connectOrClose(connection);
-    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+  private static JsonNode fetchHealth(HttpURLConnection connection) throws IOException {
+    if (readStatus(connection) != HttpURLConnection.HTTP_OK) {
       connection.disconnect();
       return MissingNode.getInstance();
     }
@@ -236,7 +253,18 @@ final class NodeConnector {
       exchange(address, IDENTITY_CALL, requestId, null, connectTimeout, detector);
     }
     if (status / 100 != 2) {
-      throw readError(connection, status);
+      DeltaspanException error = readError(connection, status);
+      // A proxy may answer UNAVAILABLE for a change that it has forwarded.
+      if (hasRevision(connection) || error.getCode() == ErrorCode.UNAVAILABLE) {
+        throw error;
+      }
+    }
+    if (!hasRevision(connection)) {
+      boolean isWhole = hasFraming(connection);
+      connection.disconnect();
+      throw isWhole
+          ? new OutdatedNodeException(address)
+          : new IOException("the response has no Content-Length, so it may have been cut off");
     }
     try (InputStream input = detector.monitorStream(connection.getInputStream())) {
       long sizeBytes = connection.getContentLengthLong();
@@ -244,6 +272,12 @@ final class NodeConnector {
           ? call.responseReader().readResponse(input)
           : call.responseReader().readResponse(input, sizeBytes);
     }
+  }
+
+  /** A node sends its framing after its revision, so headers that were cut off lack both. */
+  private static boolean hasFraming(HttpURLConnection connection) {
+    return connection.getContentLengthLong() >= 0
+        || connection.getHeaderField("Transfer-Encoding") != null;
   }
 
   /** The JDK leaves the socket open if the TLS handshake times out. */

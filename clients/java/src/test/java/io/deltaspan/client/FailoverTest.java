@@ -246,7 +246,9 @@ class FailoverTest {
                   var _ = health.getInputStream().read(new byte[4096]);
                   health
                       .getOutputStream()
-                      .write("HTTP/1.0 200 OK\r\n\r\n{}".getBytes(StandardCharsets.US_ASCII));
+                      .write(
+                          "HTTP/1.0 200 OK\r\nDeltaspan-Api-Revision: 1\r\n\r\n{}"
+                              .getBytes(StandardCharsets.US_ASCII));
                 }
                 try (Socket socket = dying.accept()) {
                   isDeleted.set(socket.getInputStream().read() == 'D');

@@ -1,7 +1,9 @@
 package io.deltaspan.client;
 
+import com.sun.net.httpserver.Filter;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.common.ErrorCode;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** An HTTP server on loopback that stands in for one node. */
@@ -30,18 +33,40 @@ final class StubNode implements AutoCloseable {
   }
 
   StubNode(Handler handler, Supplier<Map<String, Long>> health) throws IOException {
+    this(handler, health, _ -> true);
+  }
+
+  /** Only the responses for paths that match {@code sendsRevision} have the revision header. */
+  StubNode(Handler handler, Supplier<Map<String, Long>> health, Predicate<String> sendsRevision)
+      throws IOException {
+    Filter revision =
+        Filter.beforeHandler(
+            "adds the revision",
+            exchange -> {
+              if (sendsRevision.test(exchange.getRequestURI().getPath())) {
+                exchange
+                    .getResponseHeaders()
+                    .set(ApiRevision.HEADER, String.valueOf(ApiRevision.CURRENT));
+              }
+            });
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(executor);
-    server.createContext("/v1/health", exchange -> sendJson(exchange, 200, health.get()));
-    server.createContext(
-        "/",
-        exchange -> {
-          try {
-            handler.handleRequest(exchange);
-          } catch (Exception failure) {
-            throw new IOException("closes the connection", failure);
-          }
-        });
+    server
+        .createContext("/v1/health", exchange -> sendJson(exchange, 200, health.get()))
+        .getFilters()
+        .add(revision);
+    server
+        .createContext(
+            "/",
+            exchange -> {
+              try {
+                handler.handleRequest(exchange);
+              } catch (Exception failure) {
+                throw new IOException("closes the connection", failure);
+              }
+            })
+        .getFilters()
+        .add(revision);
     server.start();
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -74,6 +75,7 @@ final class HttpExchange implements AutoCloseable {
     HttpResponse created =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
     SECURITY_HEADERS.forEach(created.headers()::set);
+    created.headers().set(ApiRevision.HEADER, ApiRevision.CURRENT);
     return created;
   }
 
