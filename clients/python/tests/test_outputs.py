@@ -59,6 +59,12 @@ def test_appends_to_redirected_descriptors(run_script, tmp_path):
     assert (tmp_path / "all.csv").read_text() == f"first\n{CONTENT}second\n{CONTENT}{CONTENT}"
 
 
+def test_advances_the_offset_of_a_descriptor(run_script, tmp_path):
+    process = run_script('{ "$@" /dev/fd/7; echo last >&7; } 7> all.csv')
+    assert process.returncode == 0, process.stderr
+    assert (tmp_path / "all.csv").read_text() == f"{CONTENT}last\n"
+
+
 def test_refuses_descriptor_that_is_open_for_reading(run_script, tmp_path):
     assert run_script('echo kept > input.csv; "$@" /dev/fd/7 7< input.csv').returncode != 0
     assert (tmp_path / "input.csv").read_text() == "kept\n"

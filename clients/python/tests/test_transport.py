@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 import deltaspan
+from deltaspan.connector import Request
 from deltaspan.transport import create_post
 
 JOB = {
@@ -90,6 +91,38 @@ def create_client(server, *responses, **options):
 def create_result(server, *responses, **options):
     setup_responses = [format_response(200, JOB), format_response(200, SNAPSHOT)]
     return create_client(server, *setup_responses, *responses, **options).get_mst_result("j1")
+
+
+def test_sends_a_submission_that_takes_longer_than_the_control_timeout(server, monkeypatch):
+    def handle_slowly(handler):
+        time.sleep(0.5)
+        handler.do_GET()
+
+    monkeypatch.setattr(ScriptedHandler, "do_POST", handle_slowly)
+    monkeypatch.setattr(deltaspan.connector, "_CONTROL_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(deltaspan.connector, "_PROBE_INTERVAL_SECONDS", 60)
+    client = create_client(server, format_response(200, JOB), retry_timeout=0)
+    request = Request("POST", "/v1/jobs", bytes(16 << 20), {"Idempotency-Key": "key"})
+    assert json.loads(client._transport.send_request(request)) == JOB
+
+
+def test_sends_no_change_without_a_deadline_after_a_gateway_error(server, monkeypatch):
+    health = [format_response(502, {}, ""), format_response(200, {"leader_time_millis": 1})]
+    deadlines = []
+
+    def answer_read(handler):
+        is_health = handler.path == "/v1/health"
+        handler.wfile.write(health.pop(0) if is_health else format_response(200, {}))
+
+    def record_deadline(handler):
+        deadlines.append(handler.headers.get("Deltaspan-Deadline"))
+        handler.wfile.write(format_response(200, {}))
+
+    monkeypatch.setattr(ScriptedHandler, "do_GET", answer_read)
+    monkeypatch.setattr(ScriptedHandler, "do_DELETE", record_deadline)
+    create_client(server)._transport.send_request(Request("DELETE", "/v1/jobs/j1"))
+    assert len(deadlines) == 1
+    assert deadlines[0] is not None
 
 
 def test_repeated_stream_is_no_outage_while_bytes_arrive(server, monkeypatch):

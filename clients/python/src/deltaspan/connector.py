@@ -28,6 +28,7 @@ from urllib3.exceptions import HTTPError, ProtocolError
 from deltaspan.config import ClientConfig
 from deltaspan.errors import InvalidInputError
 from deltaspan.models import Model
+from deltaspan.parallel import complete_future
 
 MAX_CONNECTION_COUNT = 32
 REQUEST_ID_HEADER = "Deltaspan-Request-Id"
@@ -38,6 +39,7 @@ _PROBE_INTERVAL_SECONDS = 1
 _CONTROL_TIMEOUT_SECONDS = 30
 _DATA_TIMEOUT_SECONDS = 600
 _MIN_TIMEOUT_SECONDS = 0.001
+_MIN_BYTES_PER_SECOND = 8 << 10
 _STALL_TIMEOUT_SECONDS = 2
 # For an upload or a stream that has begun, whose repetition moves all bytes again.
 _TRANSFER_STALL_TIMEOUT_SECONDS = 30
@@ -72,9 +74,11 @@ class Request:
 
     @property
     def socket_timeout(self) -> float:
-        """The longest silence of a live node, which is long only if it may read graph data."""
+        """The longest silence of a live node, which may read graph data or receive the body."""
         is_control = self.changes_catalog or not (self.body or _DATA_READ_PATH.match(self.path))
-        return self.limit_timeout(_CONTROL_TIMEOUT_SECONDS if is_control else _DATA_TIMEOUT_SECONDS)
+        timeout = _CONTROL_TIMEOUT_SECONDS if is_control else _DATA_TIMEOUT_SECONDS
+        # The timeout limits a whole sendall, not each of its writes.
+        return self.limit_timeout(timeout + len(self.body or b"") / _MIN_BYTES_PER_SECOND)
 
     @property
     def stall_timeout(self) -> float:
@@ -233,6 +237,8 @@ class NodeConnector:
     def check_node(self, address: str, timeout: float) -> tuple[bool, int | None]:
         """Return whether the health check has the revision, and its time of the leader."""
         response = self._send(address, Request("GET", "/v1/health"), timeout)
+        if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+            raise HTTPError(f"the health check failed with status {response.status}")
         return has_revision(response), _parse_health(response).leader_time_millis
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
@@ -266,14 +272,9 @@ def _parse_health(response: urllib3.BaseHTTPResponse) -> _Health:
 
 def _start_thread(function: Callable[[], T]) -> Future[T]:
     future: Future[T] = Future()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function())
-        except BaseException as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, name="deltaspan-request", daemon=True).start()
+    threading.Thread(
+        target=complete_future, args=[future, function], name="deltaspan-request", daemon=True
+    ).start()
     return future
 
 

@@ -5,10 +5,11 @@ from __future__ import annotations
 from datetime import timedelta
 from decimal import Decimal
 from numbers import Real
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
-if TYPE_CHECKING:
-    import pyarrow as pa
+import numpy as np
+import pandas as pd
+import pyarrow as pa
 
 
 def convert_column(column: Any) -> tuple[pa.Array, bool]:
@@ -16,10 +17,6 @@ def convert_column(column: Any) -> tuple[pa.Array, bool]:
 
     Also return whether the array holds numbers as strings, since no Arrow type fits them all.
     """
-    import numpy as np
-    import pandas as pd
-    import pyarrow as pa
-
     dtype = getattr(column, "dtype", np.dtype(object))
     if isinstance(dtype, pd.CategoricalDtype):
         dtype = dtype.categories.dtype
@@ -56,8 +53,6 @@ def _is_plain_offset(offset: Any) -> bool:
 
 def _classify_type(value_type: type) -> str:
     """The order matters: bool and numpy.timedelta64 are subclasses of integers."""
-    import numpy as np
-
     if issubclass(value_type, bool | np.bool_):
         return "boolean"
     if issubclass(value_type, timedelta | np.timedelta64):

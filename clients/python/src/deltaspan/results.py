@@ -4,8 +4,12 @@ from __future__ import annotations
 
 import json
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import Any
 from urllib.parse import quote, urlencode
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from deltaspan import values
 from deltaspan.errors import InvalidInputError, VerificationError
@@ -14,10 +18,6 @@ from deltaspan.rows import Rows
 from deltaspan.session import Session
 from deltaspan.transport import format_path
 from deltaspan.values import VertexId, VertexIds, Weight
-
-if TYPE_CHECKING:
-    import pandas as pd
-    import pyarrow as pa
 
 
 @dataclass(frozen=True)
@@ -36,8 +36,6 @@ class ShortestPath:
 
     def to_arrow(self) -> pa.Table:
         """Return ``edge_id, source, target, weight, distance`` in the direction of travel."""
-        import pyarrow as pa
-
         columns = {"edge_id": pa.array(self.edge_ids, pa.int64())}
         for name in ("source", "target"):
             texts = [edge[name] for edge in self._edges]
@@ -85,8 +83,6 @@ class SsspResult(_Result):
 
     def get_summary(self) -> pd.DataFrame:
         """Return ``source, reached_count, max_distance, distance_sum``, one row per source."""
-        import pyarrow as pa
-
         rows = self._summary.sources
         weight_type = self.snapshot.weight_type
         # A sum of integer distances can exceed 64 bits.
@@ -190,9 +186,6 @@ class SsspResult(_Result):
 
 def _pivot_distances(rows: pa.Table, sources: pa.Array, targets: pa.Array) -> pd.DataFrame:
     """``rows`` has one row per distinct pair. ``DataFrame.pivot`` is several times slower."""
-    import pandas as pd
-    import pyarrow.compute as pc
-
     distinct_sources, distinct_targets = sources.unique(), targets.unique()
     source_count = len(distinct_sources)
     target_indexes = pc.index_in(rows["vertex"], distinct_targets).cast("int64")

@@ -7,7 +7,11 @@ import os
 from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Any, TypeVar
+from typing import IO, Any, TypeVar
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.errors import InvalidInputError
@@ -19,10 +23,6 @@ from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
 from deltaspan.transport import create_post, logger
 from deltaspan.values import convert_to_pandas
-
-if TYPE_CHECKING:
-    import pandas as pd
-    import pyarrow as pa
 
 T = TypeVar("T")
 
@@ -48,14 +48,10 @@ class Rows:
 
     def to_arrow(self) -> pa.Table:
         """Download all rows into an Arrow table."""
-        import pyarrow as pa
-
         return pa.concat_tables(self.iter_tables())
 
     def iter_tables(self) -> Generator[pa.Table, None, None]:
         """Yield the rows in order, in bounded memory, as one or more Arrow tables."""
-        import pyarrow as pa
-        import pyarrow.parquet as pq
 
         def decode_piece(content: bytes) -> pa.Table:
             file = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)

@@ -5,15 +5,17 @@ from __future__ import annotations
 import sys
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from deltaspan.errors import InvalidInputError
 from deltaspan.objects import convert_column
 from deltaspan.parts import PartFiles, require_unchanged
 from deltaspan.transport import logger
-
-if TYPE_CHECKING:
-    import pyarrow as pa
 
 RANGE_INDEX_CAUSE = (
     "is a RangeIndex of pandas that only the table's metadata holds, so it belongs to other rows if"
@@ -52,8 +54,6 @@ def write_parquet(name: str, table: Any, path: Path, parts: PartFiles) -> dict[s
     Such a column is written with a time type, which the nodes refuse if it gets a role. Without the
     column, another one could take that role unnoticed.
     """
-    import pyarrow.parquet as pq
-
     causes: dict[str, str] = {}
     try:
         if _write_batches(_open_batches(name, table, parts, causes), path, causes):
@@ -70,9 +70,6 @@ def write_parquet(name: str, table: Any, path: Path, parts: PartFiles) -> dict[s
 
 def _write_batches(reader: pa.RecordBatchReader, path: Path, causes: dict[str, str]) -> bool:
     """Return whether a column proved unusable only after its type was written."""
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-
     arrays = [pa.nulls(0, field.type) for field in reader.schema]
     empty = _convert_batch(pa.record_batch(arrays, reader.schema), causes, {})
     late_causes: dict[str, str] = {}
@@ -88,8 +85,6 @@ def _write_batches(reader: pa.RecordBatchReader, path: Path, causes: dict[str, s
 
 
 def _create_reader(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> pa.RecordBatchReader:
-    import pyarrow as pa
-
     return pa.RecordBatchReader.from_batches(schema, batches)
 
 
@@ -120,22 +115,16 @@ def _split_table(table: pa.Table, row_count: int = _ROW_GROUP_SIZE) -> Iterator[
 
 def _measure_column(column: pa.ChunkedArray) -> int:
     """The ``nbytes`` of a slice of views counts the buffers of the whole array."""
-    import pyarrow as pa
-
     return int((column.cast(pa.large_binary()) if _is_view(column.type) else column).nbytes)
 
 
 def _is_view(arrow_type: pa.DataType) -> bool:
-    import pyarrow as pa
-
     return bool(pa.types.is_string_view(arrow_type) or pa.types.is_binary_view(arrow_type))
 
 
 def _open_batches(
     name: str, table: Any, parts: PartFiles, causes: dict[str, str]
 ) -> pa.RecordBatchReader:
-    import pyarrow as pa
-
     if is_graph(table):
         table = _create_table(_list_graph_columns(name, table), causes)
     elif _is_instance(table, "pandas", "DataFrame"):
@@ -149,8 +138,6 @@ def _open_batches(
 
 def _mask_range_index(reader: pa.RecordBatchReader, causes: dict[str, str]) -> pa.RecordBatchReader:
     """Add a placeholder for a named ``RangeIndex``, whose metadata Arrow keeps when it sorts."""
-    import pyarrow as pa
-
     index = next(iter((reader.schema.pandas_metadata or {}).get("index_columns", [])), None)
     label = index.get("name") if isinstance(index, dict) else None
     if not isinstance(label, str) or label in reader.schema.names:
@@ -188,8 +175,6 @@ def _list_frame_columns(name: str, frame: Any) -> dict[str, Any]:
 
 
 def _list_graph_columns(name: str, graph: Any) -> dict[str, Any]:
-    import pyarrow as pa
-
     edges = list(graph.edges(data=True))
     nodes = [node for node, degree in graph.degree if degree > 0]
     ids = {node: str(node) for node in nodes}
@@ -211,8 +196,6 @@ def _list_graph_columns(name: str, graph: Any) -> dict[str, Any]:
 
 
 def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
-    import pyarrow as pa
-
     arrays, metadata = {}, {}
     for label, column in columns.items():
         try:
@@ -227,16 +210,12 @@ def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
 
 
 def _create_placeholder(row_count: int) -> pa.Array:
-    import pyarrow as pa
-
     return pa.nulls(row_count, pa.time32("ms"))
 
 
 def _convert_batch(
     batch: pa.RecordBatch, causes: dict[str, str], late_causes: dict[str, str]
 ) -> pa.RecordBatch:
-    import pyarrow as pa
-
     arrays = []
     for label, array in zip(batch.schema.names, batch.columns, strict=True):
         if pa.types.is_dictionary(array.type):
@@ -258,8 +237,6 @@ def _convert_batch(
 
 
 def _is_writable(arrow_type: pa.DataType) -> bool:
-    import pyarrow as pa
-
     if pa.types.is_struct(arrow_type):
         return arrow_type.num_fields > 0 and all(
             _is_writable(field.type)
@@ -273,10 +250,6 @@ def _is_writable(arrow_type: pa.DataType) -> bool:
 
 def _convert_intervals(intervals: pa.Array) -> pa.Array:
     """Raise ValueError for months, which have no fixed length, and beyond 292 years."""
-    import numpy as np
-    import pyarrow as pa
-    import pyarrow.compute as pc
-
     layout = np.dtype([("months", "i4"), ("days", "i4"), ("nanoseconds", "i8")])
     fields = np.frombuffer(intervals.buffers()[1] or b"", layout)
     fields = fields[intervals.offset : intervals.offset + len(intervals)]

@@ -2,13 +2,14 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from typing import Any
 
 from deltaspan.connector import Request
 from deltaspan.errors import DeltaspanError, UnavailableError
 from deltaspan.inputs import InputFile
+from deltaspan.parallel import ThreadPool
 from deltaspan.session import Session
 from deltaspan.transport import format_path
 
@@ -33,7 +34,7 @@ def upload_files(
         for file_index, file in enumerate(files)
         for start in range(0, file.status.st_size, chunk_bytes)
     ]
-    executor = ThreadPoolExecutor(_CONNECTION_COUNT, "deltaspan-transfer")
+    pool = ThreadPool(_CONNECTION_COUNT)
 
     def upload_chunk(chunk_index: int) -> dict[str, Any]:
         file_index, start = ranges[chunk_index]
@@ -52,7 +53,7 @@ def upload_files(
         {"name": file.name, "chunks": [], "piped": file.is_piped, "change": file.change}
         for file in files
     ]
-    uploads = [executor.submit(upload_chunk, index) for index in range(len(ranges))]
+    uploads = [pool.submit_task(upload_chunk, index) for index in range(len(ranges))]
     try:
         with session.create_bar("upload", total_bytes, unit="B", unit_scale=True) as bar:
             for (file_index, _), upload in zip(ranges, uploads, strict=True):
@@ -62,11 +63,11 @@ def upload_files(
     except DeltaspanError as error:
         # After UnavailableError, the submission may still be accepted.
         if not isinstance(error, UnavailableError):
-            executor.shutdown(cancel_futures=True)
+            pool.cancel_queued_tasks()
             _release_chunks(session, uploads)
         raise
     finally:
-        executor.shutdown(wait=False, cancel_futures=True)
+        pool.cancel_queued_tasks()
 
 
 def _release_chunks(session: Session, uploads: Sequence[Future[dict[str, Any]]]) -> None:

@@ -10,15 +10,14 @@ from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from decimal import Decimal
 from numbers import Integral
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TypeAlias
 from uuid import UUID
+
+import pandas as pd
+import pyarrow as pa
 
 from deltaspan.errors import InvalidInputError
 from deltaspan.models import IdType, WeightType
-
-if TYPE_CHECKING:
-    import pandas as pd
-    import pyarrow as pa
 
 VertexId: TypeAlias = int | str
 VertexIds: TypeAlias = VertexId | Iterable[VertexId]
@@ -84,14 +83,10 @@ def parse_weight(text: str, weight_type: WeightType) -> Weight:
 
 
 def create_id_array(texts: Sequence[str], id_type: IdType) -> pa.Array:
-    import pyarrow as pa
-
     return pa.array(texts, pa.string()).cast(pa.int64() if id_type == "integer" else pa.string())
 
 
 def create_weight_array(texts: Sequence[str], weight_type: WeightType) -> pa.Array:
-    import pyarrow as pa
-
     arrow_type = pa.int64() if weight_type == "integer" else pa.float64()
     if weight_type == "decimal":
         scale = max((len(text.partition(".")[2]) for text in texts), default=0)
@@ -101,7 +96,9 @@ def create_weight_array(texts: Sequence[str], weight_type: WeightType) -> pa.Arr
 
 def convert_to_pandas(table: pa.Table) -> pd.DataFrame:
     """Keeps the Arrow types. NumPy's would turn an int64 column with a null into float64."""
-    import pandas as pd
-
     frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype)
     return frame
+
+
+# The first conversion imports more modules. A process forked during an import hangs on its lock.
+pa.table({"column": [0]}).to_pandas(types_mapper=pd.ArrowDtype, use_threads=False)

@@ -132,7 +132,7 @@ public final class Main {
         .setUsageHelpWidth(HELP_WIDTH)
         .setOut(new PrintWriter(standardOutput, true, StandardCharsets.UTF_8))
         .setErr(new PrintWriter(standardError, true, StandardCharsets.UTF_8))
-        .setParameterExceptionHandler((failure, ignored) -> main.reportUsageError(failure))
+        .setParameterExceptionHandler(main::reportUsageError)
         .setExecutionExceptionHandler((failure, command, result) -> main.reportFailure(failure))
         .execute(arguments);
   }
@@ -197,7 +197,9 @@ public final class Main {
     return new Console(standardOutput, standardError, json);
   }
 
-  private int reportUsageError(CommandLine.ParameterException failure) {
+  private int reportUsageError(CommandLine.ParameterException failure, String[] arguments) {
+    // The parser stops at the first bad value, which may precede the option.
+    json |= Stream.of(arguments).takeWhile(text -> !text.equals("--")).anyMatch("--json"::equals);
     CommandLine command = failure.getCommandLine();
     String message = String.valueOf(failure.getMessage()).replaceFirst("^Error: ", "");
     List<String> unmatched =

@@ -94,6 +94,15 @@ class HelpTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"job list --limit x --json", "mst roads --priority urgent --json"})
+  void printsJsonErrorIfTheOptionFollowsABadValue(String typed) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    PrintStream error = new PrintStream(OutputStream.nullOutputStream());
+    assertThat(Main.runCommand(output, error, typed.split(" "))).isEqualTo(2);
+    assertThat(output.toString(StandardCharsets.UTF_8)).startsWith("{").contains("INVALID_INPUT");
+  }
+
+  @ParameterizedTest
   @CsvSource({"sn, snapshot", "token re, revoke", "sssp roads --no-i, --no-index"})
   void completesInBash(String typed, String expected, @TempDir Path directory) throws Exception {
     Path script =

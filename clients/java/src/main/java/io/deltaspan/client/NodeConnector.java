@@ -162,9 +162,12 @@ final class NodeConnector {
   @Nullable Long fetchLeaderMillis(String address, Duration timeout)
       throws IOException, InterruptedException {
     HttpURLConnection connection = openConnection(address, HEALTH_PATH, timeout, timeout);
-    boolean isSupported =
-        readStatus(connection) == HttpURLConnection.HTTP_OK && hasRevision(connection);
+    int status = readStatus(connection);
+    boolean isSupported = status == HttpURLConnection.HTTP_OK && hasRevision(connection);
     JsonNode time = fetchHealth(connection).path("leader_time_millis");
+    if (status >= HttpURLConnection.HTTP_INTERNAL_ERROR) {
+      throw new IOException("the health check failed with status " + status);
+    }
     if (!isSupported) {
       // A proxy may have answered, but it forwards a request that needs the token.
       sendAttempt(address, IDENTITY_CALL, UUID.randomUUID().toString(), null, timeout);

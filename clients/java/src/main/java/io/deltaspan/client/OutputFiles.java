@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.common.FileDescriptors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -32,7 +34,7 @@ public final class OutputFiles {
   private static final long SYNC_INTERVAL_MILLIS = 100;
   private static final int MAX_LINK_COUNT = 40;
   private static final Pattern DESCRIPTOR_PATH =
-      Pattern.compile("/(?:dev|proc/(\\d+)(?:/task/\\d+)?)/fd/(\\d+)");
+      Pattern.compile("/(?:dev|proc/(\\d+)(?:/task/\\d+)?)/fd/(\\d{1,9})");
 
   private OutputFiles() {}
 
@@ -44,7 +46,7 @@ public final class OutputFiles {
   /** Returns whether {@code file} is {@code -}, {@code /dev/stdout} or another name for it. */
   public static boolean isStandardOutput(Path file) {
     try {
-      return file.toString().equals("-") || isOwnDescriptor(resolveLinks(file), "1");
+      return file.toString().equals("-") || isOwnDescriptor(resolveLinks(file), 1);
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot write " + file, failure);
     }
@@ -60,9 +62,9 @@ public final class OutputFiles {
       Path target = resolveLinks(file);
       boolean isDescriptor = DESCRIPTOR_PATH.matcher(target.toString()).matches();
       // An inherited descriptor shares its offset with the other writers of a redirected file.
-      if (isOwnDescriptor(target, "1")) {
+      if (isOwnDescriptor(target, 1)) {
         writer.writeContent(new FileOutputStream(FileDescriptor.out));
-      } else if (isOwnDescriptor(target, "2")) {
+      } else if (isOwnDescriptor(target, 2)) {
         writer.writeContent(new FileOutputStream(FileDescriptor.err));
       } else if (isDescriptor && !isOpenForWriting(target)) {
         // A number that the shell did not open may be one of the JVM's own files.
@@ -70,6 +72,12 @@ public final class OutputFiles {
       } else if (!isReplaceable(target)) {
         try (OutputStream output = Files.newOutputStream(target, StandardOpenOption.APPEND)) {
           writer.writeContent(output);
+        } finally {
+          // Opening the file again has created another offset; the next writer uses the inherited
+          // one.
+          if (Files.isRegularFile(target)) {
+            findOwnDescriptor(target).ifPresent(FileDescriptors::seekToEnd);
+          }
         }
       } else {
         replaceFile(target, writer);
@@ -104,12 +112,17 @@ public final class OutputFiles {
         && (Files.isRegularFile(target) || !Files.exists(target));
   }
 
-  private static boolean isOwnDescriptor(Path path, String number) {
+  private static boolean isOwnDescriptor(Path path, int number) {
+    return findOwnDescriptor(path).equals(OptionalInt.of(number));
+  }
+
+  private static OptionalInt findOwnDescriptor(Path path) {
     Matcher matcher = DESCRIPTOR_PATH.matcher(path.toString());
     return matcher.matches()
-        && matcher.group(2).equals(number)
-        && (matcher.group(1) == null
-            || matcher.group(1).equals(Long.toString(ProcessHandle.current().pid())));
+            && (matcher.group(1) == null
+                || matcher.group(1).equals(Long.toString(ProcessHandle.current().pid())))
+        ? OptionalInt.of(Integer.parseInt(matcher.group(2)))
+        : OptionalInt.empty();
   }
 
   private static boolean isOpenForWriting(Path descriptor) throws IOException {

@@ -71,6 +71,21 @@ class OutdatedNodeTest {
   }
 
   @Test
+  void repeatsTheHealthCheckAfterAGatewayError() throws IOException {
+    List<Boolean> hasDeadline = new CopyOnWriteArrayList<>();
+    StubNode.Handler handler =
+        exchange -> {
+          hasDeadline.add(exchange.getRequestHeaders().containsKey("Deltaspan-Deadline"));
+          StubNode.sendJson(exchange, 200, Map.of());
+        };
+    try (StubNode node = new StubNode(handler, () -> Map.of("leader_time_millis", 1L))) {
+      node.setNextHealthStatus(502);
+      StubNode.createClient(node.getAddress()).resumeCluster();
+      assertThat(hasDeadline).containsExactly(true);
+    }
+  }
+
+  @Test
   void acceptsANodeWhoseProxyAnswersTheHealthCheck() throws IOException {
     try (StubNode node = startNode("current", path -> !path.equals("/v1/health"))) {
       StubNode.createClient(node.getAddress()).resumeCluster();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ final class StubNode implements AutoCloseable {
   }
 
   private final HttpServer server;
+  private final AtomicInteger nextHealthStatus = new AtomicInteger(200);
   private final ExecutorService executor = Executors.newCachedThreadPool();
 
   StubNode(Handler handler) throws IOException {
@@ -52,7 +54,9 @@ final class StubNode implements AutoCloseable {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(executor);
     server
-        .createContext("/v1/health", exchange -> sendJson(exchange, 200, health.get()))
+        .createContext(
+            "/v1/health",
+            exchange -> sendJson(exchange, nextHealthStatus.getAndSet(200), health.get()))
         .getFilters()
         .add(revision);
     server
@@ -68,6 +72,10 @@ final class StubNode implements AutoCloseable {
         .getFilters()
         .add(revision);
     server.start();
+  }
+
+  void setNextHealthStatus(int status) {
+    nextHealthStatus.set(status);
   }
 
   String getAddress() {

@@ -1,0 +1,57 @@
+"""Threads in a new interpreter, in which nothing has been imported or started."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import deltaspan
+
+SCRIPT = """
+import sys, threading
+import deltaspan
+
+def print_distances():
+    with deltaspan.Client(sys.argv[1]) as client:
+        snapshot = client.load_snapshot(sys.argv[2], "edges.csv", directed=True)
+        result = client.run_sssp(snapshot, [1])
+        result.get_summary()
+        result.get_path(1, 2).to_pandas()
+        print(result.select_rows().to_pandas()["distance"].tolist())
+"""
+
+
+@pytest.fixture
+def run_script(cluster, snapshot_name, tmp_path):
+    def run_statements(statements):
+        (tmp_path / "edges.csv").write_text("1,2,5\n")
+        process = subprocess.run(
+            [sys.executable, "-c", SCRIPT + statements, cluster.config_path, snapshot_name],
+            cwd=tmp_path,
+            env={**os.environ, "PYTHONPATH": str(Path(deltaspan.__file__).parents[1])},
+            capture_output=True,
+            text=True,
+            timeout=300,
+        )
+        assert "Traceback" not in process.stderr
+        return process.stdout.splitlines()
+
+    return run_statements
+
+
+def test_transfers_after_the_main_thread_has_ended(run_script):
+    output = run_script("""
+threading.Thread(target=lambda: (threading.main_thread().join(), print_distances())).start()""")
+    assert output == ["[0, 5]"]
+
+
+def test_calls_import_no_table_library(run_script):
+    """A process that is forked during an import inherits its lock, and waits for it forever."""
+    output = run_script("""
+imported = set(sys.modules)
+print_distances()
+libraries = ("numpy", "pandas", "pyarrow")
+print(sorted(name for name in sys.modules.keys() - imported if name.startswith(libraries)))""")
+    assert output == ["[0, 5]", "[]"]

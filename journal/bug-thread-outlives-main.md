@@ -1,0 +1,8 @@
+# Python transfers failed in a thread that the script did not join
+
+- **Found by** the independent tester of the clients.
+- **Symptom.** Loads and downloads raised `cannot schedule new futures after interpreter shutdown`.
+- **Cause.** `ThreadPoolExecutor` refuses tasks once the main thread has ended.
+- **Fix.** `ThreadPool` starts plain threads. The pool of `multiprocessing` was rejected, since it needs `/dev/shm`.
+- **Test.** `test_transfers_after_the_main_thread_has_ended`.
+- **Cost.** None.
