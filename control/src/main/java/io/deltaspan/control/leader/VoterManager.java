@@ -145,16 +145,21 @@ final class VoterManager {
             .filter(member -> member.entry().isActive() && !member.overdue())
             .toList();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
-    // A change adds before it removes, so a move within a machine briefly gives it two votes.
-    Set<String> votingMachines =
+    // A change adds before it removes, so the votes that leave still count for a machine or zone.
+    List<NodeEntry> votingNodes =
         allMembers.stream()
             .map(Member::entry)
             .filter(node -> voters.contains(node.getAddress()))
-            .map(NodeEntry::getMachine)
-            .collect(Collectors.toSet());
+            .toList();
+    Set<String> votingMachines =
+        votingNodes.stream().map(NodeEntry::getMachine).collect(Collectors.toSet());
+    List<String> votingZones = votingNodes.stream().map(NodeEntry::getZone).toList();
     List<Member> preferred =
         candidates.stream()
             .filter(member -> !votingMachines.contains(member.entry().getMachine()))
+            .sorted(
+                Comparator.comparingInt(
+                    member -> Collections.frequency(votingZones, member.entry().getZone())))
             .toList();
     int minority = Math.max(1, voterCount / 2);
     List<NodeEntry> nodes = new ArrayList<>();

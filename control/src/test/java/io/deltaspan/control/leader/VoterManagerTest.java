@@ -103,6 +103,26 @@ class VoterManagerTest {
         .containsExactlyInAnyOrderElementsOf(selected);
   }
 
+  /** With the spare of zone a, that zone would have three of six votes during the change. */
+  @Test
+  void movesAVoteToTheZoneWithTheFewestVotes() {
+    assertThat(
+            VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbcac"), Set.of("address1"), 5))
+        .containsExactly("address2", "address3", "address4", "address5", "address7");
+  }
+
+  @Test
+  @ExpectedFailure("votes of zone a during the change")
+  void movesAVoteWithinAZoneWithoutGivingItThree() {
+    List<String> votes = new ArrayList<>(FIVE_VOTERS);
+    votes.addAll(
+        VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbca"), Set.of("address1"), 5));
+    assertThat(List.of("address1", "address2", "address6"))
+        .filteredOn(votes::contains)
+        .as("votes of zone a during the change")
+        .hasSize(2);
+  }
+
   @Test
   void movesNoVoterWhileAnotherIsDown() {
     List<Member> members = new ArrayList<>(createInZones("aaaabbcc"));
