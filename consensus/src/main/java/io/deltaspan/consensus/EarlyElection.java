@@ -50,7 +50,8 @@ final class EarlyElection {
 
   /** Called once per poll interval; does not block. */
   void checkLeader() {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    RaftPeerId currentId = division.getInfo().getLeaderId();
+    RaftPeerId leaderId = currentId != null ? currentId : rpc.findAwaitedLeader();
     if (leaderId != null && division.getInfo().isFollower()) {
       runner.startIfIdle(
           () -> {
@@ -109,14 +110,18 @@ final class EarlyElection {
             .filter(entry -> entry.getValue().abandoned())
             .map(Map.Entry::getKey)
             .toList();
-    return configuration.hasQuorum(agreeing)
-        && replies.entrySet().stream()
-            .max(
-                Comparator.comparingLong(
-                        (Map.Entry<Member, ProbeReply> entry) -> entry.getValue().nextIndex())
-                    .thenComparing(entry -> entry.getKey().id()))
-            .filter(best -> best.getKey().equals(member.getDirectory().member()))
-            .isPresent();
+    if (!configuration.hasQuorum(agreeing)) {
+      return false;
+    }
+    // If the early election fails, the usual one need not wait for this leader.
+    rpc.cancelGracePeriod();
+    return replies.entrySet().stream()
+        .max(
+            Comparator.comparingLong(
+                    (Map.Entry<Member, ProbeReply> entry) -> entry.getValue().nextIndex())
+                .thenComparing(entry -> entry.getKey().id()))
+        .filter(best -> best.getKey().equals(member.getDirectory().member()))
+        .isPresent();
   }
 
   private long getResponseTimeoutNanos() {

@@ -72,7 +72,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
-  private record Follower(LeaderState leader, FollowerInfo info) {}
+  private record Follower(LeaderState leader, FollowerInfo info, FollowerContact contact) {}
 
   private static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
@@ -93,6 +93,8 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private volatile boolean receivedWrite;
   private volatile long leaderContactNanos;
   private volatile long abandonedTerm = -1;
+  private volatile @Nullable RaftPeerId lastLeaderId;
+  private volatile boolean gracePeriodCancelled;
 
   EndpointRpc(
       RpcEndpoint endpoint, long generation, LogSettings settings, StorageSync storageSync) {
@@ -113,6 +115,21 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   void recordLeaderContact() {
     leaderContactNanos = System.nanoTime();
+    gracePeriodCancelled = false;
+  }
+
+  /** Returns the leader during its grace period. Ratis forgets it after the unscaled timeout. */
+  @Nullable RaftPeerId findAwaitedLeader() {
+    return isInGracePeriod() ? lastLeaderId : null;
+  }
+
+  /** Allows elections until the next contact with a leader. */
+  void cancelGracePeriod() {
+    gracePeriodCancelled = true;
+  }
+
+  private boolean isInGracePeriod() {
+    return getTimeSinceLeaderContact().compareTo(settings.getGracePeriod()) < 0;
   }
 
   Duration getTimeSinceLeaderContact() {
@@ -129,9 +146,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   /** Returns whether {@code member} responded to this leader within the leader timeout. */
   boolean isResponsive(Member member) {
     Follower follower = followersById.get(member.id());
-    return follower != null
-        && follower.info().getLastRpcResponseTime().elapsedTimeMs()
-            < settings.getLeaderTimeout().toMillis();
+    return follower != null && follower.contact().isResponsive();
   }
 
   /** Returns the response to {@code message}, once everything that it acknowledges is durable. */
@@ -208,6 +223,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     RaftLog log = division.getRaftLog();
     List<LogEntryProto> entries = request.getEntriesList();
     if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      lastLeaderId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
       for (LogEntryProto entry : entries) {
         TermIndex stored = log.getTermIndex(entry.getIndex());
         if (stored != null && stored.getTerm() != entry.getTerm()) {
@@ -227,8 +243,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (request.getPreVote()
-        && getTimeSinceLeaderContact().compareTo(settings.getGracePeriod()) < 0) {
+    if (request.getPreVote() && isInGracePeriod() && !gracePeriodCancelled) {
       throw new IOException("the leader's grace period has not ended");
     }
     settings.spaceProvider().accept(0);
@@ -273,6 +288,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       byte[] reply = awaitResponse(memberId, response, payload.length);
       stoppedMemberIds.remove(memberId);
       checkOpen();
+      recordResponse(memberId);
       return reply;
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
@@ -314,7 +330,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         return response.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         checkOpen();
-        boolean writing = awaitProbe(memberId).writing();
+        boolean writing = probeMember(memberId).get().writing();
         if (!writing && --remainingIdleProbes == 0) {
           throw new IOException("a message to or from member " + memberId + " was lost");
         }
@@ -323,25 +339,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     }
   }
 
-  /** Keeps Ratis from counting the member as silent until the grace period has ended. */
-  private ProbeReply awaitProbe(String memberId) throws InterruptedException, ExecutionException {
-    Future<ProbeReply> reply = probeMember(memberId);
-    for (long count = settings.getGracePeriod().dividedBy(settings.getPollInterval());
-        count > 0;
-        count--) {
-      try {
-        return reply.get(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS);
-      } catch (TimeoutException _) {
-        recordResponse(memberId);
-      }
-    }
-    return reply.get();
-  }
-
   private void recordResponse(String memberId) {
     Follower follower = followersById.get(memberId);
     if (follower != null) {
-      follower.info().updateLastRpcResponseTime();
+      follower.contact().recordResponse();
     }
   }
 
@@ -377,8 +378,12 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
-    followersById.put(follower.getId().toString(), new Follower(leaderState, follower));
-    return LogAppender.newLogAppenderDefault(division, leaderState, follower);
+    // This member leads, so after a step-down it has no other leader to wait for.
+    lastLeaderId = null;
+    cancelGracePeriod();
+    FollowerContact contact = new FollowerContact(follower, settings);
+    followersById.put(follower.getId().toString(), new Follower(leaderState, follower, contact));
+    return contact.applyGracePeriod(new RetryingLogAppender(division, leaderState, follower));
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
@@ -89,14 +90,19 @@ final class RaftMember {
               listener.stopLeading();
             });
 
+    RaftProperties properties = RatisProperties.createProperties(directory.path(), settings);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(directory.member().id()))
             .setGroup(RaftGroup.valueOf(RatisTypes.GROUP_ID, RatisTypes.toPeers(initialMembers)))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisProperties.createProperties(directory.path(), settings))
+            .setProperties(properties)
             .setParameters(EndpointRpcType.createParameters(rpc))
-            .setStateMachine(adapter)
+            .setStateMachineRegistry(
+                _ -> {
+                  RatisProperties.setStepDownWait(properties, settings);
+                  return adapter;
+                })
             .setThreadGroup(watchdog.createThreadGroup())
             .build();
     client = new LocalRaftClient(server);

@@ -39,6 +39,15 @@ final class RatisProperties {
     return properties;
   }
 
+  /**
+   * Sets how long a leader that has lost its quorum starts no election. Ratis reads the limit of a
+   * pause from the same key, so call this after it has built the server, and before the division.
+   */
+  static void setStepDownWait(RaftProperties properties, LogSettings settings) {
+    LeaderElection.setLeaderStepDownWaitTime(
+        properties, convertDuration(settings.electionTimeout().multipliedBy(3)));
+  }
+
   private static void setTimeouts(RaftProperties properties, LogSettings settings) {
     Duration timeout = settings.electionTimeout();
     Rpc.setTimeoutMin(properties, convertDuration(timeout));
@@ -46,9 +55,10 @@ final class RatisProperties {
     Rpc.setFirstElectionTimeoutMin(properties, convertDuration(timeout.dividedBy(10)));
     Rpc.setFirstElectionTimeoutMax(properties, convertDuration(timeout.dividedBy(3)));
     Rpc.setSleepTime(properties, convertDuration(settings.getPollInterval()));
-    LeaderElection.setLeaderStepDownWaitTime(properties, convertDuration(timeout.multipliedBy(3)));
-    // By default the server closes itself after a pause of 60 s.
-    RaftServerConfigKeys.setCloseThreshold(properties, convertDuration(Duration.ofDays(36_500)));
+    // After a longer pause the leader steps down or the server closes, whatever the timeout scale.
+    TimeDuration pauseLimit = convertDuration(Duration.ofDays(36_500));
+    LeaderElection.setLeaderStepDownWaitTime(properties, pauseLimit);
+    RaftServerConfigKeys.setCloseThreshold(properties, pauseLimit);
     // Requests are never retried, so the cache would only retain responses.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
   }

@@ -54,6 +54,26 @@ final class RatisLogTest extends FormedClusterTest {
   }
 
   @Test
+  void replacesALeaderThatIsKilledDuringItsGracePeriod() {
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(1000));
+    cluster.commitCommands(1);
+    int leader = cluster.awaitLeader().index();
+    stallSenders();
+    waitUntil(
+        "the unscaled election timeout has passed at all followers",
+        () ->
+            IntStream.range(0, 5)
+                .filter(index -> index != leader)
+                .allMatch(index -> cluster.getNode(index).log().findLeaderAddress().isEmpty()));
+
+    cluster.killNodes(leader);
+    cluster.network.setSendHook((_, _) -> {});
+
+    cluster.commitCommands(3);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void keepsASilentLeaderWhileTheTimeoutsAreScaled() throws InterruptedException {
     int leader = cluster.awaitLeader().index();
     IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(100));
@@ -69,6 +89,21 @@ final class RatisLogTest extends FormedClusterTest {
     cluster.killNodes(leader);
     cluster.commitCommands(3);
     cluster.assertNoCommandLost();
+  }
+
+  /** As in a pause of its process, the leader's senders neither send nor probe. */
+  @Test
+  void keepsALeaderWhoseSendersStallWhileTheTimeoutsAreScaled() throws InterruptedException {
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(100));
+    cluster.commitCommands(1);
+    int leader = cluster.awaitLeader().index();
+    long term = cluster.surveyNode(leader).server().applied().term();
+    stallSenders();
+    Thread.sleep(2000);
+    cluster.network.setSendHook((_, _) -> {});
+    cluster.commitCommands(1);
+    assertThat(cluster.surveyNode(cluster.awaitLeader().index()).server().applied().term())
+        .isEqualTo(term);
   }
 
   @Test
@@ -196,5 +231,14 @@ final class RatisLogTest extends FormedClusterTest {
         .isInstanceOfSatisfying(
             DeltaspanException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+
+  private void stallSenders() {
+    cluster.network.setSendHook(
+        (_, _) -> {
+          if (Thread.currentThread().getName().contains("LogAppender")) {
+            LockSupport.parkNanos(2_000_000_000L);
+          }
+        });
   }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +10,6 @@ import org.junit.jupiter.api.Test;
 /** A change of voters whose new member is still catching up. */
 final class StagedMemberTest extends FormedClusterTest {
   @Test
-  @ExpectedFailure("the change without its sender")
   void completesTheChangeAfterTheSenderOfTheNewMemberHasFailed() {
     AtomicBoolean hasFailed = new AtomicBoolean();
     cluster.network.setSendHook(
