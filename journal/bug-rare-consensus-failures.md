@@ -5,12 +5,12 @@ The consensus fault test and the independent check found them. `RandomFaultTest`
 | Failure | Attempt | State |
 |---|---|---|
 | A leader's request semaphore goes negative | It recurred in seed 606: `available = -2 < 0` in Ratis's `PendingRequests` | [Fixed](bug-reply-lost-at-step-down.md) |
-| A change of voters stays pending | No seed failed for it | Open; see below |
+| A change of voters stays pending | No seed failed for it | Fixed for a sender that fails; see below |
 | A connection of a node with 112 MiB closes without a cause | None with that heap | Cause unknown |
 
 **The pending change** had [no sender for its new member](voter-rejoin.md). One error that is injected into that sender gives the same state: the leader lists only its four old followers, and steps down
-when the change times out after 10 s. What ended the sender in the original run is unknown. `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` is expected to fail. No fix was tried.
+when the change times out after 10 s. What ended the sender in the original run is unknown. Ratis restarts a failed sender only for a member of the configuration, so `RetryingLogAppender` now restarts that of a new member.
+`StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` fails without it. It has no known cost.
 
-**Two more** occurred in one run of the consensus tests, at a load of about 100 on 32 cores. Neither has a known cause.
-`FormedClusterTest.formCluster` found no leader for 90 s, and `RatisLogTest.keepsASilentLeaderWhileTheTimeoutsAreScaled` saw a second election.
-240 more clusters formed without a failure, at a lower load.
+**Two more** occurred in one run of the consensus tests, at a load of about 100 on 32 cores. Both are fixed:
+[a new cluster without a leader](bug-staged-member-deletes-log.md), and [a second election](bug-unscaled-leader-timeouts.md).

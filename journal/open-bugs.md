@@ -36,6 +36,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A vote that moves within the last machine](bug-two-votes-on-one-machine.md) | `VoterManagerTest.movesAVoteWithinTheLastMachineWithoutGivingItTwo` | The two votes, not the faults |
+| [A vote that moves within a zone](bug-three-votes-in-one-zone.md) | `VoterManagerTest.movesAVoteWithinAZoneWithoutGivingItThree` | The three votes, not the fault |
 | [Another cluster's voter blocks a recovery](bug-foreign-worker-blocks-recovery.md) | `ForeignVoterTest.movedVoterOfAnotherClusterDoesNotBlockARecovery` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
@@ -50,10 +51,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
 | [A sole voter without `node.json` uses its option](bug-sole-voter-option.md) | `VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` | |
-| [A pending change of voters](bug-rare-consensus-failures.md) | `StagedMemberTest.completesTheChangeAfterTheSenderOfTheNewMemberHasFailed` | An injected error |
 
 ## Without a test
 
 | Bug | Why |
 |---|---|
-| [A connection that closed, a new test cluster without a leader, and a second election](bug-rare-consensus-failures.md) | Each was seen once, with no known trigger, and not reproduced |
+| [A connection that closed](bug-rare-consensus-failures.md) | It was seen once, with no known trigger, and not reproduced |

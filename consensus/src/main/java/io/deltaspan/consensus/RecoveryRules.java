@@ -353,7 +353,20 @@ final class RecoveryRules {
             .streamAllMembers()
             .noneMatch(member -> member.address().equals(local.address()))
         && local.logs().stream().noneMatch(log -> log.last().isAfter(remote.applied()))
+        && local.logs().stream().noneMatch(log -> mayBeStaged(log, remote))
         && findConflict(remote.lineage(), local.logs().stream()).isEmpty();
+  }
+
+  /**
+   * A new member catches up to the term and the configuration that precede its addition. The leader
+   * may already count its vote, until another term or configuration has committed.
+   */
+  static boolean mayBeStaged(LogSummary log, ServerStatus remote) {
+    return log.last().generation() == remote.applied().generation()
+        && log.last().term() == remote.applied().term()
+        && Set.copyOf(log.configuration().members())
+            .equals(Set.copyOf(remote.appliedConfiguration().members()))
+        && log.configuration().previousMembers().isEmpty();
   }
 
   /**

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,39 @@ final class ClusterFormationTest {
       cluster.changeVoters(0, 1, 2);
       cluster.assertNoCommandLost();
     }
+  }
+
+  @Test
+  void formsAfterTheNewMembersStoppedWithoutTheJointConfiguration(@TempDir Path root) {
+    try (TestCluster cluster = new TestCluster(root)) {
+      RatisLog.formatCluster(cluster.getDirectory(0));
+      cluster.startNodes(0, 1, 2, 3, 4);
+      cluster.commitCommands(1);
+
+      StagedMemberTest.restartBeforeJointEntry(cluster, getAddresses(0, 1, 2, 3, 4), 1, 2, 3, 4);
+
+      cluster.awaitVoters(0, 1, 2, 3, 4);
+      cluster.assertNoCommandLost();
+    }
+  }
+
+  @Test
+  void onlyAnotherTermOrConfigurationProvesThatAnAdditionWasAbandoned() {
+    Lineage lineage = Lineage.createCluster("cluster");
+    Member voter = Member.createAt(getAddress(0));
+    Configuration sole = Configuration.of(List.of(voter));
+    Configuration enlarged = Configuration.of(List.of(voter, Member.createAt(getAddress(2))));
+    LogPosition last = new LogPosition(1, 2, 5);
+    LogSummary log = new LogSummary(Member.createAt(getAddress(1)), lineage, last, last, sole);
+    BiPredicate<LogPosition, Configuration> mayBeStaged =
+        (applied, configuration) ->
+            RecoveryRules.mayBeStaged(
+                log, new VoterReport.ServerStatus(voter, lineage, true, applied, configuration));
+
+    assertThat(mayBeStaged.test(new LogPosition(1, 2, 9), sole)).isTrue();
+    assertThat(mayBeStaged.test(new LogPosition(1, 2, 9), enlarged)).isFalse();
+    assertThat(mayBeStaged.test(new LogPosition(1, 3, 9), sole)).isFalse();
+    assertThat(mayBeStaged.test(new LogPosition(2, 2, 9), sole)).isFalse();
   }
 
   private static boolean hasLog(TestCluster cluster, int index) {
