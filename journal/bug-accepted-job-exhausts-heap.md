@@ -50,4 +50,4 @@ referenced, and a fifth of so small a heap does not cover the node's own objects
 Packing in place alone did not help, since shrinking the arrays copies them too. The test is `AcceptedJobsTest.completesTheReindexOfARasterInTheLeastHeap`.
 
 **Old snapshots.** A snapshot of 0.1.0 or fe5e171 has no `wide_cells`, and assuming them would refuse searches that those releases complete. If a search without the index needs more than half of the cluster's memory,
-its submission has the holders measure the cells of such a snapshot, or of a derived one. That reads the whole snapshot, once per node that gets a submission. The test is `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot`.
+its submission has the holders measure the cells of such a snapshot, or of a derived one. That reads the whole snapshot, once per node that gets a submission. The tests are `FootprintTest.coversTheLargeIntegerWeightsOfAReleasedSnapshot`, `WideCellSurveyTest` and `ReleasedProgramTest.refusesASearchWhoseLargeIntegerWeightsExceedTheMemory`.

@@ -27,5 +27,7 @@ The cache returns an evicted value that is still in use, so such waves do share 
 | A run of 4,000 depots; three clients with one source, and one with 16 | 18 | 77 | About 1 s, for each other |
 
 **Test.** `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStage`, `StageSlotsTest` and `WavePlanTest.leavesHalfOfTheBudgetBesideOneSourceWithTheLargestTopGraph`.
+The first has a planted share of a wave's own; `NodeStepDriverTest` and `WavePlanTest.chargesAWaveThatSharesTheTopGraphOnlyForItsRowsAndGroups` test the real one.
 
-**Limit.** Like any job, an interactive one waits if the running stages leave less than it needs.
+**Open.** An interactive job still waits if the running stages leave less than it needs. Beside 12,000 depots on one `raster-22`, one source on another waited 2.2 to 3.7 s for each wave, on a busy host.
+Both stages do not fit at once, and omitting the charge ended nodes. `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` is expected to fail.

@@ -16,6 +16,7 @@ import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -111,17 +112,45 @@ class TaskStageTest {
     assertCompleteInOneStage(waiting, Set.of());
   }
 
+  private JobRecord submitInteractiveJobWithALargeIndex(SnapshotRecord input) {
+    long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES / 2;
+    return cluster
+        .getControlPlane()
+        .submitJob(TestRequests.createQuery(FakeTasks.USER, input, 1, true, memoryBytes, 0));
+  }
+
   @Test
   void runsAnInteractiveJobWithALargeIndexBesideALargeStage() {
     JobRecord large = submitBlockedJob(0.75);
-    long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES / 2;
-    ControlPlane control = cluster.getControlPlane();
-    assertCompleteInOneStage(
-        control.submitJob(
-            TestRequests.createQuery(FakeTasks.USER, snapshot, 1, true, memoryBytes, 0)),
-        Set.of());
-    assertThat(control.getJobStatus(large.jobId()).state()).isEqualTo(JobState.RUNNING);
+    JobRecord search = submitInteractiveJobWithALargeIndex(snapshot);
+    assertStartsWithoutWaitingForMemory(search);
+    assertCompleteInOneStage(search, Set.of());
+    assertThat(cluster.getControlPlane().getJobStatus(large.jobId()).state())
+        .isEqualTo(JobState.RUNNING);
     released.set(true);
+    assertCompleteInOneStage(large, Set.of());
+  }
+
+  @Test
+  @ExpectedFailure("state of the interactive job")
+  void runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot() {
+    SnapshotRecord other = cluster.loadSnapshot("rails");
+    submitBlockedJob(0.75);
+    assertStartsWithoutWaitingForMemory(submitInteractiveJobWithALargeIndex(other));
+  }
+
+  private void assertStartsWithoutWaitingForMemory(JobRecord job) {
+    ControlPlane control = cluster.getControlPlane();
+    waitUntil(
+        "the job starts or waits for memory",
+        () -> {
+          JobStatus status = control.getJobStatus(job.jobId());
+          return status.state() != JobState.QUEUED
+              || String.valueOf(status.progress()).contains("memory");
+        });
+    assertThat(control.getJobStatus(job.jobId()).state())
+        .as("state of the interactive job")
+        .isNotEqualTo(JobState.QUEUED);
   }
 
   @Test

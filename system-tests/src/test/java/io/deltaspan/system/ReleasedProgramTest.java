@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,36 @@ class ReleasedProgramTest {
               assertThat(result.exitCode()).isEqualTo(4);
               assertThat(result.error()).contains("runs an earlier release than this client");
             });
+  }
+
+  /** The release has not recorded that the arcs of this path take 12 bytes instead of 8. */
+  @Test
+  void refusesASearchWhoseLargeIntegerWeightsExceedTheMemory() throws Exception {
+    Path data = directory.resolve("large-weights");
+    Path file = directory.resolve("large-weights.txt");
+    Files.write(
+        file,
+        IntStream.range(0, 80_000)
+            .mapToObj(vertex -> (vertex + " " + (vertex + 1) + " 5000000000\n").repeat(32).strip())
+            .toList());
+    try (TestCluster upgraded = new TestCluster(data)) {
+      requireSuccess(
+          startRelease(
+              "cluster start --nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=8",
+              "--data-dir=" + data));
+      requireSuccess(
+          startRelease(
+              "load --name=g --undirected --wait-for-index",
+              file.toString(),
+              "--config=" + data.resolve("client.json")));
+      requireSuccess(startRelease("cluster stop", "--data-dir=" + data));
+
+      upgraded.startNodes("--memory-per-node=72m", "--threads-per-node=2");
+      CommandResult search = upgraded.run("sssp", "g", "--source=0", "--no-index", "--no-wait");
+      assertThat(search.error())
+          .as("refusal of the submission")
+          .containsPattern("needs about \\d+ MiB of memory");
+    }
   }
 
   /** The released Python client repeats the request, and skips as many bytes as it has written. */

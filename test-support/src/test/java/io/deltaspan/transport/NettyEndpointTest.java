@@ -252,10 +252,13 @@ class NettyEndpointTest {
     try (TestCluster cluster = startCluster(false)) {
       RpcMethod<byte[], byte[]> urgent =
           new RpcMethod<>(ECHO.name(), ECHO.requestCodec(), ECHO.responseCodec(), true);
+      callEcho(cluster, 1).join();
       cluster.getEndpoint(0).setLinkFaults(new LinkFaults(Set.of(), Map.of(), 1_000_000, 0, 0));
       var calls = Stream.generate(() -> callEcho(cluster, 100_000)).limit(200).toList();
       cluster.getEndpoint(0).call(cluster.getAddress(1), urgent, new byte[1], TIMEOUT).join();
-      assertThat(calls.getLast()).isNotDone();
+      assertThat(calls.stream().filter(CompletableFuture::isDone).count())
+          .as("calls that ended before the urgent one")
+          .isLessThan(calls.size() / 2);
     }
   }
 

@@ -87,6 +87,23 @@ class WavePlanTest {
         .isBetween(1.0 / 3, 0.5);
   }
 
+  private static double estimateOwnShare(int sourceCount, long topBytes) {
+    return createPlan(sourceCount)
+        .estimateOwnShare(createLayout(), createSummary(topBytes), WORKER_COUNT, 2 * WORKER_BYTES);
+  }
+
+  @Test
+  void chargesAWaveThatSharesTheTopGraphOnlyForItsRowsAndGroups() {
+    double clusterBytes = (double) (WORKER_COUNT * WORKER_BYTES);
+    double rowShare = 27_000 * 2 * Long.BYTES / clusterBytes;
+    double groupShare = (217_154 + 221_476 + 38_226) * 2 * Long.BYTES / clusterBytes;
+    assertThat(estimateOwnShare(1, 2 * WORKER_BYTES / 9))
+        .isEqualTo(estimateOwnShare(1, 1348))
+        .isBetween(rowShare + groupShare, 0.1);
+    assertThat(estimateOwnShare(2, 1348)).isGreaterThan(estimateOwnShare(1, 1348) + rowShare);
+    assertThat(estimateOwnShare(16, 1348)).isGreaterThan(16 * rowShare + groupShare);
+  }
+
   @Test
   void leavesRoomForFourCopiesOfTheCellsRows() {
     long rowBytesPerSource = 32_000L * 2 * Long.BYTES;
