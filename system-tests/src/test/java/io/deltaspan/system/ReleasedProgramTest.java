@@ -140,12 +140,20 @@ class ReleasedProgramTest {
               "--config=" + data.resolve("client.json")));
       requireSuccess(startRelease("cluster stop", "--data-dir=" + data));
 
-      upgraded.startNodes("--memory-per-node=72m", "--threads-per-node=2");
-      CommandResult search = upgraded.run("sssp", "g", "--source=0", "--no-index", "--no-wait");
-      assertThat(search.error())
+      assertThat(runSearch(upgraded, "72m").error())
           .as("refusal of the submission")
           .containsPattern("needs about \\d+ MiB of memory");
+      // The arrays fit this heap's budget, but not beside the node's own objects.
+      CommandResult search = runSearch(upgraded, "86m");
+      assertThat(search.exitCode()).as("the accepted search: " + search.error()).isIn(0, 5);
+      runSearch(upgraded, "104m").requireSuccess();
     }
+  }
+
+  private static CommandResult runSearch(TestCluster upgraded, String heap) {
+    upgraded.getLauncher().kill();
+    upgraded.startNodes("--memory-per-node=" + heap, "--threads-per-node=2");
+    return upgraded.run("sssp", "g", "--source=0", "--no-index");
   }
 
   /** The released Python client repeats the request, and skips as many bytes as it has written. */

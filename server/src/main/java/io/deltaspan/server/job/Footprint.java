@@ -40,6 +40,9 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
   /** In a small heap, the node's own objects and the gaps between large arrays exceed a fifth. */
   private static final long MAX_CONTRACTION_MARGIN_BYTES = 16 << 20;
 
+  /** What a node needs beside a search's arrays. */
+  private static final long NODE_OVERHEAD_BYTES = 32 << 20;
+
   private static final long FOREST_MEMORY_PER_EDGE = 15;
   private static final long FOREST_MEMORY_PER_CUT_EDGE = 36;
 
@@ -119,6 +122,21 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
     return nodes.stream()
         .filter(node -> node.state() == NodeRecord.State.UP)
         .mapToLong(NodeRecord::memoryBytes);
+  }
+
+  /**
+   * Adds the part of {@link #NODE_OVERHEAD_BYTES} that exceeds the fifth of a heap beside its
+   * budget, up to a quarter of the job's memory. The heap of a small node with one thread may grow
+   * instead.
+   */
+  Footprint addNodeOverhead(List<NodeRecord> nodes) {
+    long missingBytes =
+        streamBudgets(nodes.stream().filter(node -> node.threadCount() > 1).toList())
+            .map(budgetBytes -> NODE_OVERHEAD_BYTES - budgetBytes / 4)
+            .max()
+            .orElse(0);
+    return new Footprint(
+        memoryBytes, workerBytes + Math.clamp(missingBytes, 0, memoryBytes / 4), diskBytes);
   }
 
   Footprint scaleDisk(double factor) {

@@ -410,7 +410,9 @@ public record JobSubmitter(
                     LoadDetail.decode(snapshot),
                     nodes,
                     () -> wideCells.measureSnapshot(snapshot.load().artifactId(), layout)),
-                measured -> Footprint.estimateSssp(measured, plan, false, earlierResults));
+                measured ->
+                    Footprint.estimateSssp(measured, plan, false, earlierResults)
+                        .addNodeOverhead(nodes));
     return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
   }
 
