@@ -13,4 +13,5 @@ it ends with `BUSY` and is repeated.
 
 **Cost.** Fewer pieces are on their way at once if a node's budget, less its stages, is below 384 MiB.
 
-**Limit.** A job that needs over 85% of a node's budget fails with `BUSY` if slow exports outlast its 100 attempts.
+**Open.** A job that needs over 85% of a node's budget fails with `BUSY` if slow exports outlast its 100 attempts.
+`JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` is expected to fail.

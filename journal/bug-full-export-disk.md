@@ -10,4 +10,4 @@
 
 **Test.** `ExportDirectoryTest.reportsAFullDiskAsInsufficientCapacity` covers the code only.
 
-**Cost and limits.** The error is recognized by its English message.
+**Open.** The error is recognized by its English message. `ExportDirectoryTest.reportsAFullDiskInAnotherLanguageAsInsufficientCapacity` is expected to fail.

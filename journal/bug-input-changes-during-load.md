@@ -10,8 +10,8 @@ after each read and at the end, when directories are also listed again. So the v
 its own record (`ImportVersions`), because nodes may have their own copies. The record spans the fingerprint and the parsing. Redirected standard input,
 open Python files and the files of a `pyarrow.dataset` are checked too.
 
-A file may also be at different versions on different nodes, while it is distributed. If its modification times differ, each node hashes its whole copy
-(`ImportCopyValidator`). Shared storage shows one time, and is not read again.
+A file may also be at different versions on different nodes, while it is distributed. If its versions differ, each node hashes its whole copy
+(`ImportCopyValidator`). Shared storage shows one version, and is not read again.
 
 One descriptor per file was rejected: it does not cover a rewrite in place, and a load may have more parts than descriptors.
 
@@ -19,4 +19,4 @@ One descriptor per file was rejected: it does not cover a rewrite in place, and 
 
 **Cost.** One `stat` per read, and three per imported file and worker. A `chmod` or a new hard link during a load also fails it.
 
-**Left.** A writer that rests for the whole load cannot be seen. Nor can copies that differ between nodes at equal size and modification time.
+**Left.** A writer that rests for the whole load cannot be seen: its file is [a cut one](bug-nightly-cut-file.md).

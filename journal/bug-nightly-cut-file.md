@@ -9,3 +9,4 @@
 - **Test:** `test_documented_script_refuses_wrong_input` runs the script of the manual as written.
 - **Cost and limits:** A night without new weights needs a header. No fix is possible for a cut exactly at a row's end, or an emptied
   `closures.txt`: these have the same bytes as a valid shorter list.
+- **Open:** Outside the script, a cut file still loads. `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` is expected to fail.

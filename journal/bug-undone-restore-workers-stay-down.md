@@ -12,4 +12,4 @@
 
 **Cost.** A restart of all five voters waits 1.8 s more.
 
-**Limit.** A worker that reaches no seed during that recovery must be restarted.
+**Open.** A worker that reaches no seed during that recovery must be restarted. `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` is expected to fail.

@@ -9,6 +9,7 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Test |
 |---|---|
+| [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
 | [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
 | [A short table's total that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
 | [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
@@ -45,6 +46,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A derivation makes no old vertex a hub](../docs/derived-snapshots.md#cost) | `UnusualGraphsTest.delegatesAnOldVertexThatADerivationMakesAHub` | |
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
+| [Slow exports outlast a job's attempts](bug-export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
+| [A full export disk in another language](bug-full-export-disk.md) | `ExportDirectoryTest.reportsAFullDiskInAnotherLanguageAsInsufficientCapacity` | A planted message |
+| [A cut-off worker after an undone restore](bug-undone-restore-workers-stay-down.md) | `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` | |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |

@@ -73,4 +73,12 @@ class TruncatedInputTest extends LoadFixture {
     byte[] prefix = "1,2,3\n2,3,4\n".substring(0, 6).getBytes(UTF_8);
     assertThat(load(createPipeRequest(prefix)).error()).as("the error of a cut pipe").isNotEmpty();
   }
+
+  /** A complete file may lack its final newline too. */
+  @Test
+  @ExpectedFailure("the error of a cut file")
+  void refusesFileThatIsCutInsideItsLastWeight() {
+    byte[] prefix = "1,2,3\n2,3,45\n".substring(0, 11).getBytes(UTF_8);
+    assertThat(load(upload("a", prefix)).error()).as("the error of a cut file").isNotEmpty();
+  }
 }

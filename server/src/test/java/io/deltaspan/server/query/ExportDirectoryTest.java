@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -201,6 +202,15 @@ class ExportDirectoryTest {
         ServerExports.describeFailure(
             new ExportDirectory(Path.of("exports"), "monday", UUID.randomUUID().toString()),
             new IOException(message));
-    assertThat(failure.getCode()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
+    assertThat(failure.getCode())
+        .as("code of the failure")
+        .isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
+  }
+
+  /** The C library translates the message into the language of the node's locale. */
+  @Test
+  @ExpectedFailure("code of the failure")
+  void reportsAFullDiskInAnotherLanguageAsInsufficientCapacity() {
+    reportsAFullDiskAsInsufficientCapacity("Aucun espace disponible sur le périphérique");
   }
 }
