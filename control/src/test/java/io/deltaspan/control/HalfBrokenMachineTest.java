@@ -132,6 +132,35 @@ class HalfBrokenMachineTest {
     assertThat(cluster.getControlPlane().getClusterView().faults()).containsOnlyKeys(nodeIds);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readmitsAMachineWhoseFaultyNodeIsDrainedOrDead(boolean isDrained) {
+    int faulty = (leader + 1) % CLUSTER_SIZE;
+    int sibling = CLUSTER_SIZE;
+    cluster.setMachine(sibling, "machine" + faulty);
+    cluster.startNode(sibling);
+    cluster.waitUntilHealthy();
+    int nodeId = cluster.getNode(faulty).control().getNodeId();
+    cluster.getNode(faulty).store().getDiskMonitor().setWriteHook(recovery::join);
+    waitUntil(
+        "the machine is excluded",
+        () -> {
+          runQuery();
+          return cluster.getControlPlane().getClusterView().excludedNodeIds().size() == 2;
+        });
+
+    if (isDrained) {
+      cluster.getControlPlane().drainNode(nodeId);
+    } else {
+      recovery.complete(true);
+      cluster.killNode(faulty);
+    }
+
+    waitUntil(
+        "the machine is readmitted",
+        () -> cluster.getControlPlane().getClusterView().excludedNodeIds().isEmpty());
+  }
+
   @Test
   void excludesNoNodeWhenAllDisksAreSlow() {
     for (int index = 0; index < CLUSTER_SIZE; index++) {

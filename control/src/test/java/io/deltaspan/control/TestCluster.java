@@ -63,6 +63,7 @@ final class TestCluster implements AutoCloseable {
   private final ControlTimings timings;
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
+  private final Map<Integer, String> machines = new ConcurrentHashMap<>();
   private volatile int port = 1;
   private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
@@ -118,6 +119,10 @@ final class TestCluster implements AutoCloseable {
     zones.put(index, zone);
   }
 
+  void setMachine(int index, String machine) {
+    machines.put(index, machine);
+  }
+
   /** Changes the addresses, and the join addresses, with which nodes start next. */
   void setPort(int newPort) {
     port = newPort;
@@ -151,7 +156,7 @@ final class TestCluster implements AutoCloseable {
     ControlNode.Settings settings =
         new ControlNode.Settings(
             getDirectory(index),
-            "machine" + index,
+            machines.getOrDefault(index, "machine" + index),
             zones.get(index),
             "http",
             List.of("node0:" + port, "node1:" + port, "node2:" + port),

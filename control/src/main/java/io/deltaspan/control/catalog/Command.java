@@ -48,10 +48,19 @@ public sealed interface Command {
    * Responds with the node's id. The first registration sets the cluster's id and fault tolerance.
    *
    * @param clusterId the cluster that the disk belongs to, if it has registered before
+   * @param keepsDrain whether a node that this one replaces keeps its drain; false in older entries
    */
   record RegisterNode(
-      NodeEntry.Registration registration, @Nullable String clusterId, int faultTolerance)
-      implements Command {}
+      NodeEntry.Registration registration,
+      @Nullable String clusterId,
+      int faultTolerance,
+      boolean keepsDrain)
+      implements Command {
+    public RegisterNode(
+        NodeEntry.Registration registration, @Nullable String clusterId, int faultTolerance) {
+      this(registration, clusterId, faultTolerance, true);
+    }
+  }
 
   /** Records that the full set of voters was in place, which enables submissions. */
   record MarkFormed() implements Command {}

@@ -39,7 +39,9 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
     DRAINING,
     DRAINED,
     /** Another disk registered at this node's address. */
-    REPLACED
+    REPLACED,
+    /** Replaced after its drain had started, which continues if the node returns. */
+    RETIRED
   }
 
   public String getAddress() {
@@ -58,6 +60,10 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
     return lifecycle == Lifecycle.ACTIVE;
   }
 
+  boolean isReplaced() {
+    return lifecycle == Lifecycle.REPLACED || lifecycle == Lifecycle.RETIRED;
+  }
+
   public StorageNode toStorageNode() {
     return new StorageNode(
         id, getMachine(), registration.zone(), getAddress(), registration.diskBytes());
@@ -69,7 +75,7 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
           case ACTIVE -> live ? NodeRecord.State.UP : NodeRecord.State.DOWN;
           case DRAINING -> live ? NodeRecord.State.DRAINING : NodeRecord.State.DOWN;
           case DRAINED -> NodeRecord.State.DRAINED;
-          case REPLACED -> NodeRecord.State.DOWN;
+          case REPLACED, RETIRED -> NodeRecord.State.DOWN;
         };
     return new NodeRecord(
         toStorageNode(),

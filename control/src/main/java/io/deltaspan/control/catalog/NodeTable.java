@@ -22,15 +22,13 @@ final class NodeTable {
 
   /** Returns the nodes that were not replaced, by ascending id. */
   List<NodeEntry> listNodes() {
-    return nodes.values().stream().filter(node -> node.lifecycle() != Lifecycle.REPLACED).toList();
+    return nodes.values().stream().filter(node -> !node.isReplaced()).toList();
   }
 
   boolean isReplaced(String incarnation) {
     return nodes.values().stream()
         .anyMatch(
-            node ->
-                node.lifecycle() == Lifecycle.REPLACED
-                    && node.registration().incarnation().equals(incarnation));
+            node -> node.isReplaced() && node.registration().incarnation().equals(incarnation));
   }
 
   int registerNode(Command.RegisterNode command) {
@@ -51,9 +49,16 @@ final class NodeTable {
     for (NodeEntry node : List.copyOf(nodes.values())) {
       if (node.registration().diskId().equals(registration.diskId())) {
         id = node.id();
-        lifecycle = node.lifecycle() == Lifecycle.REPLACED ? Lifecycle.ACTIVE : node.lifecycle();
+        lifecycle =
+            switch (node.lifecycle()) {
+              case REPLACED -> Lifecycle.ACTIVE;
+              case RETIRED -> Lifecycle.DRAINING;
+              case ACTIVE, DRAINING, DRAINED -> node.lifecycle();
+            };
       } else if (node.getAddress().equals(registration.address())) {
-        setLifecycle(node, Lifecycle.REPLACED);
+        boolean hasDrain = !node.isActive() && node.lifecycle() != Lifecycle.REPLACED;
+        setLifecycle(
+            node, hasDrain && command.keepsDrain() ? Lifecycle.RETIRED : Lifecycle.REPLACED);
       }
     }
     nodes.put(id, new NodeEntry(id, registration, lifecycle));
@@ -74,7 +79,7 @@ final class NodeTable {
 
   void startDrain(int nodeId) {
     NodeEntry node = nodes.get(nodeId);
-    if (node == null || node.lifecycle() == Lifecycle.REPLACED) {
+    if (node == null || node.isReplaced()) {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "node " + nodeId + " does not exist");
     }
     if (!node.isActive()) {

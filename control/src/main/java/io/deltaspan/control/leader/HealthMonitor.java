@@ -1,6 +1,7 @@
 package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.Signal;
 import java.time.Duration;
@@ -220,12 +221,33 @@ final class HealthMonitor {
   private void recheckMachine(String machine, Exclusions.Exclusion exclusion) {
     NodeFault fault = exclusion.fault();
     Member node = membership.findMember(fault.address()).orElse(null);
-    if (node == null) {
+    if (node == null || isLeaving(node)) {
       exclusions.endExclusion(machine, fault.address() + " was removed", System.nanoTime());
-    }
-    if (node == null || !node.live()) {
       return;
     }
+    // A faulty node that is down may never return, so another of its machine is checked.
+    Optional.of(node)
+        .filter(Member::live)
+        .or(() -> findSibling(node))
+        .ifPresent(checked -> recheckNode(machine, exclusion, checked));
+  }
+
+  /** A fault of such a node must not exclude its machine, which may have to take over from it. */
+  private boolean isLeaving(Member node) {
+    return node.entry().lifecycle() == NodeEntry.Lifecycle.DRAINED
+        || (!node.entry().isActive() && findSibling(node).isPresent());
+  }
+
+  /** Returns a live and active node on the machine of {@code node}. */
+  private Optional<Member> findSibling(Member node) {
+    return membership.getMembers().values().stream()
+        .filter(member -> member.live() && member.entry().isActive())
+        .filter(member -> member.entry().getMachine().equals(node.entry().getMachine()))
+        .findFirst();
+  }
+
+  private void recheckNode(String machine, Exclusions.Exclusion exclusion, Member node) {
+    NodeFault fault = exclusion.fault();
     for (String address : exclusion.peerAddresses()) {
       try {
         if (!address.equals(fault.peerAddress())) {
@@ -267,7 +289,8 @@ final class HealthMonitor {
   private Optional<Member> findHealthy(String address) {
     return membership
         .findMember(address)
-        .filter(member -> membership.isAnswering(member) && !member.isFaulty());
+        .filter(member -> membership.isAnswering(member) && !member.isFaulty())
+        .filter(member -> !isLeaving(member));
   }
 
   /**

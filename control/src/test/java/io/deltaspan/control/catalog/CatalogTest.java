@@ -8,6 +8,7 @@ import static io.deltaspan.control.TestRequests.createRegistration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
@@ -56,6 +57,30 @@ class CatalogTest {
     assertThat(catalog.listNodes()).extracting(NodeEntry::id).containsExactly(1, 3, 4, 5, 6);
     assertThat(registerNode("disk2", "machine2", "address2")).isEqualTo(2);
     assertThat(catalog.listNodes()).extracting(NodeEntry::id).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void continuesTheDrainOfANodeWhoseAddressWasReused() {
+    registerNode("disk6", "machine6", "address6");
+    apply(new Command.StartDrain(1));
+    apply(new Command.FinishDrain(1));
+    registerNode("disk7", "machine7", "address1");
+    registerNode("disk7", "machine7", "address1");
+    assertThat(registerNode("disk1", "machine1", "address8")).isEqualTo(1);
+    assertThat(catalog.listNodes().getFirst().lifecycle()).isEqualTo(NodeEntry.Lifecycle.DRAINING);
+  }
+
+  @Test
+  void forgetsTheDrainOnReplayOfAnOlderRegistration() {
+    registerNode("disk6", "machine6", "address6");
+    apply(new Command.StartDrain(1));
+    Command current =
+        new Command.RegisterNode(createRegistration("disk7", "machine7", "address1"), null, 2);
+    ObjectNode older = Json.MAPPER.valueToTree(current);
+    assertThat(older.remove("keeps_drain")).isNotNull();
+    apply(Json.fromTree(older, Command.class));
+    registerNode("disk1", "machine1", "address8");
+    assertThat(catalog.listNodes()).allMatch(NodeEntry::isActive);
   }
 
   @Test
