@@ -65,9 +65,10 @@ class DerivedSnapshotTest {
     }
 
     /**
-     * Changes about {@code count} edges in each way, and returns the name of the derived snapshot.
+     * Changes about {@code count} edges in each way, adds 200 at each of {@code centerIds}, and
+     * returns the name of the derived snapshot.
      */
-    String deriveSnapshot(TestCluster cluster, String base, int count) {
+    String deriveSnapshot(TestCluster cluster, String base, int count, long... centerIds) {
       List<Long> ids = new ArrayList<>(rows.keySet());
       long nextEdgeId = rows.lastKey() + 1;
       Collections.shuffle(ids, random);
@@ -86,8 +87,12 @@ class DerivedSnapshotTest {
               {removed[1], nextVertexId, 7},
               {nextVertexId++, updated[0], random.nextLong(5000)}
             }) {
-          rows.put(nextEdgeId++, added);
-          additions.append("%d,%d,%d\n".formatted(added[0], added[1], added[2]));
+          additions.append(addRow(nextEdgeId++, added));
+        }
+      }
+      for (long centerId : centerIds) {
+        for (long leafId : toGraph().drawVertexIds(200, random)) {
+          additions.append(addRow(nextEdgeId++, centerId, leafId, random.nextLong(5000)));
         }
       }
       String name = TestCluster.createName();
@@ -107,6 +112,11 @@ class DerivedSnapshotTest {
               cluster.writeFile(additions.toString()))
           .requireSuccess();
       return name;
+    }
+
+    private String addRow(long edgeId, long... row) {
+      rows.put(edgeId, row);
+      return "%d,%d,%d\n".formatted(row[0], row[1], row[2]);
     }
 
     void assertResults(TestCluster cluster, String name) {
@@ -146,12 +156,7 @@ class DerivedSnapshotTest {
 
   @Test
   void givesTheResultsOfTheChangedEdgeListAfterItsBasesAreDeleted() throws IOException {
-    GraphGenerator generator = GraphGenerator.create("transport", 15, 3);
-    TestGraph graph =
-        TestGraph.concatenateBatches(
-            IntStream.range(0, generator.getBlockCount())
-                .mapToObj(generator::generateBlock)
-                .toList());
+    TestGraph graph = generateRoads();
     ChangedGraph changed = new ChangedGraph(graph, 1);
     String base = cluster.loadGraph(graph);
     String first = changed.deriveSnapshot(cluster, base, 300);
@@ -165,6 +170,40 @@ class DerivedSnapshotTest {
       cluster.run("snapshot", "delete", name).requireSuccess();
     }
     changed.assertResults(cluster, unchanged.snapshot());
+  }
+
+  @Test
+  void givesTheResultsOfTheChangedEdgeListAfterOldVerticesBecomeHubs() throws IOException {
+    TestGraph graph = generateRoads();
+    ChangedGraph changed = new ChangedGraph(graph, 2);
+    String name = cluster.loadGraph(graph);
+    long hubCount = showSnapshot(name).hubCount();
+    // The ends of one edge exceed the degree threshold in the second step, and a third vertex in
+    // the last.
+    long[] centerIds = {graph.edges().sources()[9000], graph.edges().targets()[9000]};
+    name = changed.deriveSnapshot(cluster, name, 10, centerIds);
+    name = changed.deriveSnapshot(cluster, name, 10, centerIds);
+    long lastId = graph.edges().sources()[20_000];
+    name = changed.deriveSnapshot(cluster, name, 10, lastId, lastId);
+    assertThat((long) showSnapshot(name).hubCount()).isEqualTo(hubCount + 3);
+    changed.assertResults(cluster, name);
+    long[] targetIds = {centerIds[1], lastId, graph.edges().targets()[0]};
+    assertThat(listRoutes(name, centerIds[0], targetIds))
+        .isEqualTo(listRoutes(cluster.loadGraph(changed.toGraph()), centerIds[0], targetIds));
+  }
+
+  private List<String> listRoutes(String name, long sourceId, long[] targetIds) {
+    String jobId = cluster.runJob("sssp", name, "--source=" + sourceId).jobId();
+    return Arrays.stream(targetIds)
+        .mapToObj(
+            targetId -> cluster.run("path", jobId, sourceId, targetId).requireSuccess().output())
+        .toList();
+  }
+
+  private static TestGraph generateRoads() {
+    GraphGenerator generator = GraphGenerator.create("transport", 15, 3);
+    return TestGraph.concatenateBatches(
+        IntStream.range(0, generator.getBlockCount()).mapToObj(generator::generateBlock).toList());
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
-import io.deltaspan.testing.ExpectedFailure;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
@@ -105,7 +104,6 @@ class UnusualGraphsTest {
   }
 
   @Test
-  @ExpectedFailure("hubs of the derived snapshot")
   void delegatesAnOldVertexThatADerivationMakesAHub() {
     String grid = createGrid(200, _ -> 7);
     String star =

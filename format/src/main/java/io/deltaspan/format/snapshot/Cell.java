@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A cell holds every edge, incoming or outgoing, of the non-hub vertices that it owns. So an
  * edge to a ghost is stored in two cells, and the copy whose source is not a ghost is the primary
- * one. An edge of a hub is stored once: with its other endpoint or, between two hubs, in a cell
- * chosen by hash. Edges keep their input orientation and are sorted by (weight, edge id).
+ * one. An edge of a hub is stored once: with its other endpoint or, between two hubs, in any cell.
+ * Edges keep their input orientation and are sorted by (weight, edge id).
  *
  * @param vertexIds the user's id of every local index, mirrors and ghosts included
  * @param edgeSources local index of each edge's source

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
@@ -34,13 +35,21 @@ import java.util.stream.Stream;
 /**
  * Builds one cell of a derived snapshot from its remaining rows and its additions.
  *
- * <p>Other cells name a boundary vertex by its address, so the boundary only grows, and keeps its
- * local indexes. A vertex that joins it swaps its index with the first interior one. Mirrors and
- * ghosts without an edge are dropped.
+ * <p>Other cells name a boundary vertex by its address, so the boundary keeps its local indexes. A
+ * vertex that joins it swaps its index with the first interior one. Mirrors and ghosts without an
+ * edge are dropped.
+ *
+ * <p>Only a vertex that becomes a hub leaves the boundary. The last boundary vertex takes its
+ * index, and the cells that have either as a ghost are written again.
  */
 final class CellEditor {
   private final BaseSnapshot base;
   private final int cellIndex;
+  private final HubPromotions promotions;
+
+  /** The vertices that this cell owned, and that become hubs. */
+  private final List<Endpoint> promotedVertices = new ArrayList<>();
+
   private final List<Endpoint> newVertices = new ArrayList<>();
   private final List<AddedEdge> addedEdges = new ArrayList<>();
 
@@ -50,21 +59,33 @@ final class CellEditor {
    */
   private final Long2IntOpenHashMap indexOfVertex = new Long2IntOpenHashMap();
 
-  /** The address of the other endpoint of each added cut edge, by vertex id. */
+  /**
+   * By vertex id: the address of each ghost that has an added edge or has moved, and {@code ABSENT}
+   * for each that becomes a hub.
+   */
   private final Long2LongOpenHashMap addressOfGhost = new Long2LongOpenHashMap();
 
   private int addedBoundaryCount;
   private int firstHub;
 
-  CellEditor(BaseSnapshot base, int cellIndex) {
+  CellEditor(BaseSnapshot base, int cellIndex, HubPromotions promotions) {
     this.base = base;
     this.cellIndex = cellIndex;
+    this.promotions = promotions;
     firstHub = base.layout().findFirstHub(cellIndex);
     indexOfVertex.defaultReturnValue(Endpoint.NONE);
   }
 
+  /** Returns whether the added edges change this cell's edges, vertices or ghosts. */
   boolean hasAdditions() {
-    return !newVertices.isEmpty() || !addedEdges.isEmpty();
+    return !newVertices.isEmpty()
+        || !addedEdges.isEmpty()
+        || !promotedVertices.isEmpty()
+        || !addressOfGhost.isEmpty();
+  }
+
+  void promoteVertex(Endpoint vertex) {
+    promotedVertices.add(vertex);
   }
 
   void addVertex(Endpoint vertex) {
@@ -82,6 +103,9 @@ final class CellEditor {
     byte[] content = base.parts().readPart(cellIndex);
     int oldBoundaryCount = Cell.decodeLayout(content).boundaryCount();
     LongArrayList ids = new LongArrayList(Cell.decodeOwnedIds(content), 0, firstHub);
+    if (!promotedVertices.isEmpty()) {
+      removePromotedVertices(ids, oldBoundaryCount);
+    }
     newVertices.stream()
         .filter(vertex -> !vertex.isHub())
         .forEach(vertex -> ids.add(vertex.vertexId()));
@@ -106,17 +130,68 @@ final class CellEditor {
     }
   }
 
-  /** Tells the other cell of each added cut edge the address of this cell's endpoint. */
+  /**
+   * Closes each gap with the last vertex of its range, which {@link #indexOfVertex} then tracks.
+   */
+  private void removePromotedVertices(LongArrayList ids, int oldBoundaryCount) {
+    for (int index = ids.size() - 1; index >= 0; index--) {
+      if (promotions.hasVertex(ids.getLong(index))) {
+        int gapIndex = index;
+        if (index < oldBoundaryCount) {
+          addedBoundaryCount--;
+          gapIndex = oldBoundaryCount + addedBoundaryCount;
+          moveVertex(ids, gapIndex, index);
+        }
+        moveVertex(ids, ids.size() - 1, gapIndex);
+        ids.popLong();
+      }
+    }
+  }
+
+  private void moveVertex(LongArrayList ids, int oldIndex, int newIndex) {
+    if (oldIndex != newIndex) {
+      ids.set(newIndex, ids.getLong(oldIndex));
+      indexOfVertex.put(ids.getLong(newIndex), newIndex);
+    }
+  }
+
+  /**
+   * Tells the other cell of a cut edge the address of this cell's endpoint, if the edge is added or
+   * a promotion has changed that address.
+   */
   void sendBoundary(IntFunction<ByteWriter> recordOfCell) {
     for (AddedEdge edge : addedEdges) {
       if (edge.isCut()) {
-        long vertexId = getOwnEnd(edge).vertexId();
-        recordOfCell
-            .apply(edge.source().cell() + edge.target().cell() - cellIndex)
-            .putLong(vertexId)
-            .putLong(VertexAddress.pack(cellIndex, indexOfVertex.get(vertexId)));
+        writeAddress(
+            recordOfCell.apply(edge.source().cell() + edge.target().cell() - cellIndex),
+            getOwnEnd(edge).vertexId());
       }
     }
+    if (promotedVertices.isEmpty()) {
+      return;
+    }
+    Cell old = Cell.decodeRows(base.parts().readPart(cellIndex));
+    for (int row = 0; row < old.getEdgeCount(); row++) {
+      int index = Math.min(old.edgeSources()[row], old.edgeTargets()[row]);
+      int ghost =
+          Math.max(old.edgeSources()[row], old.edgeTargets()[row]) - old.layout().getFirstGhost();
+      long vertexId = old.vertexIds()[index];
+      if (ghost >= 0
+          && (promotions.hasVertex(vertexId)
+              || indexOfVertex.getOrDefault(vertexId, index) != index)) {
+        int otherCell = VertexAddress.getCellIndex(old.layout().ghostAddresses()[ghost]);
+        writeAddress(recordOfCell.apply(otherCell), vertexId);
+      }
+    }
+  }
+
+  private void writeAddress(ByteWriter record, long vertexId) {
+    record
+        .putLong(vertexId)
+        .putLong(
+            promotions.hasVertex(vertexId)
+                ? VertexAddress.ABSENT
+                : VertexAddress.pack(cellIndex, indexOfVertex.get(vertexId)));
   }
 
   void receiveGhost(ByteReader record) {
@@ -124,10 +199,11 @@ final class CellEditor {
   }
 
   /**
-   * Returns the new cell; {@code rows} are those that remain of {@code old}, with its local
+   * Returns the new cell; {@code editedRows} are those that remain of {@code old}, with its local
    * indexes.
    */
-  Cell buildCell(Cell old, EdgeBatch rows) {
+  Cell buildCell(Cell old, EdgeBatch editedRows) {
+    EdgeBatch rows = promotedVertices.isEmpty() ? editedRows : dropSecondCopies(old, editedRows);
     if (!hasAdditions() && rows.getEdgeCount() == old.getEdgeCount()) {
       return sortRows(old.layout(), old.vertexIds(), rows);
     }
@@ -137,8 +213,10 @@ final class CellEditor {
       linked.set((int) rows.sources()[row]);
       linked.set((int) rows.targets()[row]);
     }
-    linked.set(0, oldLayout.ownedCount());
-    CellLayout layout = createLayout(oldLayout, linked);
+    IntStream.range(0, oldLayout.ownedCount())
+        .filter(index -> !promotions.hasVertex(old.vertexIds()[index]))
+        .forEach(linked::set);
+    CellLayout layout = createLayout(old, linked);
     Int2IntOpenHashMap indexOfHub = new Int2IntOpenHashMap();
     for (int position = 0; position < layout.hubIndexes().length; position++) {
       indexOfHub.put(layout.hubIndexes()[position], firstHub + position);
@@ -148,13 +226,13 @@ final class CellEditor {
     long[] ids = new long[layout.getLocalCount()];
     int[] newIndexes = new int[oldLayout.getLocalCount()];
     for (int index = linked.nextSetBit(0); index >= 0; index = linked.nextSetBit(index + 1)) {
+      int hubIndex = findHubIndex(old, index);
       newIndexes[index] =
-          index < oldLayout.firstHub()
-              ? indexOfVertex.getOrDefault(old.vertexIds()[index], index)
-              : index < oldLayout.getFirstGhost()
-                  ? indexOfHub.get(oldLayout.hubIndexes()[index - oldLayout.firstHub()])
-                  : indexOfGhost.applyAsInt(
-                      oldLayout.ghostAddresses()[index - oldLayout.getFirstGhost()]);
+          hubIndex != Endpoint.NONE
+              ? indexOfHub.get(hubIndex)
+              : index < oldLayout.firstHub()
+                  ? indexOfVertex.getOrDefault(old.vertexIds()[index], index)
+                  : indexOfGhost.applyAsInt(findGhostAddress(old, index));
       ids[newIndexes[index]] = old.vertexIds()[index];
     }
     ToIntFunction<Endpoint> indexOfEndpoint =
@@ -175,19 +253,54 @@ final class CellEditor {
     for (int index = 0; index < old.vertexIds().length; index++) {
       nameOfKey.put(old.vertexIds()[index], oldNames.getName(index));
     }
-    streamEndpoints()
+    Stream.concat(streamEndpoints(), promotedVertices.stream())
         .forEach(vertex -> TextIds.putName(nameOfKey, vertex.vertexId(), vertex.name()));
     return VertexNames.fromNames(Arrays.stream(cell.vertexIds()).mapToObj(nameOfKey::get).toList());
   }
 
-  private CellLayout createLayout(CellLayout old, BitSet linked) {
+  /**
+   * A cut edge of a promoted vertex stays only in the cell of its other endpoint or, if that is
+   * promoted too, in the cell of its source.
+   */
+  private EdgeBatch dropSecondCopies(Cell old, EdgeBatch rows) {
+    int firstGhost = old.layout().getFirstGhost();
+    LongPredicate isPromoted = index -> promotions.hasVertex(old.vertexIds()[(int) index]);
+    int[] keptRows =
+        IntStream.range(0, rows.getEdgeCount())
+            .filter(
+                row -> {
+                  long source = rows.sources()[row];
+                  long target = rows.targets()[row];
+                  return source >= firstGhost
+                      ? !isPromoted.test(target)
+                      : target < firstGhost || !isPromoted.test(source) || isPromoted.test(target);
+                })
+            .toArray();
+    return rows.mapColumns(column -> RadixSort.permute(column, keptRows));
+  }
+
+  /** Returns the new hub index of a local index of {@code old}, or {@link Endpoint#NONE}. */
+  private int findHubIndex(Cell old, int index) {
+    CellLayout layout = old.layout();
+    return index >= layout.firstHub() && index < layout.getFirstGhost()
+        ? layout.hubIndexes()[index - layout.firstHub()]
+        : promotions.findHubIndex(old.vertexIds()[index]);
+  }
+
+  /** Returns the new address of a ghost of {@code old}, or {@code ABSENT} if it becomes a hub. */
+  private long findGhostAddress(Cell old, int index) {
+    CellLayout layout = old.layout();
+    return addressOfGhost.getOrDefault(
+        old.vertexIds()[index], layout.ghostAddresses()[index - layout.getFirstGhost()]);
+  }
+
+  private CellLayout createLayout(Cell old, BitSet linked) {
     int cellCount = base.layout().countCells();
     int[] hubIndexes =
         IntStream.concat(
-                IntStream.range(old.firstHub(), old.getFirstGhost())
-                    .filter(linked::get)
-                    .map(index -> old.hubIndexes()[index - old.firstHub()]),
-                streamEndpoints().filter(Endpoint::isHub).mapToInt(Endpoint::hubIndex))
+                linked.stream().map(index -> findHubIndex(old, index)),
+                streamEndpoints().mapToInt(Endpoint::hubIndex))
+            .filter(hubIndex -> hubIndex != Endpoint.NONE)
             .distinct()
             .sorted()
             .toArray();
@@ -196,16 +309,19 @@ final class CellEditor {
     IntStream mirrors = Arrays.stream(hubIndexes).filter(hub -> hub % cellCount != cellIndex);
     long[] ghostAddresses =
         LongStream.concat(
-                IntStream.range(old.getFirstGhost(), old.getLocalCount())
+                IntStream.range(old.layout().getFirstGhost(), old.layout().getLocalCount())
                     .filter(linked::get)
-                    .mapToLong(index -> old.ghostAddresses()[index - old.getFirstGhost()]),
-                addressOfGhost.values().longStream())
+                    .mapToLong(index -> findGhostAddress(old, index)),
+                streamEndpoints()
+                    .filter(vertex -> !vertex.isHub() && vertex.cell() != cellIndex)
+                    .mapToLong(vertex -> addressOfGhost.get(vertex.vertexId())))
+            .filter(address -> address != VertexAddress.ABSENT)
             .sorted()
             .distinct()
             .toArray();
     return new CellLayout(
         cellIndex,
-        old.boundaryCount() + addedBoundaryCount,
+        old.layout().boundaryCount() + addedBoundaryCount,
         firstHub,
         firstHub + ownedHubs.length,
         IntStream.concat(Arrays.stream(ownedHubs), mirrors).toArray(),

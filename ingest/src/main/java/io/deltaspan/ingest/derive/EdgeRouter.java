@@ -8,6 +8,8 @@ import io.deltaspan.ingest.derive.AddedEdge.Endpoint;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
+import io.deltaspan.ingest.partition.HubTable;
+import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -23,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Moves the added edges and the new vertices to the workers of their cells. */
 final class EdgeRouter {
@@ -31,6 +34,7 @@ final class EdgeRouter {
   private final Exchange exchange;
   private final BaseSnapshot base;
   private final SortedMap<Integer, CellEditor> editors = new TreeMap<>();
+  private HubPromotions promotions = HubPromotions.NONE;
 
   EdgeRouter(Exchange exchange, BaseSnapshot base) {
     this.exchange = exchange;
@@ -39,24 +43,39 @@ final class EdgeRouter {
 
   /** Returns the editor of one of this worker's cells, with its additions. */
   CellEditor takeEditor(int cell) {
-    return Objects.requireNonNullElseGet(editors.remove(cell), () -> new CellEditor(base, cell));
+    return Objects.requireNonNullElseGet(editors.remove(cell), () -> createEditor(cell));
+  }
+
+  private CellEditor createEditor(int cell) {
+    return new CellEditor(base, cell, promotions);
   }
 
   /** Collective: routes this worker's share of {@code additions}. */
-  void routeEdges(ChangeTable additions, DirectoryEditor directory, long budgetBytes) {
+  void routeEdges(ChangeTable additions, DirectoryEditor directory, LoadMemory memory) {
     List<EdgeBatch> batches = additions.addedEdges;
     Long2ObjectMap<String> names = additions.vertexNames;
     Long2LongOpenHashMap addresses =
         directory.findAddresses(
-            LongStream.concat(
-                additions.skippedEndpoints.longStream(),
-                batches.stream()
-                    .flatMapToLong(
-                        batch ->
-                            LongStream.concat(
-                                Arrays.stream(batch.sources()), Arrays.stream(batch.targets())))));
-    LongFunction<Endpoint> locator =
+            LongStream.concat(additions.skippedEndpoints.longStream(), streamEndpointIds(batches)));
+    int cellCount = base.layout().countCells();
+    promotions =
+        HubPromotions.selectVertices(
+            exchange,
+            base,
+            streamEndpointIds(batches).map(addresses::get),
+            Math.max(
+                VertexPlacer.MAX_ORDINARY_DEGREE,
+                HubTable.boundThreshold(
+                    base.layout().vertexCount(),
+                    base.layout().edgeCount() + additions.rowCount,
+                    memory)));
+    LongFunction<Endpoint> baseLocator =
         id -> createEndpoint(id, names.getOrDefault(id, ""), addresses.get(id));
+    LongFunction<Endpoint> locator =
+        id -> promotions.locateEndpoint(baseLocator.apply(id), cellCount);
+    long[] promotedIds =
+        Arrays.stream(promotions.vertexIds()).filter(addresses::containsKey).toArray();
+    sendVertices(Arrays.stream(promotedIds).mapToObj(baseLocator), CellEditor::promoteVertex);
     List<AddedEdge> edges = new ArrayList<>();
     List<AddedEdge> unplacedEdges = new ArrayList<>();
     for (EdgeBatch batch : batches) {
@@ -86,23 +105,20 @@ final class EdgeRouter {
     ChangeReader.requireCapacity(
         "added edges at new vertices",
         Reductions.sumValue(exchange, unplacedEdges.size()),
-        budgetBytes);
+        memory.budgetBytes());
     List<AddedEdge> gathered = gatherEdges(unplacedEdges);
-    VertexPlacer placer = new VertexPlacer(base.layout(), gathered);
+    VertexPlacer placer = new VertexPlacer(base.layout(), promotions, gathered);
     gathered.stream()
         .filter(edge -> edge.weight() != EdgeBatch.NO_ARC)
         .forEach(edge -> edges.add(edge.mapEndpoints(placer::locateEndpoint)));
-    sendToCells(
-        outbox ->
-            placer
-                .listVertices()
-                .forEach(vertex -> vertex.write(beginRecord(outbox, vertex.cell()))),
-        (editor, record) -> editor.addVertex(Endpoint.read(record)));
+    sendVertices(
+        Stream.concat(placer.listVertices().stream(), Arrays.stream(promotedIds).mapToObj(locator)),
+        CellEditor::addVertex);
     sendToCells(
         outbox ->
             edges.forEach(
                 edge ->
-                    Arrays.stream(edge.listCells(base.layout().countCells()))
+                    Arrays.stream(edge.listCells(cellCount))
                         .forEach(cell -> edge.write(beginRecord(outbox, cell)))),
         (editor, record) -> editor.addEdge(AddedEdge.read(record)));
     editors.values().forEach(CellEditor::numberVertices);
@@ -112,6 +128,20 @@ final class EdgeRouter {
                 .values()
                 .forEach(editor -> editor.sendBoundary(cell -> beginRecord(outbox, cell))),
         CellEditor::receiveGhost);
+  }
+
+  private static LongStream streamEndpointIds(List<EdgeBatch> batches) {
+    return batches.stream()
+        .flatMapToLong(
+            batch ->
+                LongStream.concat(Arrays.stream(batch.sources()), Arrays.stream(batch.targets())));
+  }
+
+  /** Collective: calls {@code handler} with each vertex and the editor of its cell. */
+  private void sendVertices(Stream<Endpoint> vertices, BiConsumer<CellEditor, Endpoint> handler) {
+    sendToCells(
+        outbox -> vertices.forEach(vertex -> vertex.write(beginRecord(outbox, vertex.cell()))),
+        (editor, record) -> handler.accept(editor, Endpoint.read(record)));
   }
 
   private Endpoint createEndpoint(long vertexId, String name, long address) {
@@ -152,8 +182,7 @@ final class EdgeRouter {
         (_, records) -> {
           while (records.hasRemaining()) {
             handler.accept(
-                editors.computeIfAbsent(records.getVarInt(), cell -> new CellEditor(base, cell)),
-                records);
+                editors.computeIfAbsent(records.getVarInt(), this::createEditor), records);
           }
         });
   }

@@ -38,7 +38,8 @@ import java.util.stream.IntStream;
  * <ol>
  *   <li>An {@link EdgeJoin} finds the updated and removed edges, and checks all ids.
  *   <li>The {@link WeightEditor} chooses the weight format.
- *   <li>The {@link EdgeRouter} moves added edges and new vertices to their cells.
+ *   <li>The {@link EdgeRouter} moves added edges, new vertices and {@link HubPromotions} to their
+ *       cells.
  *   <li>Each changed cell is written again, and so are its names and its directory entries.
  * </ol>
  *
@@ -129,7 +130,7 @@ public final class SnapshotDeriver {
       maxEdgeId = numberEdges(additions.get(), maxEdgeId, notes);
       List<EdgeBatch> edges = additions.get().addedEdges;
       edges.replaceAll(batch -> WeightEditor.convertEdges(batch, additions.get().format, format));
-      router.routeEdges(additions.get(), directory, memory.budgetBytes());
+      router.routeEdges(additions.get(), directory, memory);
     }
     boolean keepsEncoding = WeightEditor.hasSameEncoding(oldFormat, format);
     if (!keepsEncoding) {

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  */
 final class VertexPlacer {
   /** The contraction treats a vertex with more arcs like a hub. */
-  private static final int MAX_ORDINARY_DEGREE = 256;
+  static final int MAX_ORDINARY_DEGREE = 256;
 
   private static final int MIN_CAPACITY = 1024;
 
@@ -35,7 +35,7 @@ final class VertexPlacer {
   private int hubCount;
 
   /** Places the endpoints of {@code edges} that have no cell. */
-  VertexPlacer(SnapshotLayout layout, List<AddedEdge> edges) {
+  VertexPlacer(SnapshotLayout layout, HubPromotions promotions, List<AddedEdge> edges) {
     for (AddedEdge edge : edges) {
       addNeighbor(edge.source(), edge.target());
       addNeighbor(edge.target(), edge.source());
@@ -46,7 +46,7 @@ final class VertexPlacer {
         (int)
             Math.max(
                 MIN_CAPACITY, (layout.vertexCount() / 2 + 2L * vertices.size()) / cellCount + 1);
-    hubCount = layout.hubCount();
+    hubCount = layout.hubCount() + promotions.vertexIds().length;
     neighborsOfVertex.forEach(
         (id, neighbors) -> {
           if (neighbors.size() > MAX_ORDINARY_DEGREE) {

@@ -13,7 +13,7 @@ import java.util.function.IntUnaryOperator;
  * <p>The automatic threshold is the lowest one that is well above the mean degree and keeps the
  * number of hubs within a fraction of one worker's vertices, because jobs replicate per-hub state.
  */
-final class HubTable {
+public final class HubTable {
   static final int NOT_A_HUB = HandleMap.ABSENT;
 
   private static final int MIN_HUB_DEGREE = 64;
@@ -115,9 +115,7 @@ final class HubTable {
       histogram[classifyDegree(Math.max(1, degree))] += Integer.signum(degree);
     }
     histogram = exchange.allReduce(histogram, Exchange.Reducer.SUM);
-    long hubLimit =
-        Math.clamp(
-            input.vertexCount() / (2L * exchange.getWorkerCount()), MIN_HUB_LIMIT, MAX_HUB_LIMIT);
+    long hubLimit = computeHubLimit(input.vertexCount(), exchange.getWorkerCount());
     int lowestClass = CLASS_COUNT;
     for (long hubCount = 0;
         lowestClass > 0 && hubCount + histogram[lowestClass - 1] <= hubLimit; ) {
@@ -125,8 +123,22 @@ final class HubTable {
     }
     long lowestDegree =
         (long) Math.ceil(Float.intBitsToFloat((FIRST_CLASS + lowestClass) << CLASS_SHIFT));
-    long meanDegree = 2 * input.edgeCount() / input.vertexCount();
-    return Math.max(lowestDegree - 1, Math.max(MIN_HUB_DEGREE, MEAN_DEGREE_FACTOR * meanDegree));
+    return Math.max(lowestDegree - 1, computeMinThreshold(input.vertexCount(), input.edgeCount()));
+  }
+
+  /** Returns a threshold that keeps the hubs within their limit for any distribution of degrees. */
+  public static long boundThreshold(long vertexCount, long edgeCount, LoadMemory memory) {
+    long degree = 2 * edgeCount / computeHubLimit(vertexCount, memory.workerCount());
+    return Math.min(
+        Math.max(degree, computeMinThreshold(vertexCount, edgeCount)), memory.getMaxVertexDegree());
+  }
+
+  private static long computeHubLimit(long vertexCount, int workerCount) {
+    return Math.clamp(vertexCount / (2L * workerCount), MIN_HUB_LIMIT, MAX_HUB_LIMIT);
+  }
+
+  private static long computeMinThreshold(long vertexCount, long edgeCount) {
+    return Math.max(MIN_HUB_DEGREE, MEAN_DEGREE_FACTOR * (2 * edgeCount / vertexCount));
   }
 
   private static int classifyDegree(long degree) {

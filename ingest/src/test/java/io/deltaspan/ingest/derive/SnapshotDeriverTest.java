@@ -84,16 +84,28 @@ class SnapshotDeriverTest {
             addsHub || random.nextInt(4) == 0
                 ? random.nextInt(idLimit)
                 : source + random.nextInt(3);
-        Row row = drawRow(idPrefix + source, idPrefix + target);
-        rows.put(nextEdgeId++, row);
-        vertices.addAll(List.of(row.source(), row.target()));
-        text.append(row.source())
-            .append(',')
-            .append(row.target())
-            .append(',')
-            .append(formatWeights(row));
+        text.append(addRow(source, target));
       }
       return text.toString();
+    }
+
+    /** Adds {@code degree} edges at each of {@code centers}, and appends them to {@code text}. */
+    String addStars(String text, int[] centers, int degree) {
+      StringBuilder stars = new StringBuilder(text);
+      for (int center : centers) {
+        for (int index = 0; index < degree; index++) {
+          int leaf = random.nextInt(idLimit);
+          stars.append(random.nextBoolean() ? addRow(center, leaf) : addRow(leaf, center));
+        }
+      }
+      return stars.toString();
+    }
+
+    private String addRow(int source, int target) {
+      Row row = drawRow(idPrefix + source, idPrefix + target);
+      rows.put(nextEdgeId++, row);
+      vertices.addAll(List.of(row.source(), row.target()));
+      return row.source() + "," + row.target() + "," + formatWeights(row);
     }
 
     Map<Change, String> changeRows(boolean changesAll) {
@@ -149,6 +161,31 @@ class SnapshotDeriverTest {
       snapshot = snapshot.deriveText(model.changeRows(changesAll), Map.of(), BUDGET_BYTES);
       assertThat(snapshot.readRows()).isEqualTo(model.rows);
       assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(model.vertices);
+    }
+  }
+
+  /** Centers are adjacent, share cells, fill whole ones, and may exceed the threshold gradually. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 9, 10})
+  void makesHubsOfOldVerticesThroughAChainOfDerivations(long seed) {
+    Model model = new Model(seed);
+    StoredSnapshot snapshot =
+        StoredSnapshot.loadText(
+            directory,
+            model.addRows(400, 0, false),
+            seed % 8 < 2 ? 2 : model.random.nextInt(10, 200),
+            15,
+            Map.of("directed", model.hasReverseWeights || seed % 5 == 0));
+    int firstCenter = model.random.nextInt(180);
+    for (int round = 0; round < 4; round++) {
+      Map<Change, String> texts = new EnumMap<>(model.changeRows(false));
+      int[] centers = model.random.ints(8, firstCenter, firstCenter + 20).toArray();
+      texts.put(
+          ADD_EDGES, model.addStars(texts.get(ADD_EDGES), centers, model.random.nextInt(130, 400)));
+      snapshot = snapshot.deriveText(texts, Map.of(), BUDGET_BYTES);
+      assertThat(snapshot.readRows()).isEqualTo(model.rows);
+      assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(model.vertices);
+      assertThat(snapshot.findMaxNonHubDegree()).isLessThanOrEqualTo(256);
     }
   }
 

@@ -206,6 +206,18 @@ record StoredSnapshot(
         .toList();
   }
 
+  int findMaxNonHubDegree() {
+    int maxDegree = 0;
+    for (int cellIndex = 0; cellIndex < layout.countCells(); cellIndex++) {
+      Cell cell = Cell.decodeRows(parts.readPart(cellIndex));
+      int[] degrees = new int[cell.vertexIds().length];
+      IntStream.concat(Arrays.stream(cell.edgeSources()), Arrays.stream(cell.edgeTargets()))
+          .forEach(index -> degrees[index]++);
+      maxDegree = Arrays.stream(degrees, 0, cell.layout().firstHub()).reduce(maxDegree, Math::max);
+    }
+    return maxDegree;
+  }
+
   private void checkVertices(Cell cell, List<Cell> cells) {
     CellLayout own = cell.layout();
     assertThat(own.ownedCount()).isEqualTo(layout.cellVertexCounts()[own.cellIndex()]);
