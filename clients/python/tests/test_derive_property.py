@@ -225,3 +225,17 @@ def test_refuses_durations_beside_plain_numbers(client, snapshot_name):
         client.derive_snapshot(base, base.snapshot + "-same", update_weights=first)
         with pytest.raises(deltaspan.InvalidInputError, match="duration"):
             client.derive_snapshot(base, base.snapshot + "-other", update_weights=second)
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+@pytest.mark.parametrize("ids", [[1, 2, 3], ["a", "b", "c"]])
+def test_updates_weights_with_an_edited_export(client, snapshot_name, tmp_path, suffix, ids):
+    edges = pd.DataFrame({"u": ids[:2], "v": ids[1:], "km": [5, None]})
+    base = client.load_snapshot(snapshot_name, edges, directed=True, skip_missing_weights=True)
+    path = client.export_snapshot(base, tmp_path / f"edges.{suffix}")
+    frame = getattr(pd, f"read_{suffix}")(path)
+    assert frame["weight"].isna().sum() == 1
+    getattr(frame.assign(weight=2 * frame["weight"]), f"to_{suffix}")(path, index=False)
+
+    derived = client.derive_snapshot(base, snapshot_name + "-next", update_weights=path)
+    assert describe_graph(client, derived) == (3, [(0, *ids[:2], 10)])

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.derive;
 
+import io.deltaspan.ingest.input.ChangeTable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -10,7 +11,7 @@ import java.util.stream.LongStream;
  * that a lookup costs one cache miss.
  */
 final class ChangeMap {
-  // The values other than weights. They are below EdgeBatch.NO_ARC.
+  // The values other than weights. They are between ChangeTable.VERTEX_ROW and EdgeBatch.NO_ARC.
   static final long UNCHANGED = -2;
   static final long REMOVED = -3;
   static final long ADDED = -4;
@@ -82,7 +83,7 @@ final class ChangeMap {
 
   /**
    * Streams the ids of the added edges that matched or, if not {@code added}, of the other changes
-   * that did not.
+   * that did not, except the rows of isolated vertices.
    */
   LongStream streamInvalidIds(boolean added) {
     boolean isValid = !hasMatchedAddition && matchedSlots.cardinality() == entryCount - addedCount;
@@ -91,6 +92,7 @@ final class ChangeMap {
             slot ->
                 matchedSlots.get(slot) == added
                     && words[slot * entryLength] != EMPTY
+                    && getWeight(slot) != ChangeTable.VERTEX_ROW
                     && (getWeight(slot) == ADDED) == added)
         .mapToLong(slot -> words[slot * entryLength]);
   }

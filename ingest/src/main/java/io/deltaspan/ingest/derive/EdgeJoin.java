@@ -38,7 +38,7 @@ final class EdgeJoin {
   private static final int ROWS_PER_RECORD = 256;
 
   /** Makes the values of a {@link ChangeMap} non-negative, for their variable-length encoding. */
-  private static final long VALUE_BIAS = -ChangeMap.ADDED;
+  private static final long VALUE_BIAS = -ChangeTable.VERTEX_ROW;
 
   /**
    * Receives a change of the edge at {@code position} in its cell, in the terms of {@link
@@ -292,7 +292,7 @@ final class EdgeJoin {
   /**
    * Collective: throws if any worker has an id. The message takes the smallest one, and its rows.
    */
-  private void refuseId(LongStream edgeIds, String message) {
+  void refuseId(LongStream edgeIds, String message) {
     // The smallest id has the largest code, and -1 stands for none.
     long code =
         Reductions.maxValue(exchange, edgeIds.map(id -> Long.MAX_VALUE - id).max().orElse(-1));

@@ -107,7 +107,12 @@ public final class SnapshotDeriver {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
-      table.columnNames.forEach(columnNames::putIfAbsent);
+      table.columnNames.forEach(
+          (role, name) -> {
+            if (role != ColumnRole.REVERSE_WEIGHT || !table.hasUnconfirmedReverseWeight) {
+              columnNames.putIfAbsent(role, name);
+            }
+          });
       schema = schema.adoptWeightName(table);
     }
     EdgeJoin join = new EdgeJoin(worker, memory, base, tables);
@@ -122,6 +127,9 @@ public final class SnapshotDeriver {
                 || updates
                     .filter(table -> table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT))
                     .isPresent());
+    if (updates.filter(table -> table.hasUnconfirmedReverseWeight).isPresent()) {
+      weights.refuseClosedArcs(exchange);
+    }
     WeightFormat format = weights.selectFormat(exchange, tables, isRounded);
     EdgeRouter router = new EdgeRouter(exchange, base);
     long maxEdgeId = join.getMaxEdgeId();

@@ -6,6 +6,7 @@ import io.deltaspan.api.Change;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.RadixSort;
+import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -181,7 +183,11 @@ record WeightEditor(
     boolean opensArcs = weightIsForward && !base.schema().columns().hasColumn(ColumnRole.DIRECTION);
     join.visitMatches(
         cell.layout().cellIndex(),
-        (row, weight, reverseWeight) -> {
+        (row, value, reverseWeight) -> {
+          if (isIsolatedVertex(cell, row, value)) {
+            return;
+          }
+          long weight = value == ChangeTable.VERTEX_ROW ? NO_ARC : value;
           if (weight == ChangeMap.REMOVED) {
             forward[row] = NO_ARC;
             reverse[row] = NO_ARC;
@@ -193,6 +199,41 @@ record WeightEditor(
           }
         });
     return joinArcs(old, forward, reverse);
+  }
+
+  /** An edge that was added after an export may have the id of an isolated vertex's row. */
+  private static boolean isIsolatedVertex(Cell cell, int row, long value) {
+    return value == ChangeTable.VERTEX_ROW && cell.edgeSources()[row] != cell.edgeTargets()[row];
+  }
+
+  /**
+   * Collective: throws if an update's empty reverse_weight column makes a difference, because an
+   * updated edge has a reverse arc or gets no weight.
+   */
+  void refuseClosedArcs(Exchange exchange) {
+    LongStream.Builder edgeIds = LongStream.builder();
+    for (int cellIndex : base.listCells(exchange.getRank())) {
+      exchange.checkAborted();
+      if (join.hasMatches(cellIndex)) {
+        Cell cell = Cell.decodeRows(base.parts().readPart(cellIndex));
+        LongStream.Builder closedIds = LongStream.builder();
+        join.visitMatches(
+            cellIndex,
+            (row, value, reverseWeight) -> {
+              long code = cell.arcCodes() == null ? 0 : cell.arcCodes()[row];
+              if (reverseWeight == NO_ARC
+                  && !isIsolatedVertex(cell, row, value)
+                  && (value < 0
+                      || ArcCodes.decodeWeight(cell.weights()[row], code, true) != NO_ARC)) {
+                closedIds.add(cell.edgeIds()[row]);
+              }
+            });
+        closedIds.build().min().ifPresent(edgeIds);
+      }
+    }
+    join.refuseId(
+        edgeIds.build(),
+        "%2$s: the base snapshot has no reverse weights, and an empty value would close an arc of edge_id %1$d; confirm that with --columns reverse_weight=reverse_weight, or ignore the column with reverse_weight=-");
   }
 
   private static long updateArc(

@@ -5,6 +5,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
@@ -26,6 +27,7 @@ import io.deltaspan.tables.edges.ValueOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -116,7 +118,7 @@ public record ChangeReader(
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    input.getColumns().validateDirections(resolver, ignoresReverseWeight(change, input));
+    input.getColumns().validateDirections(resolver, InputReader.isOneWayExport(exchange, input));
     input.getColumns().validateAgreement(resolver);
     input.getColumns().validatePartitions(request, resolver, base.layout().directed());
     NotationValidator notations = new NotationValidator(exchange, input, options);
@@ -129,18 +131,13 @@ public record ChangeReader(
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {
+      table.hasUnconfirmedReverseWeight =
+          resolver instanceof ChangeColumnResolver columns
+              && input.getColumns().hasLayout(columns::hasUnconfirmedReverseWeight);
       collectRows(request, input, table);
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
-  }
-
-  /**
-   * Collective: returns whether the files are exports whose reverse_weight is empty, as an isolated
-   * vertex causes it. In an update, an empty value could close a direction of the base.
-   */
-  private boolean ignoresReverseWeight(Change change, ParsedInput input) {
-    return change == Change.ADD_EDGES && InputReader.isOneWayExport(worker.getExchange(), input);
   }
 
   private UpgradeValidator createUpgradeValidator(ParsedInput input) {
@@ -187,6 +184,10 @@ public record ChangeReader(
               worker.getExchange().checkAborted();
               ParsedRows rows = parsed.takeBatch(table.format, 0);
               arcs.inspectRows(chunk, rows, table.format);
+              long[] reverse = Objects.requireNonNullElse(rows.reverseWeights(), rows.weights());
+              parsed.getVertexRows().stream()
+                  .filter(row -> Math.max(rows.weights()[row], reverse[row]) == EdgeBatch.NO_ARC)
+                  .forEach(row -> rows.weights()[row] = ChangeTable.VERTEX_ROW);
               table.addRows(
                   chunk,
                   parsed,

@@ -28,6 +28,12 @@ public final class ChangeTable {
 
   private record Source(InputPlan.Chunk chunk, ParsedChunk parsed) {}
 
+  /**
+   * Replaces the weight of an export's self-loop without weights. It stands for an isolated vertex,
+   * unless the base has a self-loop with its id.
+   */
+  public static final long VERTEX_ROW = -5;
+
   public final Change change;
 
   /** The format of this table's weights, without the scale of exact sums. */
@@ -53,6 +59,9 @@ public final class ChangeTable {
 
   /** The largest id of any worker's added rows, with or without an arc. */
   public long maxEdgeId = -1;
+
+  /** Whether this is an update whose reverse_weight column is empty, and not one of the base. */
+  public boolean hasUnconfirmedReverseWeight;
 
   private final Exchange exchange;
   private final ParsedInput input;

@@ -171,14 +171,12 @@ class ChangeSchemaTest {
   }
 
   @Test
-  @ExpectedFailure("update of a loaded export")
   void acceptsAnUpdateWithTheHeaderOfTheLoadedExport() {
     String header = "edge_id,source,target,weight,reverse_weight";
     StoredSnapshot base = new ChangeScript(directory).loadTable(header + " 0,1,2,5, 1,4,4,,");
     Map<Change, String> update = Map.of(Change.UPDATE_WEIGHTS, header + "\n0,1,2,9,\n");
-    assertThatCode(() -> base.deriveText(update, Map.of(), 1 << 30))
-        .as("update of a loaded export")
-        .doesNotThrowAnyException();
+    assertThat(base.deriveText(update, Map.of(), 1 << 30).readRows().values())
+        .containsExactly(new StoredSnapshot.Row("1", "2", "9", "-1"));
   }
 
   @Test

@@ -81,14 +81,18 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
     return ColumnNames.findRole(name) == WEIGHT || base.hasName(WEIGHT, name);
   }
 
-  @Override
-  public void validateDirections(FileLayout layout, boolean ignoresReverseWeight) {
-    if (directed
+  /** Returns whether the file has a reverse weight that neither the base nor the option has. */
+  public boolean hasUnconfirmedReverseWeight(FileLayout layout) {
+    return directed
         && layout.hasColumn(REVERSE_WEIGHT)
-        && !ignoresReverseWeight
         && !base.hasColumn(REVERSE_WEIGHT)
         && !getOption().isOrdered()
-        && !getOption().isAssigned(REVERSE_WEIGHT)) {
+        && !getOption().isAssigned(REVERSE_WEIGHT);
+  }
+
+  @Override
+  public void validateDirections(FileLayout layout, boolean ignoresReverseWeight) {
+    if (hasUnconfirmedReverseWeight(layout) && !ignoresReverseWeight) {
       throw new InvalidRowException(
           "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
               .formatted(InvalidRowException.quoteText(layout.getColumnName(REVERSE_WEIGHT))));

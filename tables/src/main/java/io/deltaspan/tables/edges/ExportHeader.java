@@ -18,6 +18,9 @@ public final class ExportHeader {
 
   private static final String REVERSE_WEIGHT = "reverse_weight";
 
+  static final int SOURCE_INDEX = 1;
+  static final int TARGET_INDEX = 2;
+
   private ExportHeader() {}
 
   /** Returns the header. A last column states {@code fixedPoint}, unless that is null. */
@@ -39,6 +42,16 @@ public final class ExportHeader {
             .anyMatch(
                 fixedPoint ->
                     header.equals(listNames(header.contains(REVERSE_WEIGHT), fixedPoint)));
+  }
+
+  /**
+   * Returns whether the file is an export that updates weights. Its endpoints have no role, but
+   * tell the row of an isolated vertex from that of an edge.
+   */
+  static boolean isUpdate(FileLayout layout) {
+    return isExport(layout)
+        && !layout.hasColumn(ColumnRole.SOURCE)
+        && layout.hasColumn(ColumnRole.WEIGHT);
   }
 
   public static boolean marksFixedPoint(FileLayout layout) {

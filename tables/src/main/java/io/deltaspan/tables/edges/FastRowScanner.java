@@ -34,6 +34,7 @@ final class FastRowScanner {
   private final boolean hasWeights;
   private final boolean hasReverseWeights;
   private final boolean hasDirections;
+  private final boolean declinesMissingWeights;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -87,6 +88,7 @@ final class FastRowScanner {
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
+    declinesMissingWeights = ExportHeader.isUpdate(layout);
     weight = new ScannedWeight(output.getWeightReader(ColumnRole.WEIGHT));
     reverseWeight = new ScannedWeight(output.getWeightReader(ColumnRole.REVERSE_WEIGHT));
     decimalMark = (byte) (weight.reader.hasDecimalComma() ? ',' : '.');
@@ -284,7 +286,9 @@ final class FastRowScanner {
     int integerDigitCount = end - digitStart;
     if (integerDigitCount == 0) {
       result.mantissa = EdgeBatch.NO_ARC;
-      return result.reader.skipsMissing() ? scanNull(start, quoted) : DECLINED;
+      return result.reader.skipsMissing() && !(declinesMissingWeights && result.equals(weight))
+          ? scanNull(start, quoted)
+          : DECLINED;
     }
     int decimalCount = 0;
     result.notation = Notation.INTEGER;

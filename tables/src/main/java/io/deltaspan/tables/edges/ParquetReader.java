@@ -13,6 +13,7 @@ import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -162,7 +163,36 @@ public final class ParquetReader implements AutoCloseable {
             translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
       }
     }
+    if (ExportHeader.isUpdate(layout)
+        && output.getWeights().findRowsWithoutArc().findAny().isPresent()) {
+      markVertexRows(slice, output);
+    }
     return output.finishRows();
+  }
+
+  /** Marks no row after an endpoint that is no vertex id. */
+  private void markVertexRows(Slice slice, ParsedChunk output) {
+    ParsedChunk ids = new ParsedChunk(FileLayout.DEFAULT, ValueOptions.DEFAULT, 0);
+    ids.setLineCount(slice.rowCount());
+    var _ =
+        translateFailures(
+            () -> readColumn(slice, ExportHeader.SOURCE_INDEX, ColumnRole.SOURCE, ids));
+    var _ =
+        translateFailures(
+            () -> readColumn(slice, ExportHeader.TARGET_INDEX, ColumnRole.TARGET, ids));
+    EndpointColumns endpoints = ids.getEndpoints();
+    LongArrayList sources = endpoints.getColumn(ColumnRole.SOURCE);
+    LongArrayList targets = endpoints.getColumn(ColumnRole.TARGET);
+    output
+        .getWeights()
+        .findRowsWithoutArc()
+        .filter(row -> row < Math.min(sources.size(), targets.size()))
+        .filter(
+            row ->
+                endpoints
+                    .formatId(sources.getLong(row))
+                    .equals(endpoints.formatId(targets.getLong(row))))
+        .forEach(output.getVertexRows()::set);
   }
 
   private void requireRowCount(int rowCount, Slice slice, ParsedChunk output) {

@@ -6,6 +6,7 @@ import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class ParsedChunk {
   private final IntArrayList gapRows = IntArrayList.of(0);
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
+  private final BitSet vertexRows = new BitSet();
   private int lineCount;
   private int storedRowCount;
   private OptionalInt totalLabelIndex = OptionalInt.empty();
@@ -135,6 +137,11 @@ public final class ParsedChunk {
     return getWeights()
         .findRowsWithoutArc()
         .anyMatch(row -> sourceIds.getLong(row) == targetIds.getLong(row));
+  }
+
+  /** Returns the self-loops without a weight, if the file is an export that updates weights. */
+  public BitSet getVertexRows() {
+    return vertexRows;
   }
 
   WeightReader getWeightReader(ColumnRole role) {

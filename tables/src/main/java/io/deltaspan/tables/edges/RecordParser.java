@@ -9,6 +9,7 @@ final class RecordParser {
   private final ParsedChunk output;
   private final boolean dimacs;
   private final boolean isExport;
+  private final boolean marksVertexRows;
 
   /** Negative if the file has no weight column. */
   private final int weightIndex;
@@ -17,6 +18,7 @@ final class RecordParser {
     this.layout = layout;
     this.output = output;
     isExport = ExportHeader.isExport(layout);
+    marksVertexRows = ExportHeader.isUpdate(layout);
     weightIndex = layout.roles().indexOf(ColumnRole.WEIGHT);
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
   }
@@ -73,6 +75,12 @@ final class RecordParser {
       } else if (role == ColumnRole.DIRECTION) {
         output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
       }
+    }
+    if (marksVertexRows
+        && NullMarkers.isNull(fields.get(weightIndex))
+        && fields.size() > ExportHeader.TARGET_INDEX
+        && fields.get(ExportHeader.SOURCE_INDEX).equals(fields.get(ExportHeader.TARGET_INDEX))) {
+      output.getVertexRows().set(output.getRowCount());
     }
     output.addRow(source, target, edgeId);
     return true;
