@@ -20,7 +20,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
 | [A comment that resembles an ignored column's name](bug-comment-as-ignored-key.md) | `ChangeSchemaTest.skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn` |
 | [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
-| [Selected edges of short doubles load as decimals](bug-export-of-short-doubles.md) | `test_selected_edges_of_short_doubles_keep_their_arithmetic` |
 | [What a snapshot derived by fe5e171 does not record](bug-old-snapshot-changes.md) | `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` |
 
 ## Cluster and clients

@@ -296,13 +296,31 @@ def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name, tmp_p
     assert read_column(client, snapshot, "weight") == [7, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table has no marker column")
-def test_selected_edges_of_short_doubles_keep_their_arithmetic(client, snapshot_name):
+def assert_selected_edges_load_alike(client, snapshot, directory):
+    rows = client.select_edges(snapshot)
+    table, frame = rows.to_arrow(), rows.to_pandas()
+    assert table.column_names == list(frame) == ["edge_id", "source", "target", "weight"]
+    assert len(table) == snapshot.edge_count
+    pq.write_table(table, directory / "table.parquet")
+    frame.to_parquet(directory / "frame.parquet")
+    rows.export_file(directory / "rows.csv")
+    inputs = [table, frame.sort_values("weight"), *sorted(directory.iterdir())]
+    for index, edges in enumerate(inputs):
+        reloaded = client.load_snapshot(f"{snapshot.snapshot}-{index}", edges, directed=True)
+        assert reloaded.weight_type == snapshot.weight_type, edges
+        assert reloaded.exact_sums == snapshot.exact_sums, edges
+
+
+def test_selected_edges_of_short_doubles_keep_their_arithmetic(client, snapshot_name, tmp_path):
     base = client.load_snapshot(snapshot_name, create_frame([0.1, 0.1 + 0.2]), directed=True)
     derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=[1])
-    edges = client.select_edges(derived).to_arrow()
-    reloaded = client.load_snapshot(snapshot_name + "-reloaded", edges, directed=True)
-    assert reloaded.weight_type == derived.weight_type
+    assert_selected_edges_load_alike(client, derived, tmp_path)
+
+
+def test_selected_decimals_without_headroom_keep_their_arithmetic(client, snapshot_name, tmp_path):
+    edges = create_frame(["12345678.123456789"] * 1000)
+    snapshot = client.load_snapshot(snapshot_name, edges, directed=True, weight_decimals=9)
+    assert_selected_edges_load_alike(client, snapshot, tmp_path)
 
 
 @pytest.mark.parametrize("suffix", ["csv", "parquet"])

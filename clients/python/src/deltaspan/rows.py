@@ -22,7 +22,7 @@ from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
 from deltaspan.transport import create_post, logger
-from deltaspan.values import convert_to_pandas
+from deltaspan.values import convert_to_pandas, move_format_marker
 
 T = TypeVar("T")
 
@@ -55,7 +55,7 @@ class Rows:
 
         def decode_piece(content: bytes) -> pa.Table:
             file = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
-            return file.read(use_threads=False)
+            return move_format_marker(file.read(use_threads=False))
 
         return self._fetch_pieces(self._create_export("parquet"), decode_piece)
 

@@ -16,6 +16,7 @@ from deltaspan.errors import InvalidInputError
 from deltaspan.objects import convert_column
 from deltaspan.parts import PartFiles, require_unchanged
 from deltaspan.transport import logger
+from deltaspan.values import FORMAT_MARKER_KEY
 
 RANGE_INDEX_CAUSE = (
     "is a RangeIndex of pandas that only the table's metadata holds, so it belongs to other rows if"
@@ -128,7 +129,8 @@ def _open_batches(
     if is_graph(table):
         table = _create_table(_list_graph_columns(name, table), causes)
     elif _is_instance(table, "pandas", "DataFrame"):
-        table = _create_table(_list_frame_columns(name, table), causes)
+        marker = table.attrs.get(FORMAT_MARKER_KEY)
+        table = _create_table(_list_frame_columns(name, table), causes, marker)
     elif _is_dataset(table):
         scanner = table.scanner() if hasattr(table, "scanner") else table
         reader = _create_reader(scanner.projected_schema, _scan_files(table, scanner, parts))
@@ -195,8 +197,11 @@ def _list_graph_columns(name: str, graph: Any) -> dict[str, Any]:
     return columns
 
 
-def _create_table(columns: dict[str, Any], causes: dict[str, str]) -> pa.Table:
-    arrays, metadata = {}, {}
+def _create_table(
+    columns: dict[str, Any], causes: dict[str, str], format_marker: str | None = None
+) -> pa.Table:
+    arrays = {}
+    metadata = {FORMAT_MARKER_KEY: format_marker} if format_marker else {}
     for label, column in columns.items():
         try:
             arrays[label], has_printed_numbers = convert_column(column)

@@ -26,6 +26,8 @@ Weight: TypeAlias = int | Decimal | float
 _MAX_DECIMAL_PRECISION = 38
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
+FORMAT_MARKER_KEY = "deltaspan.weight_format"
+
 
 def format_id(parameter: str, vertex_id: object) -> str:
     """Refuses a float, which may already have lost digits of the id."""
@@ -97,7 +99,17 @@ def create_weight_array(texts: Sequence[str], weight_type: WeightType) -> pa.Arr
 def convert_to_pandas(table: pa.Table) -> pd.DataFrame:
     """Keeps the Arrow types. NumPy's would turn an int64 column with a null into float64."""
     frame: pd.DataFrame = table.to_pandas(types_mapper=pd.ArrowDtype)
+    if marker := (table.schema.metadata or {}).get(FORMAT_MARKER_KEY.encode()):
+        frame.attrs[FORMAT_MARKER_KEY] = marker.decode()
     return frame
+
+
+def move_format_marker(table: pa.Table) -> pa.Table:
+    """Replace the column that states the weight format of a snapshot's edges with metadata."""
+    name = table.column_names[-1]
+    if name not in ("fixed_point", "float64"):
+        return table
+    return table.drop_columns(name).replace_schema_metadata({FORMAT_MARKER_KEY: name})
 
 
 # The first conversion imports more modules. A process forked during an import hangs on its lock.

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param format {@code csv}, the default, or {@code parquet}
  * @param verbatimIds in CSV, does not escape text ids that a spreadsheet would run as formulas
  * @param snapshotId set by the plan of a snapshot's export, so that all pieces are of that snapshot
- * @param edgesOnly omits from a snapshot's export what only a load of it needs: the rows of
- *     isolated vertices, and the column fixed_point or float64
+ * @param edgesOnly omits from a snapshot's export the rows of isolated vertices
  * @param firstVertexRowId set by the plan if the snapshot has isolated vertices: the start of a
  *     range of unused edge ids for their rows
  * @param fixedPoint whether the weights are fixed point or doubles; set by the plan if a load would

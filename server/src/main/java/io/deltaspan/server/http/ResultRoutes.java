@@ -17,7 +17,9 @@ import io.deltaspan.server.query.ExportPlanner;
 import io.deltaspan.server.query.ServerExports;
 import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
@@ -25,6 +27,8 @@ public record ResultRoutes(
     ExportPlanner planner,
     ServerExports serverExports,
     SnapshotExporter edges) {
+  private static final String FORMAT_MARKER_NOTE =
+      "a load of these rows would have another weight type than the snapshot; to keep it, upgrade the client, or send \"edges_only\"";
   private static final String ISOLATED_VERTEX_NOTE =
       "these rows omit the snapshot's isolated vertices; to export them too, upgrade the client, or send \"edges_only\": false";
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
@@ -169,7 +173,8 @@ public record ResultRoutes(
 
   /**
    * Programs read Parquet pieces as a table of edges, where the row of an isolated vertex would be
-   * a false edge. So such a plan has these rows only if {@code edges_only} is false.
+   * a false edge. So such a plan has these rows only if {@code edges_only} is false, and a format
+   * marker only if the client knows that field.
    */
   private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {
     ExportRequest export = applySnapshotId(request, body);
@@ -179,10 +184,19 @@ public record ResultRoutes(
       return whole;
     }
     ExportPlan plan = edges.planExport(name, export.withDefaultEdgesOnly(true));
-    return whole.export().firstVertexRowId() == null
-        ? plan
-        : new ExportPlan(
-            plan.export(), plan.cells(), plan.pieceSizeBytes(), List.of(ISOLATED_VERTEX_NOTE));
+    List<String> notes = new ArrayList<>();
+    if (whole.export().firstVertexRowId() != null) {
+      notes.add(ISOLATED_VERTEX_NOTE);
+    }
+    if (plan.export().fixedPoint() != null) {
+      notes.add(FORMAT_MARKER_NOTE);
+    }
+    long snapshotId = Objects.requireNonNull(plan.export().snapshotId());
+    return new ExportPlan(
+        plan.export().withSnapshot(snapshotId, null, null),
+        plan.cells(),
+        plan.pieceSizeBytes(),
+        notes);
   }
 
   private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece body) {

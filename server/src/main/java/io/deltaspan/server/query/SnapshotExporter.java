@@ -130,7 +130,7 @@ public final class SnapshotExporter {
             .gather(Gatherers.windowFixed(MAX_MEASURED_CELL_COUNT))
             .flatMap(
                 requests ->
-                    source.textIds() == null && isEdgesOnly
+                    source.textIds() == null && !needsSurvey(source, request)
                         ? requests.stream().map(each -> measureCell(source, each.content().piece()))
                         : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
             .toList();
@@ -143,7 +143,9 @@ public final class SnapshotExporter {
     for (int cell = 0; cell < edgeCounts.length; cell++) {
       int[] isolatedHubs = isEdgesOnly ? new int[0] : survey.listIsolatedHubs(layout, cell);
       int rowCount =
-          edgeCounts[cell] + sizes.get(cell).survey().isolatedCount() + isolatedHubs.length;
+          edgeCounts[cell]
+              + (isEdgesOnly ? 0 : sizes.get(cell).survey().isolatedCount())
+              + isolatedHubs.length;
       isolatedCount += rowCount - edgeCounts[cell];
       int rowsPerPiece = sizes.get(cell).rowsPerPiece();
       sizes.get(cell).idNotes().forEach(idNotes::putIfAbsent);
@@ -267,9 +269,16 @@ public final class SnapshotExporter {
     return new CellSize(
         countRowsPerPiece(source, names),
         idNotes,
-        Boolean.TRUE.equals(piece.export().edgesOnly())
-            ? CellSurvey.EMPTY
-            : CellSurvey.surveyCell(readCell(source, piece), source.weightFormat()));
+        needsSurvey(source, piece.export())
+            ? CellSurvey.surveyCell(readCell(source, piece), source.weightFormat())
+            : CellSurvey.EMPTY);
+  }
+
+  /** Returns whether the export may have the rows of isolated vertices, or a format marker. */
+  private static boolean needsSurvey(Source source, ExportRequest request) {
+    return !Boolean.TRUE.equals(request.edgesOnly())
+        || source.weightFormat().decimalCount() > 0
+        || source.weightFormat().exactSums() != null;
   }
 
   private Cell readCell(Source source, ExportPiece piece) {

@@ -54,6 +54,12 @@ public final class ExportHeader {
         && layout.hasColumn(ColumnRole.WEIGHT);
   }
 
+  /** Returns whether {@code name} is a format marker that can follow the columns {@code names}. */
+  static boolean acceptsMarker(List<String> names, String name) {
+    return List.of(FIXED_POINT, FLOAT64).contains(name)
+        && names.equals(listNames(names.contains(REVERSE_WEIGHT), null));
+  }
+
   public static boolean marksFixedPoint(FileLayout layout) {
     return isExport(layout) && layout.header().contains(FIXED_POINT);
   }

@@ -29,6 +29,8 @@ record ParquetMetadata(Map<String, String> entries) {
   private static final int SPARK_INTERVAL_DECIMAL_COUNT = 6;
   private static final int IPC_CONTINUATION_MARKER = -1;
 
+  private static final String FORMAT_MARKER_KEY = "deltaspan.weight_format";
+  private static final String PANDAS_ATTRS_KEY = "PANDAS_ATTRS";
   private static final String UNNAMED_INDEX = "__index_level_0__";
 
   /** An index of evenly spaced integers, for which pandas writes no column. */
@@ -61,12 +63,7 @@ record ParquetMetadata(Map<String, String> entries) {
    * its length is not {@code rowCount}.
    */
   Optional<RangeIndex> findRangeIndex(long rowCount) throws IOException {
-    JsonNode index =
-        Json.MAPPER
-            .reader()
-            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .readTree(entries.getOrDefault("pandas", "{}"))
-            .at("/index_columns/0");
+    JsonNode index = parseEntry("pandas").at("/index_columns/0");
     long start = index.path("start").asLong();
     long step = index.path("step").asLong();
     if (!index.path("kind").asText().equals("range") || step == 0) {
@@ -81,6 +78,20 @@ record ParquetMetadata(Map<String, String> entries) {
   /** The Python client marks the string columns that it printed from numbers of mixed types. */
   boolean hasPrintedNumbers(String columnName) {
     return entries.containsKey("deltaspan.numbers." + columnName);
+  }
+
+  /** The Python client moves an export's format marker to a table's metadata or a frame's attrs. */
+  String findFormatMarker() throws IOException {
+    return entries.getOrDefault(PANDAS_ATTRS_KEY, "").contains(FORMAT_MARKER_KEY)
+        ? parseEntry(PANDAS_ATTRS_KEY).path(FORMAT_MARKER_KEY).asText()
+        : entries.getOrDefault(FORMAT_MARKER_KEY, "");
+  }
+
+  private JsonNode parseEntry(String key) throws IOException {
+    return Json.MAPPER
+        .reader()
+        .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+        .readTree(entries.getOrDefault(key, "{}"));
   }
 
   /** Spark writes a day-time interval as a plain 64-bit count of microseconds. */

@@ -100,7 +100,13 @@ public final class ParquetReader implements AutoCloseable {
         () -> {
           List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
           Table table = openTable(columns::recognizesHeader);
-          List<ColumnRole> roles = columns.resolveRoles(table);
+          List<ColumnRole> roles = new ArrayList<>(columns.resolveRoles(table));
+          List<String> header = new ArrayList<>(table.getHeader());
+          String marker = metadata.findFormatMarker();
+          if (ExportHeader.acceptsMarker(header, marker)) {
+            header.add(marker);
+            roles.add(ColumnRole.IGNORED);
+          }
           for (int column = 0; column < schemas.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
               ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
@@ -111,7 +117,7 @@ public final class ParquetReader implements AutoCloseable {
               FileLayout.Dialect.PARQUET,
               Separator.COMMA,
               roles,
-              table.getHeader(),
+              header,
               false,
               0,
               0,
