@@ -11,6 +11,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -232,6 +233,30 @@ class DerivedSnapshotTest {
         .containsExactly(3L, 1L);
     command[command.length - 1] = cluster.writeFile("0\n");
     cluster.run(command).requireFailure(2, "other content");
+  }
+
+  /** The estimates for the sparse file are 113 MiB for the snapshot and 63 MiB for its index. */
+  @Test
+  void refusesAddedEdgesWhoseIndexExceedsTheDisk() throws Exception {
+    TmpfsDisks.requireNamespaces();
+    TestCluster own =
+        new TestCluster(
+            "derived-disk",
+            "--nodes=1",
+            "--fault-tolerance=0",
+            "--threads-per-node=1",
+            "--memory-per-node=256m");
+    String base = own.loadText("1,2,3\n", "--undirected");
+    Path additions = own.getImportDirectory().resolve("added.csv");
+    try (RandomAccessFile file = new RandomAccessFile(additions.toFile(), "rw")) {
+      file.setLength(300 << 20);
+    }
+    try (TmpfsDisks disks = new TmpfsDisks(own.getLauncher(), "size=170m");
+        own) {
+      disks.startNodes();
+      own.run("snapshot", "derive", base, "--name=large", "--server-side", "--add-edges", additions)
+          .requireFailure(5, "of disk");
+    }
   }
 
   /** The base does not survive both losses, unless it happens to be repaired between them. */

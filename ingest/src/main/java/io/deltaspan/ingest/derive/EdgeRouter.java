@@ -24,6 +24,8 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -51,7 +53,8 @@ final class EdgeRouter {
   }
 
   /** Collective: routes this worker's share of {@code additions}. */
-  void routeEdges(ChangeTable additions, DirectoryEditor directory, LoadMemory memory) {
+  void routeEdges(
+      ChangeTable additions, DirectoryEditor directory, LoadMemory memory, int[] nodeIdOfRank) {
     List<EdgeBatch> batches = additions.addedEdges;
     Long2ObjectMap<String> names = additions.vertexNames;
     Long2LongOpenHashMap addresses =
@@ -111,6 +114,7 @@ final class EdgeRouter {
     gathered.stream()
         .filter(edge -> edge.weight() != EdgeBatch.NO_ARC)
         .forEach(edge -> edges.add(edge.mapEndpoints(placer::locateEndpoint)));
+    requireNodeCapacity(edges, memory, nodeIdOfRank);
     sendVertices(
         Stream.concat(placer.listVertices().stream(), Arrays.stream(promotedIds).mapToObj(locator)),
         CellEditor::addVertex);
@@ -128,6 +132,30 @@ final class EdgeRouter {
                 .values()
                 .forEach(editor -> editor.sendBoundary(cell -> beginRecord(outbox, cell))),
         CellEditor::receiveGhost);
+  }
+
+  /**
+   * Collective: throws {@code INSUFFICIENT_CAPACITY} if the cells of one node would receive more of
+   * all workers' {@code edges} than its budget allows. A cut edge counts half in each cell.
+   */
+  private void requireNodeCapacity(List<AddedEdge> edges, LoadMemory memory, int[] nodeIdOfRank) {
+    long[] ownCounts = new long[nodeIdOfRank.length];
+    for (AddedEdge edge : edges) {
+      int[] cells = edge.listCells(base.layout().countCells());
+      for (int cell : cells) {
+        ownCounts[base.rankOfCell()[cell]] += 2 / cells.length;
+      }
+    }
+    long[] halfEdgeCounts = exchange.allReduce(ownCounts, Exchange.Reducer.SUM);
+    IntStream.range(0, nodeIdOfRank.length)
+        .boxed()
+        .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]))
+        .forEach(
+            (nodeId, ranks) ->
+                ChangeReader.requireCapacity(
+                    "added edges in the cells of node " + nodeId,
+                    ranks.stream().mapToLong(rank -> halfEdgeCounts[rank]).sum() / 2,
+                    ranks.stream().mapToLong(rank -> memory.budgets()[rank]).sum()));
   }
 
   private static LongStream streamEndpointIds(List<EdgeBatch> batches) {

@@ -97,13 +97,18 @@ public final class SnapshotDeriver {
     return new SnapshotDeriver(worker, base)
         .applyTables(
             memory,
+            context.nodeIdOfRank(),
             tables,
             request.weightDecimals() != null || base.schema().roundsWeights(),
             notes);
   }
 
   private Result applyTables(
-      LoadMemory memory, List<ChangeTable> tables, boolean isRounded, List<String> notes) {
+      LoadMemory memory,
+      int[] nodeIdOfRank,
+      List<ChangeTable> tables,
+      boolean isRounded,
+      List<String> notes) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -138,7 +143,7 @@ public final class SnapshotDeriver {
       maxEdgeId = numberEdges(additions.get(), maxEdgeId, notes);
       List<EdgeBatch> edges = additions.get().addedEdges;
       edges.replaceAll(batch -> WeightEditor.convertEdges(batch, additions.get().format, format));
-      router.routeEdges(additions.get(), directory, memory);
+      router.routeEdges(additions.get(), directory, memory, nodeIdOfRank);
     }
     boolean keepsEncoding = WeightEditor.hasSameEncoding(oldFormat, format);
     if (!keepsEncoding) {

@@ -64,6 +64,11 @@ public final class LoadRequestValidator {
         request.expectedEdgeCount() == null || request.expectedEdgeCount() >= 0,
         "--expected-edge-count must not be negative");
     var _ = IdType.parse(request.idType());
+    return measureInputBytes(request, importDirectories);
+  }
+
+  /** Returns the size of the files of a validated {@code request}. */
+  public static long measureInputBytes(LoadRequest request, ImportDirectories importDirectories) {
     return SourceFile.listFiles(request, importDirectories).stream()
         .mapToLong(SourceFile::sizeBytes)
         .sum();

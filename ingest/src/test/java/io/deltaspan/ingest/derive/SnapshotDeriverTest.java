@@ -204,6 +204,21 @@ class SnapshotDeriverTest {
         .isEqualTo(model.rows);
   }
 
+  /** Each of the three nodes has the memory for 1,000 added edges. */
+  @Test
+  void refusesMoreAddedEdgesInOneCellThanItsNodeCanHold() {
+    StoredSnapshot base =
+        StoredSnapshot.loadText(directory, PATH, 100, 100, Map.of("directed", false));
+    assertThat(
+            base.deriveText(Map.of(ADD_EDGES, "1,3,5\n".repeat(1000)), Map.of(), 400_000)
+                .readRows())
+        .hasSize(1003);
+    assertThatThrownBy(
+            () -> base.deriveText(Map.of(ADD_EDGES, "1,3,5\n".repeat(2500)), Map.of(), 400_000))
+        .hasMessageContaining(
+            "2500 added edges in the cells of node 0, and the memory allows 1000");
+  }
+
   @Test
   void recordsTheCellsWithWideWeightsThroughDerivations() {
     StoredSnapshot base =

@@ -288,7 +288,10 @@ record StoredSnapshot(
     UploadStore store =
         new UploadStore(directory.resolve("uploads-" + Thread.currentThread().threadId()));
     return new InputReader.NodeContext(
-        store, store::readFully, new ImportDirectories(List.of(directory)), new int[WORKER_COUNT]);
+        store,
+        store::readFully,
+        new ImportDirectories(List.of(directory)),
+        IntStream.range(0, WORKER_COUNT).toArray());
   }
 
   private static <T> T runWorkers(

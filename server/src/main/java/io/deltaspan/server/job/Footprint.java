@@ -139,6 +139,13 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
         memoryBytes, workerBytes + Math.clamp(missingBytes, 0, memoryBytes / 4), diskBytes);
   }
 
+  Footprint addFootprint(Footprint other) {
+    return new Footprint(
+        memoryBytes + other.memoryBytes,
+        workerBytes + other.workerBytes,
+        diskBytes + other.diskBytes);
+  }
+
   Footprint scaleDisk(double factor) {
     return new Footprint(memoryBytes, workerBytes, (long) (factor * diskBytes));
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.server.job;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadRequest;
@@ -297,13 +298,17 @@ public record JobSubmitter(
     SnapshotLayout layout = LoadDetail.decodeLayout(base);
     // A change takes at least two bytes, and rewrites at most two cells.
     double changedShare = Math.min(1, (double) inputBytes / layout.countCells());
+    long addedBytes =
+        LoadRequestValidator.measureInputBytes(request.selectChange(Change.ADD_EDGES), imports);
     return prepareBuild(
         submission,
         request.name(),
         base.load().artifactId(),
         Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
-        estimateFootprint(base, layout, Footprint::estimateIndex).scaleDisk(changedShare),
+        estimateFootprint(base, layout, Footprint::estimateIndex)
+            .scaleDisk(changedShare)
+            .addFootprint(Footprint.estimateIndex(addedBytes / ESTIMATED_ROW_BYTES)),
         createSpec(request.withField("base_id", base.load().artifactId())));
   }
 
