@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The columns of the files of a load. Equal on all workers. */
@@ -91,8 +92,12 @@ final class InputColumns {
     return names;
   }
 
-  /** Returns what a derivation must know to read a table like these files. */
-  BaseColumns describeBase(List<String> option) {
+  /**
+   * Returns what a derivation must know to read a table like these files.
+   *
+   * @param textSelector selects the ignored columns that have no number
+   */
+  BaseColumns describeBase(List<String> option, UnaryOperator<List<String>> textSelector) {
     Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
     for (Part part : parts) {
       List<String> header = part.layout().header();
@@ -109,7 +114,12 @@ final class InputColumns {
     }
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
     namesByRole.forEach((role, names) -> listsByRole.put(role, List.copyOf(names)));
-    return new BaseColumns(listsByRole, parts.getFirst().layout().roles(), option, true);
+    return new BaseColumns(
+        listsByRole,
+        parts.getFirst().layout().roles(),
+        option,
+        true,
+        textSelector.apply(listsByRole.getOrDefault(ColumnRole.IGNORED, List.of())));
   }
 
   /** Throws if {@code resolver} refuses the direction columns of a part that has rows. */

@@ -16,6 +16,7 @@ import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.edges.LayoutDetector;
@@ -24,11 +25,13 @@ import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
@@ -120,6 +123,10 @@ public final class InputReader {
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
+    BaseColumns baseColumns =
+        columns.describeBase(
+            Objects.requireNonNullElse(request.columns(), List.of()),
+            ignoredNames -> selectTextColumns(exchange, input, ignoredNames));
     WeightSpan span = new WeightSpan();
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
@@ -130,8 +137,6 @@ public final class InputReader {
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
     columns.describeColumns().ifPresent(notes::add);
-    BaseColumns baseColumns =
-        columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of()));
     InputSchema schema =
         new InputSchema(
             marksOnlyVertices ? baseColumns.removeRole(ColumnRole.REVERSE_WEIGHT) : baseColumns,
@@ -159,6 +164,37 @@ public final class InputReader {
     return isOneWayExport(exchange, input)
         && Reductions.matchAny(
             exchange, input.getOwnChunks().values().stream().anyMatch(ParsedChunk::hasVertexRow));
+  }
+
+  /** Collective: returns those of {@code ignoredNames} that no file has a number for. */
+  private static List<String> selectTextColumns(
+      Exchange exchange, ParsedInput input, List<String> ignoredNames) {
+    Set<String> numericNames = new HashSet<>();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              FileLayout layout = input.getLayout(chunk);
+              List<String> header = layout.header();
+              IntStream.range(0, layout.roles().size())
+                  .filter(parsed::mayHaveNumbers)
+                  .forEach(
+                      index -> numericNames.add(index < header.size() ? header.get(index) : ""));
+            });
+    // A column without a name may continue any other, unless all files have a header.
+    boolean isUnknown =
+        numericNames.contains("")
+            && input.getColumns().hasLayout(layout -> layout.header().isEmpty());
+    long[] flags =
+        exchange.allReduce(
+            ignoredNames.stream()
+                .mapToLong(name -> isUnknown || numericNames.contains(name) ? 1 : 0)
+                .toArray(),
+            Exchange.Reducer.MAX);
+    return IntStream.range(0, flags.length)
+        .filter(index -> flags[index] == 0)
+        .mapToObj(ignoredNames::get)
+        .toList();
   }
 
   /** Collective: returns whether the input is an export with an empty reverse_weight column. */

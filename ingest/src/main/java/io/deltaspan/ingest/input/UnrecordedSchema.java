@@ -55,7 +55,7 @@ public final class UnrecordedSchema {
             .filter(entry -> entry.matches("\\w+=-"))
             .toList();
     return new InputSchema(
-        new BaseColumns(names, null, exclusions, columnNames != null),
+        new BaseColumns(names, null, exclusions, columnNames != null, null),
         parsed,
         notes.stream().anyMatch(note -> note.startsWith("the weights are durations")),
         true,
@@ -66,7 +66,7 @@ public final class UnrecordedSchema {
   public static InputSchema recoverFromDerivation(
       Map<ColumnRole, String> columnNames, long maxEdgeId) {
     return new InputSchema(
-        new BaseColumns(convertNames(columnNames), null, List.of(), false),
+        new BaseColumns(convertNames(columnNames), null, List.of(), false, null),
         null,
         false,
         true,

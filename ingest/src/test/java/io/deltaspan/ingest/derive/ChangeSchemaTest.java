@@ -2,13 +2,11 @@ package io.deltaspan.ingest.derive;
 
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.ingest.input.InputSchema;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +101,8 @@ class ChangeSchemaTest {
   @ValueSource(
       strings = {
         "# Bridge repairs/1,9",
+        "# Bridge repairs/1 9",
+        "# bridge repairs/1,9",
         "# name: monday/1 9",
         "# Bridge 12/1,9",
         "# Weight changes/1 9",
@@ -180,11 +180,20 @@ class ChangeSchemaTest {
   }
 
   @Test
-  @ExpectedFailure("removal below a comment")
   void skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn() {
-    assertThatCode(() -> deriveBesideIgnoredColumns(Change.REMOVE_EDGES, "# Bridge/1"))
-        .as("removal below a comment")
-        .doesNotThrowAnyException();
+    assertThat(deriveBesideIgnoredColumns(Change.REMOVE_EDGES, "# Bridge/1").readRows())
+        .containsOnlyKeys(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "\"1\"", "\t1", "#1"})
+  void takesAnIgnoredColumnWithOneLateNumberForAKey(String value) {
+    StoredSnapshot base =
+        new ChangeScript(directory)
+            .loadTable("u,v,km,ref " + "1,2,5,none ".repeat(3000) + "2,3,6," + value);
+    assertThatThrownBy(
+            () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "# ref\n1\n"), Map.of(), 1 << 30))
+        .hasMessageContaining("the table has no edge_id column");
   }
 
   @Test

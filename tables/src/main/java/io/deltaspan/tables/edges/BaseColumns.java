@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param order the role of each column of the first file, or null if that was not recorded
  * @param option the entries of the load's {@code --columns}
  * @param recorded false if the ignored columns are unknown, so that no synonym is trusted
+ * @param textNames the ignored columns that had no number in any row; null if that is unknown
  */
 public record BaseColumns(
     Map<ColumnRole, List<String>> namesByRole,
     @Nullable List<ColumnRole> order,
     List<String> option,
-    boolean recorded) {
+    boolean recorded,
+    @Nullable List<String> textNames) {
 
   /** The columns source, target and weight without a header. */
   public static final BaseColumns DEFAULT =
@@ -33,7 +35,8 @@ public record BaseColumns(
                   List.of())),
           ColumnResolver.DEFAULT_ROLES,
           List.of(),
-          true);
+          true,
+          null);
 
   public boolean hasColumn(ColumnRole role) {
     return namesByRole.containsKey(role);
@@ -58,6 +61,13 @@ public record BaseColumns(
         && namesByRole.keySet().stream().anyMatch(other -> other != role && hasName(other, name));
   }
 
+  /** Returns whether an ignored column of this name may have held integers that identify edges. */
+  boolean mayBeIgnoredKey(String name) {
+    return listNames(ColumnRole.IGNORED).stream()
+        .filter(each -> !ColumnNames.findColumns(List.of(name), each).isEmpty())
+        .anyMatch(each -> textNames == null || !textNames.contains(each));
+  }
+
   boolean hasHeader() {
     return !listNames(ColumnRole.SOURCE).isEmpty();
   }
@@ -73,7 +83,8 @@ public record BaseColumns(
         names,
         order == null ? null : order.stream().filter(each -> each != role).toList(),
         option,
-        recorded);
+        recorded,
+        textNames);
   }
 
   /** Gives a weight column without a name that of a change table, which then states the unit. */
@@ -87,6 +98,6 @@ public record BaseColumns(
     }
     Map<ColumnRole, List<String>> names = new EnumMap<>(namesByRole);
     names.put(ColumnRole.WEIGHT, List.of(name));
-    return new BaseColumns(names, order, option, true);
+    return new BaseColumns(names, order, option, true, textNames);
   }
 }

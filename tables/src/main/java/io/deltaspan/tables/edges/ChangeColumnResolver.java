@@ -7,6 +7,7 @@ import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
    * ignored, or any after the weight. Words between spaces may be prose, so they need the ignored
    * name: first and not merely capitalized as in a sentence, beside the weight's, or above rows
    * with spaces. Or they are a word such as link and a weight, which leads or has another unit.
+   * Prose may name a column that had no number.
    */
   @Override
   boolean recognizesComment(List<String> names, Separator separator, Separator rowSeparator) {
@@ -64,15 +66,18 @@ public final class ChangeColumnResolver extends DerivationColumnResolver {
     if (names.size() > 1 && names.getFirst().endsWith(":")) {
       return false;
     }
-    boolean hasIgnoredName = names.stream().anyMatch(name -> base.hasName(IGNORED, name));
+    boolean mayBeProse = separator == Separator.WHITESPACE || names.size() == 1;
+    Predicate<String> isIgnored =
+        name -> mayBeProse ? base.mayBeIgnoredKey(name) : base.hasName(IGNORED, name);
+    boolean hasIgnoredName = names.stream().anyMatch(isIgnored);
     if (separator != Separator.WHITESPACE) {
       return hasIgnoredName || (names.size() > 1 && isWeightName(names.getFirst()));
     }
     String first = names.getFirst();
-    return base.listNames(IGNORED).contains(first)
+    return (isIgnored.test(first) && base.listNames(IGNORED).contains(first))
         || (isWeightName(first) && ColumnNames.matchesName(ColumnNames.EDGE_KEY, names.getLast()))
         || (ColumnNames.matchesName(ColumnNames.EDGE_KEY, first) && namesOtherUnit(names.getLast()))
-        || (base.hasName(IGNORED, first) && !first.matches("\\p{Lu}\\p{Ll}+"))
+        || (isIgnored.test(first) && !first.matches("\\p{Lu}\\p{Ll}+"))
         || (hasIgnoredName
             && (separator == rowSeparator || names.stream().anyMatch(this::isWeightName)));
   }

@@ -213,7 +213,11 @@ final class FastRowScanner {
     } else if (role == ColumnRole.DIRECTION) {
       offset = scanDirection(offset, quoted);
     } else if (role == ColumnRole.IGNORED) {
-      offset = skipText(offset, quoted);
+      int end = skipText(offset, quoted);
+      if (end > offset) {
+        output.inspectIgnoredField(column, Byte.toUnsignedInt(bytes[offset]));
+      }
+      offset = end;
     } else {
       offset = scanId(offset, column, quoted);
     }

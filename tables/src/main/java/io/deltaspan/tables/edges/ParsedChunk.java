@@ -34,6 +34,7 @@ public final class ParsedChunk {
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private final BitSet vertexRows = new BitSet();
+  private final boolean[] mayHaveNumbers;
   private int lineCount;
   private int storedRowCount;
   private OptionalInt totalLabelIndex = OptionalInt.empty();
@@ -47,6 +48,9 @@ public final class ParsedChunk {
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
     hasEdgeIds = layout.hasEdgeIds();
+    mayHaveNumbers = new boolean[layout.roles().size()];
+    // The ignored columns of Parquet are not read.
+    Arrays.fill(mayHaveNumbers, layout.dialect() == FileLayout.Dialect.PARQUET);
     endpoints = new EndpointColumns(capacity);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
@@ -142,6 +146,16 @@ public final class ParsedChunk {
   /** Returns the self-loops without a weight, if the file is an export that updates weights. */
   public BitSet getVertexRows() {
     return vertexRows;
+  }
+
+  /** Returns false if each field of an ignored column is empty or starts with an ASCII letter. */
+  public boolean mayHaveNumbers(int columnIndex) {
+    return mayHaveNumbers[columnIndex];
+  }
+
+  /** Records the first character, or UTF-8 byte, of a non-empty field of an ignored column. */
+  void inspectIgnoredField(int columnIndex, int firstCharacter) {
+    mayHaveNumbers[columnIndex] |= firstCharacter > 'z' || !Character.isLetter(firstCharacter);
   }
 
   WeightReader getWeightReader(ColumnRole role) {

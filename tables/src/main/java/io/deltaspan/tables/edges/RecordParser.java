@@ -74,6 +74,10 @@ final class RecordParser {
         output.getWeightReader(role).addText(fields.get(column));
       } else if (role == ColumnRole.DIRECTION) {
         output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
+      } else if (role == ColumnRole.IGNORED
+          && column < fields.size()
+          && !fields.get(column).isEmpty()) {
+        output.inspectIgnoredField(column, fields.get(column).charAt(0));
       }
     }
     if (marksVertexRows
