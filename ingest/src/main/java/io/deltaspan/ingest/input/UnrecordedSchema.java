@@ -73,6 +73,33 @@ public final class UnrecordedSchema {
         maxEdgeId);
   }
 
+  /**
+   * Adds to the recovered schema of a {@code derived} snapshot the ignored columns and the skipped
+   * rows of the {@code load} at the start of its chain.
+   */
+  public static InputSchema completeFromLoad(InputSchema derived, InputSchema load) {
+    List<String> ignoredNames = load.columns().listNames(ColumnRole.IGNORED);
+    Map<ColumnRole, List<String>> names = new EnumMap<>(derived.columns().namesByRole());
+    names.replaceAll(
+        (role, list) ->
+            list.stream()
+                .filter(
+                    name ->
+                        !ignoredNames.contains(name)
+                            || load.columns().listNames(role).contains(name))
+                .toList());
+    names.put(ColumnRole.IGNORED, ignoredNames);
+    Long maxEdgeId = load.maxEdgeId();
+    return new InputSchema(
+        new BaseColumns(names, null, List.of(), false, null),
+        derived.options(),
+        derived.durations(),
+        derived.ambiguousPoints(),
+        maxEdgeId == null
+            ? null
+            : Long.valueOf(Math.max(maxEdgeId, Objects.requireNonNull(derived.maxEdgeId()))));
+  }
+
   private static Map<ColumnRole, List<String>> convertNames(Map<ColumnRole, String> columnNames) {
     Map<ColumnRole, List<String>> names = new EnumMap<>(ColumnRole.class);
     names.put(ColumnRole.WEIGHT, List.of());

@@ -100,6 +100,33 @@ class UnrecordedSchemaTest {
     assertThat(error).as("error of the removal").isNotNull();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      remove edge_id 0                                      | !did not use 'edge_id'
+      update link,weight 0,7 --columns=edge_id=link         | !did not use 'weight'
+      update edge_id,km 0,7 --columns=edge_id=edge_id       | 0:1>2:7
+      add u,v,km 3,4,1                                      | 0:1>2:5 2:3>4:1
+      """)
+  void completesADerivedSnapshotFromItsLoad(String changes, String expected) {
+    InputSchema load =
+        UnrecordedSchema.recoverFromLoad(
+            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"),
+            Map.of(),
+            List.of(
+                "skipped 1 row(s) that have no arc with a weight",
+                "columns: source='u', target='v', weight='km'; ignored: 'edge_id', 'weight'"),
+            1);
+    InputSchema derived =
+        UnrecordedSchema.recoverFromDerivation(
+            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km", EDGE_ID, "edge_id"), 0);
+    assertOutcome(
+        "u,v,km 1,2,5", UnrecordedSchema.completeFromLoad(derived, load), changes, expected);
+  }
+
   @Test
   void asksForIdsIfThoseOfSkippedRowsAreUnknown() {
     InputSchema schema =

@@ -22,6 +22,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.server.query.DistanceResult;
@@ -140,7 +141,10 @@ public record JobSubmitter(
             throw new DeltaspanException(ErrorCode.INVALID_INPUT, "'base_id' needs a 'base'");
           }
           return prepareLoad(
-              submission, request.name(), inputBytes / ESTIMATED_ROW_BYTES, createSpec(request));
+              submission,
+              request.name(),
+              inputBytes / ESTIMATED_ROW_BYTES,
+              createSpec(request, null));
         });
   }
 
@@ -162,7 +166,7 @@ public record JobSubmitter(
               submission,
               request.name(),
               generator.estimateEdgeCount(),
-              new LoadSpec(null, request, null, null));
+              new LoadSpec(null, request, null, null, null));
         });
   }
 
@@ -275,9 +279,13 @@ public record JobSubmitter(
     return earlier;
   }
 
-  private LoadSpec createSpec(LoadRequest request) {
+  private LoadSpec createSpec(LoadRequest request, @Nullable InputSchema baseSchema) {
     return new LoadSpec(
-        request, null, LoadFingerprint.digestVersions(request, imports), InputRules.CURRENT);
+        request,
+        null,
+        LoadFingerprint.digestVersions(request, imports),
+        InputRules.CURRENT,
+        baseSchema);
   }
 
   private static JobRequest prepareLoad(
@@ -309,7 +317,13 @@ public record JobSubmitter(
         estimateFootprint(base, layout, Footprint::estimateIndex)
             .scaleDisk(changedShare)
             .addFootprint(Footprint.estimateIndex(addedBytes / ESTIMATED_ROW_BYTES)),
-        createSpec(request.withField("base_id", base.load().artifactId())));
+        createSpec(
+            request.withField("base_id", base.load().artifactId()),
+            LoadDetail.recoverFromChain(base, this::findSnapshot).orElse(null)));
+  }
+
+  private Optional<SnapshotRecord> findSnapshot(String name) {
+    return control.findSnapshotId(name).map(_ -> control.getSnapshot(name));
   }
 
   /**

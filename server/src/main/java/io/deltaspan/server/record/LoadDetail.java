@@ -10,6 +10,8 @@ import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,29 @@ public record LoadDetail(
             layout.edgeCount())
         : UnrecordedSchema.recoverFromDerivation(
             Objects.requireNonNullElse(columnNames, Map.of()), derivation.maxEdgeId());
+  }
+
+  /**
+   * Returns a more complete schema than {@link #recoverSchema}, if {@code snapshot} was derived
+   * without one and {@code finder} still finds all its bases by name.
+   */
+  public static Optional<InputSchema> recoverFromChain(
+      SnapshotRecord snapshot, Function<String, Optional<SnapshotRecord>> finder) {
+    LoadDetail derived = decode(snapshot);
+    if (derived.schema != null || derived.derivation == null) {
+      return Optional.empty();
+    }
+    LoadDetail detail = derived;
+    for (SnapshotRecord current = snapshot; detail.derivation != null; detail = decode(current)) {
+      SnapshotRecord base = finder.apply(detail.derivation.base()).orElse(null);
+      // A later snapshot may have the name of a deleted base.
+      if (base == null || base.load().artifactId() >= current.load().artifactId()) {
+        return Optional.empty();
+      }
+      current = base;
+    }
+    return Optional.of(
+        UnrecordedSchema.completeFromLoad(derived.recoverSchema(), detail.recoverSchema()));
   }
 
   /** Returns whether every derivation from this snapshot merges the spellings of a vertex id. */

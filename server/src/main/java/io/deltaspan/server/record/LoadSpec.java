@@ -3,6 +3,7 @@ package io.deltaspan.server.record;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
  * @param inputRules those of the release that accepted the job; absent before version 3
+ * @param baseSchema see {@link LoadDetail#recoverFromChain}; as of the submission
  */
 public record LoadSpec(
     @Nullable LoadRequest files,
     @Nullable GenerateRequest generator,
     @Nullable Map<String, String> importVersions,
-    @Nullable InputRules inputRules) {
+    @Nullable InputRules inputRules,
+    @Nullable InputSchema baseSchema) {
   /** The jobs of version 1 have no {@code requestDigest}. */
   public InputRules resolveInputRules(long requestDigest) {
     return Objects.requireNonNullElse(

@@ -75,7 +75,7 @@ final class LoadProgram implements StepProgram {
         new BaseSnapshot(
             detail.layout(),
             detail.textIds(),
-            detail.recoverSchema(),
+            Objects.requireNonNullElseGet(spec.baseSchema(), detail::recoverSchema),
             assigned.parts(),
             artifact.partCount(),
             assigned.rankOfCell());
