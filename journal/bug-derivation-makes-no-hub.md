@@ -1,7 +1,7 @@
 # A derivation made no old vertex a hub
 
-- **Found by** an independent check of the promises.
-- **Symptom.** After 40,000 edges were added at one vertex of a grid, the derived snapshot had no hub, while a load of the same list had one. One cell held all these edges, so one worker relaxed them.
+- **Found by** a check of the promise on hubs against the documented limits of a derivation.
+- **Symptom.** After about 40,000 edges were added at one vertex of a grid, the derived snapshot had no hub, while a load of the same list had one. One cell held all these edges, so one worker relaxed them.
 - **Cause.** Only new vertices were compared with a threshold, since other cells name an old vertex by its local index.
 - **Fix.** `HubPromotions` adds each old endpoint's stored and added degree, so many small derivations count like one large one. The threshold is the load's, with a bound in place of the histogram of degrees.
   A promoted vertex moves to the cell that owns its hub index, and its ghosts become mirrors. Its old cell drops its copies of the cut edges, so no stored edge travels.

@@ -5,4 +5,9 @@
 - **Cause.** The recovered schema took what was not recorded for absent.
 - **Fix.** `1.250` needs `--decimal-separator`, and a derived snapshot trusts no synonym.
 - **Test.** `UnrecordedSchemaTest`.
-- **Cost.** More changes to old snapshots need an option. Left, with an expected failure: an ignored column with the name `edge_id` or `weight`, and the ids of skipped rows. A derived snapshot records neither, its base may be deleted, and refusing these names would refuse every ordinary change.
+- **Cost.** More changes to old snapshots need an option.
+- **Derived by fe5e171.** Such a snapshot records neither an ignored column with the name `edge_id` or `weight`, nor the ids of skipped rows, but the notes of its load do.
+  The submission follows the bases' names to that load, stops at a snapshot that is newer than its derivative, and puts the result in the job's new field `base_schema`.
+  The tests are `LoadDetailTest` and `UnrecordedSchemaTest.completesADerivedSnapshotFromItsLoad`.
+- **Open.** Once a base is deleted, the snapshots that remain are the same whether or not the load ignored such a column or skipped its last rows. Only refusing every ordinary change would be safe.
+  `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` is expected to fail.

@@ -17,5 +17,5 @@ A raster of 18 million edges with such weights, newly loaded on the same nodes, 
 
 **Test.** `FootprintTest.countsAOneWayRowOnceIfTwoEdgesPerRowDoNotFit` and `acceptsTheReindexOfTheLargestCellThatALoadPlans`.
 
-**Cost.** Such a submission reads the whole snapshot, once per node that gets one. A derivation's estimate follows its base, so it omits the arcs that the change opens, as it omits added rows.
+**Cost.** Such a submission reads the whole snapshot, once per node that gets one. A derivation's estimate follows its base, so it omits the arcs that the change opens.
 An old snapshot whose real arcs exceed a worker's memory is still refused, and needs larger nodes or a new load.

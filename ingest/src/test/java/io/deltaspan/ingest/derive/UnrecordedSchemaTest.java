@@ -128,6 +128,24 @@ class UnrecordedSchemaTest {
   }
 
   @Test
+  @ExpectedFailure("error below the comment")
+  void skipsACommentThatResemblesAnIgnoredColumnOfUnknownContent() {
+    StoredSnapshot base =
+        new ChangeScript(directory)
+            .loadTable("u,v,km,name 1,2,5,a 2,3,6,b")
+            .withSchema(
+                UnrecordedSchema.recoverFromLoad(
+                    Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"),
+                    Map.of(),
+                    List.of("columns: weight='km'; ignored: 'name'"),
+                    2));
+    Throwable error =
+        catchThrowable(
+            () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "# Name\n1\n"), Map.of(), 1 << 30));
+    assertThat(error).as("error below the comment").isNull();
+  }
+
+  @Test
   void asksForIdsIfThoseOfSkippedRowsAreUnknown() {
     InputSchema schema =
         UnrecordedSchema.recoverFromLoad(
