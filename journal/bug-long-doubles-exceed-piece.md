@@ -12,5 +12,16 @@
 
 **Cost.** One field in the layout.
 
-**Open.** A snapshot of 0.1.0 or fe5e171 keeps its cuts until it is loaded again, since an export that spans the upgrade would otherwise lose rows.
-`ReleasedPieceSizeTest.coversTheVerySmallDoublesOfAReleasedSnapshot` is expected to fail.
+## Snapshots of 0.1.0 and fe5e171
+
+They lack the field, so the same export still failed after the upgrade.
+
+**Fix.** For CSV, the holders measure the bound of such a snapshot of doubles, and of any derived one. Above 32 characters it replaces the recorded bound.
+Those cuts differ from the release's, so `PlanCells` refuses a piece of an earlier plan, and a server-side export has another fingerprint and resumes no earlier part.
+The bytes of a CSV download do not depend on the cuts, and Parquet keeps its cuts.
+
+**Not chosen.** Assuming 326 characters would multiply the pieces, and the sweeps, of every such snapshot.
+
+**Test.** `ReleasedProgramTest.keepsVerySmallDoublesOfTheReleaseWithinThePlannedPieceSize`, on a snapshot that the release loads. It replaces `ReleasedPieceSizeTest`, which had only a layout.
+
+**Cost.** The first CSV export of such a snapshot or of its results reads all of its cells, and each node asks for the cached measurements once.

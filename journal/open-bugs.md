@@ -26,7 +26,6 @@ In most of these, an ordinary file has the same form as the misread one.
 
 | Bug | Test | Note |
 |---|---|---|
-| [Very small doubles of an old snapshot](bug-long-doubles-exceed-piece.md) | `ReleasedPieceSizeTest.coversTheVerySmallDoublesOfAReleasedSnapshot` | The bound, not the failed export |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |

@@ -192,6 +192,7 @@ public final class NodeServer implements AutoCloseable {
     ScatterGather holders = new ScatterGather(endpoint, locator::findLiveAddresses);
     ReadResources resources = closeOnShutdown(ReadResources.create(executor, config.memoryBytes()));
     VertexResolver resolver = new VertexResolver(holders, artifacts, resources);
+    WideCellSurvey survey = new WideCellSurvey(holders, artifacts, resources);
     ResultCatalog results =
         new ResultCatalog(
             control,
@@ -199,6 +200,7 @@ public final class NodeServer implements AutoCloseable {
             locator,
             artifacts,
             resolver,
+            survey,
             new DecodedJobCache(config.memoryBytes()));
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
     ExportPlanner planner =
@@ -210,7 +212,7 @@ public final class NodeServer implements AutoCloseable {
             planner,
             new ServerExports(
                 config.exportDirectory(), control, planner, holders, node::getKnownNodes),
-            new SnapshotExporter(control, locator, artifacts, holders, resources));
+            new SnapshotExporter(control, locator, artifacts, holders, resources, survey));
     var _ =
         timer.scheduleWithFixedDelay(
             new PeriodicTask(
@@ -220,12 +222,7 @@ public final class NodeServer implements AutoCloseable {
             TimeUnit.HOURS);
     return new ApiRoutes(
         node,
-        new JobSubmitter(
-            control,
-            resolver,
-            results,
-            new WideCellSurvey(holders, artifacts, resources),
-            inputs.imports()),
+        new JobSubmitter(control, resolver, results, survey, inputs.imports()),
         resultRoutes,
         inputs.uploads());
   }

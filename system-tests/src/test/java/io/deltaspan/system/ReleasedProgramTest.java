@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.LoopbackPorts;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +35,9 @@ class ReleasedProgramTest {
   private static HttpResponse<byte[]> releasedExport;
   private static HttpResponse<byte[]> upgradedExport;
   private static List<CommandResult> commandsBeforeUpgrade;
+  private static List<CsvSize> smallDoubleExports;
+
+  private record CsvSize(String path, long plannedBytes, long actualBytes) {}
 
   @BeforeAll
   @Timeout(600)
@@ -54,11 +59,25 @@ class ReleasedProgramTest {
         List.of(
             CommandResult.runCommand("snapshot", "list", config),
             CommandResult.runCommand("job", "delete", job.jobId(), config));
+    Path edges =
+        Files.write(
+            directory.resolve("small.csv"),
+            IntStream.rangeClosed(0, 400)
+                .mapToObj(
+                    tail -> "%d,%d,%s".formatted(tail, tail + 1, tail < 400 ? "1.5e-300" : "1"))
+                .toList());
+    requireSuccess(
+        startRelease("load --undirected --name=small --wait-for-index", config, edges.toString()));
     requireSuccess(startRelease("cluster stop", "--data-dir=" + data));
 
     cluster.startNodes();
     assertThat(cluster.exportLines(job)).hasSizeGreaterThan(100);
     upgradedExport = requestParquet(job);
+    smallDoubleExports =
+        List.of(
+            measureCsv("/v1/snapshots/small"),
+            measureCsv("/v1/jobs/" + cluster.runJob("sssp", "small", "--source=0").jobId()),
+            measureCsv("/v1/jobs/" + cluster.runJob("mst", "small").jobId()));
     cluster.close();
   }
 
@@ -72,6 +91,22 @@ class ReleasedProgramTest {
         cluster.createRequest(
             "POST", "/v1/jobs/" + job.jobId() + "/export", "{\"format\": \"parquet\"}"),
         HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  /** Returns the sizes of the only piece of the export at {@code path}. */
+  private static CsvSize measureCsv(String path) throws Exception {
+    ExportPlan plan = Json.decode(postJson(path + "/export-plan", Map.of()), ExportPlan.class);
+    byte[] piece = postJson(path + "/export-piece", plan.streamPieces().findFirst().orElseThrow());
+    assertThat(piece).isEqualTo(postJson(path + "/export", Map.of()));
+    return new CsvSize(path, plan.pieceSizeBytes(), piece.length);
+  }
+
+  private static byte[] postJson(String path, Object body) throws Exception {
+    return cluster
+        .sendAsRoot(
+            cluster.createRequest("POST", path, Json.toTree(body).toString()),
+            HttpResponse.BodyHandlers.ofByteArray())
+        .body();
   }
 
   /** The release's classes precede the current ones, whose libraries they use. */
@@ -154,6 +189,17 @@ class ReleasedProgramTest {
     upgraded.getLauncher().kill();
     upgraded.startNodes("--memory-per-node=" + heap, "--threads-per-node=2");
     return upgraded.run("sssp", "g", "--source=0", "--no-index");
+  }
+
+  @Test
+  void keepsVerySmallDoublesOfTheReleaseWithinThePlannedPieceSize() {
+    assertThat(smallDoubleExports)
+        .allSatisfy(
+            size ->
+                assertThat(size.actualBytes())
+                    .as(size.path())
+                    .isGreaterThan(400L * 300)
+                    .isLessThanOrEqualTo(size.plannedBytes()));
   }
 
   /** The released Python client repeats the request, and skips as many bytes as it has written. */

@@ -40,11 +40,11 @@ public record ExportPlanner(
   /** Returns a plan whose pieces a client passes to {@link #decodePiece}. */
   public ExportPlan planDownload(String jobId, ExportRequest request) {
     ResultCatalog.Result result = results.openResult(jobId);
-    return PlanCells.forJob(result.job()).encodePlan(planExport(result, request));
+    return PlanCells.forResult(result, request).encodePlan(planExport(result, request));
   }
 
   public ExportPiece decodePiece(String jobId, ExportPiece piece) {
-    return PlanCells.forJob(results.loadResult(jobId).job()).decodePiece(piece);
+    return PlanCells.forResult(results.loadResult(jobId), piece.export()).decodePiece(piece);
   }
 
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {

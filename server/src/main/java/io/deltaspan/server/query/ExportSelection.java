@@ -5,7 +5,6 @@ import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.edges.EndpointColumns;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceIndexes ascending; empty for a forest
  * @param maxDistance {@link #NO_LIMIT} if the request has none
+ * @param weightBytes bounds the length of a weight as text
  */
 record ExportSelection(
     ResultCatalog.Result result,
@@ -28,7 +28,8 @@ record ExportSelection(
     boolean verbatimIds,
     int[] sourceIndexes,
     long maxDistance,
-    boolean nearest) {
+    boolean nearest,
+    int weightBytes) {
 
   static final long NO_LIMIT = WeightFormat.OVERFLOW;
 
@@ -65,7 +66,14 @@ record ExportSelection(
             ? NO_LIMIT
             : UserValues.parseDistance(
                 "max_distance", request.maxDistance(), result.layout().weightFormat());
-    return new ExportSelection(result, format, verbatimIds, sourceIndexes, maxDistance, nearest);
+    return new ExportSelection(
+        result,
+        format,
+        verbatimIds,
+        sourceIndexes,
+        maxDistance,
+        nearest,
+        result.weightLength().boundBytes(format));
   }
 
   /** Also checks the cells and vertices of {@code piece}, which a client has sent. */
@@ -134,18 +142,12 @@ record ExportSelection(
     return name.getBytes(StandardCharsets.UTF_8).length;
   }
 
-  static int boundWeightBytes(SnapshotLayout layout) {
-    return Math.max(MAX_NUMBER_BYTES, layout.maxWeightLength());
-  }
-
   /** Returns the length of a row's distance and separators as CSV. */
   int getDistanceBytes() {
     WeightFormat weights = result.layout().weightFormat();
     int length = weights.format(result.requireDistances().getMaxDistance()).length();
     return 3
-        + (weights.float64()
-            ? Math.max(length, boundWeightBytes(result.layout()))
-            : length + weights.decimalCount() + 1);
+        + (weights.float64() ? Math.max(length, weightBytes) : length + weights.decimalCount() + 1);
   }
 
   /** Bounds the rows of distances in all pieces of the cell or batch that {@code piece} names. */

@@ -229,10 +229,7 @@ final class PieceEncoder {
         names == null
             ? ExportSelection.MAX_NUMBER_BYTES
             : names.getNames(piece.cell()).findMaxLength();
-    int rowBytes =
-        2 * idBytes
-            + ExportSelection.MAX_NUMBER_BYTES
-            + ExportSelection.boundWeightBytes(result.layout());
+    int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes();
     return new PieceCuts(new PieceCuts.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 

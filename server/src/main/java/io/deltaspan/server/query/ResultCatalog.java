@@ -52,6 +52,7 @@ public final class ResultCatalog {
       JobRecord job,
       SnapshotRecord snapshot,
       SnapshotLayout layout,
+      WeightLength weightLength,
       PartSource cells,
       VertexResolver.@Nullable NameSource names,
       @Nullable DistanceResult distances,
@@ -109,6 +110,7 @@ public final class ResultCatalog {
   private final CatalogLocator locator;
   private final ArtifactReader artifacts;
   private final VertexResolver resolver;
+  private final WideCellSurvey survey;
   private final LongAdder decodedColumnCount = new LongAdder();
 
   /** The details of a job with many sources take megabytes while they are decoded. */
@@ -125,7 +127,9 @@ public final class ResultCatalog {
       CatalogLocator locator,
       ArtifactReader artifacts,
       VertexResolver resolver,
+      WideCellSurvey survey,
       DecodedJobCache cache) {
+    this.survey = survey;
     this.cache = cache;
     this.control = control;
     checker = new JobChecker(this::checkJob);
@@ -302,11 +306,13 @@ public final class ResultCatalog {
     if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
       throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + job.jobId() + " was deleted");
     }
-    SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
+    LoadDetail load = LoadDetail.decode(snapshot);
+    SnapshotLayout layout = load.layout();
     return new Result(
         job,
         snapshot,
         layout,
+        survey.createWeightLength(snapshot.load().artifactId(), load),
         artifacts.openArtifact(snapshot.load().artifactId()),
         resolver.openNames(snapshot),
         job.request().kind() == JobKind.SSSP

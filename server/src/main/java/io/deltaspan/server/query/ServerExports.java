@@ -238,9 +238,7 @@ public final class ServerExports {
     ResultCatalog.Result result = results.openResult(jobId);
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
-    List<Object> identity = List.of(jobId, result.job().submittedAtMillis(), export);
-    ExportDirectory directory =
-        openDirectory(request.name(), UUID.nameUUIDFromBytes(Json.encode(identity)).toString());
+    ExportDirectory directory = openDirectory(request.name(), computeFingerprint(result, export));
     long maxSizeBytes = Objects.requireNonNullElse(request.maxSizeBytes(), DEFAULT_MAX_SIZE_BYTES);
     ExportSelection.requireValid(maxSizeBytes > 0, "max_size_bytes must be positive");
     try {
@@ -286,6 +284,16 @@ public final class ServerExports {
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
+  }
+
+  private static String computeFingerprint(ResultCatalog.Result result, ExportRequest export) {
+    List<Object> identity =
+        new ArrayList<>(List.of(result.job().jobId(), result.job().submittedAtMillis(), export));
+    TableFormat format = TableFormat.parse(export.format());
+    if (result.weightLength().changesCuts(format)) {
+      identity.add(result.weightLength().boundBytes(format));
+    }
+    return UUID.nameUUIDFromBytes(Json.encode(identity)).toString();
   }
 
   /** Only a new request with {@code start} starts a cancelled export again. */

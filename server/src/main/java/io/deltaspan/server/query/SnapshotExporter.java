@@ -7,6 +7,7 @@ import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -69,7 +70,9 @@ public final class SnapshotExporter {
   /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
   private record CellSize(int rowsPerPiece, Map<CsvIdNote, String> idNotes, CellSurvey survey) {}
 
-  private record Description(Source source, SnapshotLayout layout) {}
+  private record Description(Source source, SnapshotLayout layout, PlanCells planCells) {}
+
+  private record DescriptionKey(long artifactId, TableFormat format) {}
 
   private static final int MAX_WINDOW_SIZE = 16;
   private static final int MAX_MEASURED_CELL_COUNT = 256;
@@ -79,17 +82,21 @@ public final class SnapshotExporter {
   private final ArtifactReader artifacts;
   private final ScatterGather holders;
   private final ReadResources resources;
+  private final WideCellSurvey weightSurvey;
   private final ScatterGather.Service<Task, byte[]> encoding;
   private final ScatterGather.Service<Task, CellSize> measuring;
-  private final Cache<Long, Description> descriptions =
+  private final Cache<DescriptionKey, Description> descriptions =
       Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+  private final SingleFlight<DescriptionKey, Description> descriptionLoads = new SingleFlight<>();
 
   public SnapshotExporter(
       ControlPlane control,
       CatalogLocator locator,
       ArtifactReader artifacts,
       ScatterGather holders,
-      ReadResources resources) {
+      ReadResources resources,
+      WideCellSurvey weightSurvey) {
+    this.weightSurvey = weightSurvey;
     this.control = control;
     this.locator = locator;
     this.artifacts = artifacts;
@@ -176,7 +183,11 @@ public final class SnapshotExporter {
             survey.needsFormatMarker(source.weightFormat(), layout.edgeCount() + isolatedCount)
                 ? Boolean.valueOf(!source.weightFormat().float64())
                 : null);
-    return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
+    return description
+        .planCells()
+        .encodePlan(
+            new ExportPlan(
+                export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes)));
   }
 
   /** Reserves the memory in which a piece waits for its client. */
@@ -185,9 +196,10 @@ public final class SnapshotExporter {
   }
 
   /** Returns a client's piece as a whole file. */
-  public byte[] fetchPiece(String name, ExportPiece piece) {
-    ExportSelection.requireValid(piece.export() != null, "a piece needs the plan's export");
-    Description description = findPlanned(name, piece.export());
+  public byte[] fetchPiece(String name, ExportPiece planned) {
+    ExportSelection.requireValid(planned.export() != null, "a piece needs the plan's export");
+    Description description = findPlanned(name, planned.export());
+    ExportPiece piece = description.planCells().decodePiece(planned);
     ExportSelection.requireValid(
         piece.cell() >= 0 && piece.cell() < description.layout().countCells(),
         "the snapshot has no cell " + piece.cell());
@@ -199,14 +211,15 @@ public final class SnapshotExporter {
 
   /** Streams a whole export, and writes nothing until its first piece is encoded. */
   public void writeExport(String name, ExportPlan plan, OutputStream output) throws IOException {
-    Source source = findPlanned(name, plan.export()).source();
+    Description description = findPlanned(name, plan.export());
+    Source source = description.source();
     ScatterGather.Read read = holders.startRead(Workload.BULK);
     int windowSize =
         resources.fitWindow(plan.pieceSizeBytes(), Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
     TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
     try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * plan.pieceSizeBytes())) {
       OrderedWindow.runTasks(
-          plan.streamPieces().iterator(),
+          plan.streamPieces().map(description.planCells()::decodePiece).iterator(),
           () -> windowSize,
           piece -> read.scatterRequests(encoding, List.of(createRequest(source, piece))),
           tables -> joiner.appendTable(tables.getFirst()));
@@ -217,11 +230,15 @@ public final class SnapshotExporter {
   /** Fails if the name has been given to another snapshot, so that no export mixes two. */
   private Description findPlanned(String name, ExportRequest export) {
     SnapshotRecord snapshot = control.getSnapshot(name).requireId(export.snapshotId());
-    return descriptions.get(snapshot.load().artifactId(), _ -> describeSnapshot(snapshot));
+    return descriptionLoads.getOrLoad(
+        descriptions.asMap(),
+        new DescriptionKey(snapshot.load().artifactId(), TableFormat.parse(export.format())),
+        () -> describeSnapshot(snapshot, export));
   }
 
-  private static Description describeSnapshot(SnapshotRecord snapshot) {
+  private Description describeSnapshot(SnapshotRecord snapshot, ExportRequest export) {
     LoadDetail detail = LoadDetail.decode(snapshot);
+    WeightLength length = weightSurvey.createWeightLength(snapshot.load().artifactId(), detail);
     Map<ColumnRole, String> columns = Objects.requireNonNullElse(detail.columnNames(), Map.of());
     boolean hasReverseWeights =
         detail.layout().directed()
@@ -235,8 +252,9 @@ public final class SnapshotExporter {
             detail.layout().directed(),
             hasReverseWeights,
             Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow(),
-            ExportSelection.boundWeightBytes(detail.layout())),
-        detail.layout());
+            length.boundBytes(TableFormat.parse(export.format()))),
+        detail.layout(),
+        PlanCells.forWeights(length, export));
   }
 
   private static Request<Task> createRequest(Source source, ExportPiece piece) {
