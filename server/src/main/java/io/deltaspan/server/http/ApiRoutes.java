@@ -222,10 +222,11 @@ public record ApiRoutes(
 
   /**
    * If the path has a job, the returned route pins its value of {@code type} until the response is
-   * sent.
+   * sent. A server-side export pins the job itself, since its directory may hang.
    */
   private static Route pinJob(Route route, DecodedJobCache cache, Class<?> type) {
-    if (!route.template().startsWith("/v1/jobs/{job_id}")) {
+    if (!route.template().startsWith("/v1/jobs/{job_id}")
+        || route.template().endsWith("/server-export")) {
       return route;
     }
     return route.withHandler(

@@ -55,7 +55,7 @@ final class ExportRun {
 
   final CompletableFuture<Void> completion = new CompletableFuture<>();
 
-  private final String jobId;
+  private final ResultCatalog.Reference reference;
   private final long artifactId;
   private final ExportDirectory directory;
   private final ExportPlan plan;
@@ -73,7 +73,7 @@ final class ExportRun {
       ExportPlan plan,
       long maxSizeBytes) {
     // A run outlives the pin of its job, so it must not keep the result.
-    jobId = reference.jobId();
+    this.reference = reference;
     artifactId = result.getBlobId(0).artifactId();
     this.directory = directory;
     this.plan = plan;
@@ -133,7 +133,7 @@ final class ExportRun {
   }
 
   /** Refuses an export that would exceed its limit or the disk, by the size of some pieces. */
-  void checkEstimatedSize(ResultCatalog.Result result, PieceService pieces) throws IOException {
+  void checkEstimatedSize(PieceService pieces) throws IOException {
     long pieceCount = plan.countPieces();
     long availableBytes = getAvailableBytes() + directory.measureStagedParts().getSum();
     // Quotes may double the size of CSV.
@@ -150,7 +150,7 @@ final class ExportRun {
     AtomicLong index = new AtomicLong();
     AtomicLong sampleBytes = new AtomicLong();
     pieces.gatherPieces(
-        result,
+        reference,
         plan.streamPieces()
             .filter(_ -> Arrays.binarySearch(indexes, index.getAndIncrement()) >= 0)
             .iterator(),
@@ -207,7 +207,8 @@ final class ExportRun {
           checkSize("takes at least", writtenBytes, writtenBytes + getAvailableBytes());
         });
     directory.commitParts(
-        jobId, parts.stream().sorted(Comparator.comparing(ExportDirectory.Part::name)).toList());
+        reference.jobId(),
+        parts.stream().sorted(Comparator.comparing(ExportDirectory.Part::name)).toList());
   }
 
   ServerExport describeProgress() {

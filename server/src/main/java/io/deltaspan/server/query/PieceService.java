@@ -3,6 +3,7 @@ package io.deltaspan.server.query;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.OrderedWindow;
@@ -16,12 +17,16 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Has the holders of an export's cells measure and encode its pieces. */
@@ -40,6 +45,9 @@ public final class PieceService {
   private record TaskKey(int group, Optional<String> firstHolder) {}
 
   private static final int MAX_WINDOW_SIZE = 64;
+
+  /** Spans the write of a piece, so that other readers do not evict the job before the next one. */
+  private static final Duration PIN_RETENTION = Duration.ofSeconds(2);
 
   /** Bounds the duration of a task, and its open writers. */
   private static final int MAX_TASK_CELL_COUNT = 32;
@@ -121,16 +129,39 @@ public final class PieceService {
 
   /** Checks a client's piece, and reserves the memory in which it waits for that client. */
   public MemoryPool.Reservation reserveResponse(String jobId, ExportPiece piece) {
-    return resources.reserveResponse(estimatePieceBytes(jobId, piece));
+    return resources.reserveResponse(estimatePieceBytes(results.loadResult(jobId), piece));
   }
 
   /** Like {@link #reserveResponse}, for a piece of a server-side export, which waits longer. */
-  Closeable reservePiece(String jobId, ExportPiece piece) {
-    return resources.reserveFilePiece(estimatePieceBytes(jobId, piece));
+  Closeable reservePiece(ResultCatalog.Reference reference, ExportPiece piece) {
+    return resources.reserveFilePiece(
+        Futures.awaitResult(
+            startPinnedRead(
+                reference,
+                result -> CompletableFuture.completedFuture(estimatePieceBytes(result, piece)))));
   }
 
-  private long estimatePieceBytes(String jobId, ExportPiece piece) {
-    return ExportSelection.parsePiece(results.loadResult(jobId), piece).estimatePieceBytes(piece);
+  private <T> CompletableFuture<T> startPinnedRead(
+      ResultCatalog.Reference reference,
+      Function<ResultCatalog.Result, CompletableFuture<T>> reader) {
+    return results.startRead(
+        reference,
+        ReadResources.STAGE_TIMEOUT,
+        result -> {
+          CompletableFuture<T> read = reader.apply(result);
+          DecodedJobCache.Pin pin =
+              results.getCache().pinJob(reference.jobId(), ResultCatalog.Result.class);
+          var _ =
+              read.whenCompleteAsync(
+                  (_, _) -> pin.close(),
+                  CompletableFuture.delayedExecutor(
+                      PIN_RETENTION.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
+          return read;
+        });
+  }
+
+  private static long estimatePieceBytes(ResultCatalog.Result result, ExportPiece piece) {
+    return ExportSelection.parsePiece(result, piece).estimatePieceBytes(piece);
   }
 
   /** Returns a piece that {@link #reserveResponse} has checked, as a whole file. */
@@ -150,31 +181,60 @@ public final class PieceService {
     int windowSize = resources.fitWindow(callBytes, Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
     TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
     try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * callBytes)) {
-      gatherPieces(result, plan.streamPieces().iterator(), windowSize, joiner::appendTable);
+      PieceReader reader = new PieceReader();
+      gatherPieces(
+          plan.streamPieces().iterator(),
+          windowSize,
+          piece -> reader.startPiece(result, piece),
+          joiner::appendTable);
       joiner.finishFile();
     }
   }
 
-  /** Passes the tables of {@code pieces} to {@code sink}, in order. */
+  /**
+   * Passes the tables of {@code pieces} to {@code sink}, in order. The job is pinned only during
+   * and shortly after the encoding of a piece, so {@code sink} may hang.
+   */
   void gatherPieces(
-      ResultCatalog.Result result,
+      ResultCatalog.Reference reference,
       Iterator<ExportPiece> pieces,
       int windowSize,
       OrderedWindow.Sink<byte[]> sink)
       throws IOException {
-    ScatterGather.Read bulkRead = holders.startRead(Workload.BULK);
-    ScatterGather.Read tableRead = holders.startRead(Workload.TABLE);
+    PieceReader reader = new PieceReader();
+    gatherPieces(
+        pieces,
+        windowSize,
+        piece -> startPinnedRead(reference, result -> reader.startPiece(result, piece)),
+        sink);
+  }
+
+  private static void gatherPieces(
+      Iterator<ExportPiece> pieces,
+      int windowSize,
+      Function<ExportPiece, Future<List<byte[]>>> starter,
+      OrderedWindow.Sink<byte[]> sink)
+      throws IOException {
     OrderedWindow.runTasks(
         pieces,
         () -> windowSize,
-        piece ->
-            (piece.batch() == null ? bulkRead : tableRead)
-                .scatterRequests(encoding, cutTasks(result, piece)),
+        starter,
         tables -> {
           for (byte[] table : tables) {
             sink.acceptResult(table);
           }
         });
+  }
+
+  /** The calls for the pieces of one export. */
+  private final class PieceReader {
+    private final ScatterGather.Read bulkRead = holders.startRead(Workload.BULK);
+    private final ScatterGather.Read tableRead = holders.startRead(Workload.TABLE);
+
+    CompletableFuture<List<byte[]>> startPiece(ResultCatalog.Result result, ExportPiece piece) {
+      return (piece.batch() == null ? bulkRead : tableRead)
+          .scatterRequests(encoding, cutTasks(result, piece));
+    }
   }
 
   /** Cuts a batch where its cells' group or first holder changes. */

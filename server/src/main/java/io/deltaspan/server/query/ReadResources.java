@@ -35,7 +35,7 @@ public record ReadResources(
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a read that has begun waits for a job's memory; less than the clients' timeout. */
-  private static final Duration STAGE_TIMEOUT = Duration.ofMinutes(8);
+  static final Duration STAGE_TIMEOUT = Duration.ofMinutes(8);
 
   /** {@code memoryBytes} is the node's budget. */
   public static ReadResources create(TaskExecutor tasks, long memoryBytes) {

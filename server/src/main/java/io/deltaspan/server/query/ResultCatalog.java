@@ -219,10 +219,12 @@ public final class ResultCatalog {
 
   /** Like {@link #openResult}, for a later part of a request; it checks only an unknown job. */
   Result loadResult(String jobId) {
+    return loadResult(jobId, DecodedJobCache.REQUEST_TIMEOUT);
+  }
+
+  private Result loadResult(String jobId, Duration timeout) {
     return cache.getOrLoad(
-        createKey(jobId),
-        DecodedJobCache.REQUEST_TIMEOUT,
-        reserveBytes -> fetchResult(jobId, reserveBytes));
+        createKey(jobId), timeout, reserveBytes -> fetchResult(jobId, reserveBytes));
   }
 
   Reference createReference(Result result) {
@@ -240,9 +242,15 @@ public final class ResultCatalog {
    */
   <T> CompletableFuture<T> startRead(
       Reference reference, Function<Result, CompletableFuture<T>> reader) {
+    return startRead(reference, DecodedJobCache.REQUEST_TIMEOUT, reader);
+  }
+
+  /** The node that has the request waits up to {@code timeout} for the result's memory. */
+  <T> CompletableFuture<T> startRead(
+      Reference reference, Duration timeout, Function<Result, CompletableFuture<T>> reader) {
     DecodedJobCache.Pin pin = cache.pinJob(reference.jobId(), Result.class);
     try {
-      CompletableFuture<T> read = reader.apply(loadResult(reference));
+      CompletableFuture<T> read = reader.apply(loadResult(reference, timeout));
       var _ = read.whenComplete((_, _) -> pin.close());
       return read;
     } catch (RuntimeException | Error failure) {
@@ -251,9 +259,9 @@ public final class ResultCatalog {
     }
   }
 
-  private Result loadResult(Reference reference) {
+  private Result loadResult(Reference reference, Duration timeout) {
     if (reference.address().equals(endpoint.getAddress())) {
-      return loadResult(reference.jobId());
+      return loadResult(reference.jobId(), timeout);
     }
     dropOtherResult(reference.jobId(), reference.finishedAtMillis());
     return cache.getOrLoad(

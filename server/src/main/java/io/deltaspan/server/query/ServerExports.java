@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -90,11 +91,7 @@ public final class ServerExports {
         holders.registerService(
             RpcMethod.forJson("export.write-part", PartCall.class, ExportDirectory.Part.class),
             call ->
-                results.startRead(
-                    call.result(),
-                    result ->
-                        CompletableFuture.supplyAsync(
-                            () -> writePart(result, call), ServerExports::startThread)));
+                CompletableFuture.supplyAsync(() -> writePart(call), ServerExports::startThread));
   }
 
   /** A writer waits for tasks and for the disk, so it is not a task itself. */
@@ -235,10 +232,12 @@ public final class ServerExports {
 
   private ServerExport advanceExport(
       String jobId, ServerExportRequest request, Requester requester, Duration timeout) {
-    ResultCatalog.Result result = results.openResult(jobId);
+
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
-    ExportDirectory directory = openDirectory(request.name(), computeFingerprint(result, export));
+    ExportDirectory directory =
+        openDirectory(
+            request.name(), readPinned(jobId, result -> computeFingerprint(result, export)));
     long maxSizeBytes = Objects.requireNonNullElse(request.maxSizeBytes(), DEFAULT_MAX_SIZE_BYTES);
     ExportSelection.requireValid(maxSizeBytes > 0, "max_size_bytes must be positive");
     try {
@@ -267,7 +266,7 @@ public final class ServerExports {
             starts.getOrLoad(
                 runs,
                 directory,
-                () -> startRun(result, export, directory, requester, isStaged, maxSizeBytes));
+                () -> startRun(jobId, export, directory, requester, isStaged, maxSizeBytes));
         if (isRetry) {
           run.markAsRetry();
         }
@@ -283,6 +282,13 @@ public final class ServerExports {
           "complete", directory.getPath().toString(), parts.size(), parts.size(), sizeBytes, notes);
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
+    }
+  }
+
+  /** The export directory may hang, so no thread holds a pin or a result while it accesses it. */
+  private <T> T readPinned(String jobId, Function<ResultCatalog.Result, T> reader) {
+    try (var _ = results.getCache().pinJobInTurn(jobId, ResultCatalog.Result.class)) {
+      return reader.apply(results.openResult(jobId));
     }
   }
 
@@ -334,31 +340,34 @@ public final class ServerExports {
   }
 
   private ExportRun startRun(
-      ResultCatalog.Result result,
+      String jobId,
       ExportRequest export,
       ExportDirectory directory,
       Requester requester,
       boolean isResumed,
       long maxSizeBytes) {
     ExportRun run =
-        new ExportRun(
-            result,
-            results.createReference(result),
-            directory,
-            planner.planExport(result, export),
-            maxSizeBytes);
+        readPinned(
+            jobId,
+            result ->
+                new ExportRun(
+                    result,
+                    results.createReference(result),
+                    directory,
+                    planner.planExport(result, export),
+                    maxSizeBytes));
     try {
-      run.checkEstimatedSize(result, pieces);
+      run.checkEstimatedSize(pieces);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
       if (!isResumed) {
-        createStaging(directory, result.job().jobId(), run.countParts(), requester);
+        createStaging(directory, jobId, run.countParts(), requester);
       }
       run.recordOrigin();
       directory.markRunning();
     } catch (IOException failure) {
       throw describeFailure(directory, failure);
     }
-    startThread(() -> executeRun(result.job().jobId(), directory, run));
+    startThread(() -> executeRun(directory, run));
     return run;
   }
 
@@ -383,8 +392,8 @@ public final class ServerExports {
     }
   }
 
-  private void executeRun(String jobId, ExportDirectory directory, ExportRun run) {
-    try (var _ = results.getCache().pinJob(jobId, ResultCatalog.Result.class)) {
+  private void executeRun(ExportDirectory directory, ExportRun run) {
+    try {
       // Two parts per thread, so that a node encodes one while it syncs another.
       int windowSize = 2 * knownNodes.get().stream().mapToInt(NodeRecord::threadCount).sum();
       ScatterGather.Read read = holders.startRead(ScatterGather.Workload.BULK);
@@ -399,7 +408,7 @@ public final class ServerExports {
         .execute(() -> runs.remove(directory, run));
   }
 
-  private ExportDirectory.Part writePart(ResultCatalog.Result result, PartCall call) {
+  private ExportDirectory.Part writePart(PartCall call) {
     ExportDirectory directory = openDirectory(call.name(), call.fingerprint());
     TableFormat format = TableFormat.parse(call.firstPiece().export().format());
     String partName =
@@ -409,13 +418,13 @@ public final class ServerExports {
             ExportDirectory.PART_PREFIX,
             call.partIndex(),
             format.getExtension());
-    try (var _ = pieces.reservePiece(call.result().jobId(), call.firstPiece())) {
+    try (var _ = pieces.reservePiece(call.result(), call.firstPiece())) {
       return directory.writePart(
           partName,
           output -> {
             TableJoiner joiner = format.createJoiner(output);
             pieces.gatherPieces(
-                result,
+                call.result(),
                 call.iteratePieces(),
                 1,
                 table -> {
