@@ -10,4 +10,15 @@
 
 **Test.** `ServerExportCancellationTest.pollsWithStartReportDiskWithoutInodes` and `newRequestIgnoresFailedSizeCheckOfEarlierRun`; `ExportDirectoryTest.reportsAFullDiskAsInsufficientCapacity` for the message of a quota.
 
-**Cost and limits.** Such polls report a persistent failure one run later. If the replacement fails too, the next request within a minute gets its failure, even if space is free by then.
+**Cost and limits.** Such polls report a persistent failure one run later.
+
+## A replacement that failed too
+
+The next request within a minute got its failure, although space was free by then.
+
+**Fix.** The request that starts a replacement waits up to 10 s, until the run fails or has finished more parts than its predecessor. So it gets a persistent failure itself, and a run that got further is replaced like a first one.
+
+**Test.** `ServerExportCancellationTest.newRequestIgnoresFailureOfReplacementRun`.
+
+**Cost and limits.** That request may exceed its `wait_millis`. If a replacement fails after more than 10 s without getting further, the next request is taken as its poll and gets the failure:
+it is identical to one, and polls would otherwise never end.

@@ -69,8 +69,7 @@ class ServerExportCancellationTest {
     assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
   }
 
-  @Test
-  void newRequestIgnoresFailedSizeCheckOfEarlierRun() throws Exception {
+  private void createExportWithLargePart() throws Exception {
     Path staging = createInterruptedExport(1, "");
     // An intact part that exceeds both the estimate and max_size_bytes stops the run.
     byte[] part = new byte[2 << 20];
@@ -79,6 +78,23 @@ class ServerExportCancellationTest {
     Files.write(staging.resolve("part-0000000.csv"), part);
     Files.createFile(
         staging.resolve(".part-0000000.csv.%08x.checksum".formatted(checksum.getValue())));
+  }
+
+  @Test
+  void newRequestIgnoresFailureOfReplacementRun() throws Exception {
+    createExportWithLargePart();
+    String address = cluster.getClientConfig().addresses().getLast();
+    Map<String, Object> limited = Map.of("name", name, "max_size_bytes", 1 << 20, "start", true);
+    createUnreportedFailure(address, limited);
+    pollExport(address, limited, 0);
+    waitUntilInterrupted();
+    assertThat(pollExport(address, Map.of("name", name, "start", true)).toString())
+        .contains("\"state\":\"complete\"");
+  }
+
+  @Test
+  void newRequestIgnoresFailedSizeCheckOfEarlierRun() throws Exception {
+    createExportWithLargePart();
     String address = cluster.getClientConfig().addresses().getLast();
     createUnreportedFailure(address, Map.of("name", name, "max_size_bytes", 1 << 20));
     assertThat(pollExport(address, Map.of("name", name, "start", true)).toString())

@@ -5,11 +5,13 @@ import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.server.query.ScatterGather.Request;
 import io.deltaspan.storage.BlobId;
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -52,6 +55,7 @@ final class ExportRun {
   private static final int FREE_SPACE_DIVISOR = 20;
 
   private static final long MAX_FREE_SPACE_BYTES = 16L << 30;
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
 
   final CompletableFuture<Void> completion = new CompletableFuture<>();
 
@@ -64,14 +68,22 @@ final class ExportRun {
   private final List<ExportDirectory.Part> parts = Collections.synchronizedList(new ArrayList<>());
   private final AtomicLong sizeBytes = new AtomicLong();
   private volatile ExportDirectory.@Nullable Origin origin;
-  private volatile boolean isRetry;
+
+  /** The parts that the run which this one replaces had finished, or -1. */
+  private final int predecessorPartCount;
+
+  /** Completes when the run has finished more parts than that. */
+  private final CompletableFuture<Void> progress = new CompletableFuture<>();
 
   ExportRun(
       ResultCatalog.Result result,
       ResultCatalog.Reference reference,
       ExportDirectory directory,
       ExportPlan plan,
-      long maxSizeBytes) {
+      long maxSizeBytes,
+      @Nullable ExportRun predecessor) {
+    predecessorPartCount = predecessor == null ? -1 : predecessor.parts.size();
+    recordProgress();
     // A run outlives the pin of its job, so it must not keep the result.
     this.reference = reference;
     artifactId = result.getBlobId(0).artifactId();
@@ -113,19 +125,31 @@ final class ExportRun {
   }
 
   /**
-   * Returns whether the run has failed for lack of capacity, which may be available by now. A retry
-   * is never retryable, so that polls report a failure that persists.
+   * Returns whether the run has failed for lack of capacity, which may be available by now. A
+   * replacement is retryable only if it got further than its predecessor, so that polls report a
+   * failure that persists.
    */
   synchronized boolean isRetryable() {
-    return !isRetry
+    return progress.isDone()
         && completion.isCompletedExceptionally()
         && DeltaspanException.from(completion.exceptionNow()).getCode()
             == ErrorCode.INSUFFICIENT_CAPACITY;
   }
 
-  /** Records that this run replaces one whose failure no request has reported. */
-  void markAsRetry() {
-    isRetry = true;
+  private void recordProgress() {
+    if (parts.size() > predecessorPartCount) {
+      progress.complete(null);
+    }
+  }
+
+  /**
+   * Waits until a replacement has ended or got further than its predecessor, so that the request
+   * which starts it also gets a failure that persists.
+   */
+  void awaitProgress() {
+    Futures.awaitResult(
+        CompletableFuture.anyOf(progress, completion.exceptionally(_ -> null))
+            .completeOnTimeout(null, PROGRESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   int countParts() {
@@ -203,6 +227,7 @@ final class ExportRun {
           // The run of another node may have failed meanwhile.
           directory.markRunning();
           parts.addAll(written);
+          recordProgress();
           long writtenBytes = sizeBytes.addAndGet(written.getFirst().sizeBytes());
           checkSize("takes at least", writtenBytes, writtenBytes + getAvailableBytes());
         });

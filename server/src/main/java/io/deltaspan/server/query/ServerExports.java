@@ -262,13 +262,16 @@ public final class ServerExports {
         if (!isStaged && !mayStart(request, requester, directory)) {
           throw describeCancellation(directory.name());
         }
+        ExportRun predecessor = isRetry ? earlier : null;
         ExportRun run =
             starts.getOrLoad(
                 runs,
                 directory,
-                () -> startRun(jobId, export, directory, requester, isStaged, maxSizeBytes));
+                () ->
+                    startRun(
+                        jobId, export, directory, requester, isStaged, maxSizeBytes, predecessor));
         if (isRetry) {
-          run.markAsRetry();
+          run.awaitProgress();
         }
         notes = run.describeProgress().notes();
         if (!awaitRun(directory, run, timeout)) {
@@ -345,7 +348,8 @@ public final class ServerExports {
       ExportDirectory directory,
       Requester requester,
       boolean isResumed,
-      long maxSizeBytes) {
+      long maxSizeBytes,
+      @Nullable ExportRun predecessor) {
     ExportRun run =
         readPinned(
             jobId,
@@ -355,7 +359,8 @@ public final class ServerExports {
                     results.createReference(result),
                     directory,
                     planner.planExport(result, export),
-                    maxSizeBytes));
+                    maxSizeBytes,
+                    predecessor));
     try {
       run.checkEstimatedSize(pieces);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
