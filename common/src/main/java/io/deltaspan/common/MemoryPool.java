@@ -177,6 +177,15 @@ public final class MemoryPool {
       }
     }
 
+    /**
+     * Like {@link #resize} to {@code sizeBytes} more. Returns the growth, which is 0 at the limit.
+     */
+    public long addBytes(long sizeBytes, Duration timeout) {
+      long previousBytes = heldBytes;
+      resize(previousBytes + sizeBytes, timeout);
+      return heldBytes - previousBytes;
+    }
+
     private long awaitGrowth(long sizeBytes, Duration timeout) {
       requestedBytes = sizeBytes;
       waiting.add(this);

@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ public final class SpillStore implements AutoCloseable {
   }
 
   private final Path directory;
+  private final LongSupplier heapGrowth;
   private final Deque<List<Frame>> slabs = new ArrayDeque<>();
   private final Deque<Frame> freeFrames = new ArrayDeque<>();
   private final SequencedSet<Page> smallPages = new LinkedHashSet<>();
@@ -88,7 +90,13 @@ public final class SpillStore implements AutoCloseable {
   private long spilledBytes;
 
   public SpillStore(Path directory) {
+    this(directory, () -> 0);
+  }
+
+  /** If the file cannot take a new page, {@code heapGrowth} returns further bytes of heap, or 0. */
+  public SpillStore(Path directory, LongSupplier heapGrowth) {
     this.directory = directory;
+    this.heapGrowth = heapGrowth;
   }
 
   /** Opens a store whose file is in the system's temporary directory. */
@@ -143,7 +151,16 @@ public final class SpillStore implements AutoCloseable {
     Page page = new Page(length);
     Frame frame = length < MIN_FRAMED_BYTES ? allocateSmallFrame(page) : allocateFrame();
     if (frame == null) {
-      writePage(page, source, offset);
+      try {
+        writePage(page, source, offset);
+      } catch (FileException failure) {
+        long growthBytes = heapGrowth.getAsLong();
+        if (growthBytes == 0) {
+          throw failure;
+        }
+        heapLimitBytes += growthBytes;
+        return addPage(source, offset, length);
+      }
     } else {
       System.arraycopy(source, offset, frame.array, frame.offset, length);
       frame.page = page;

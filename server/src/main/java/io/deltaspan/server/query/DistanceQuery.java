@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.common.SingleFlight;
-import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathArc;
 import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
@@ -112,12 +111,12 @@ public final class DistanceQuery {
     DistanceLayout arithmetic = format.toDistanceLayout();
     long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
     long maxArcCount = resources.requestBytes() / arcBytes;
-    PathTracer.Route route;
-    try (SpillStore store = new SpillStore(spillDirectory)) {
-      route =
-          new PathTracer(result.layout(), cells, sourceAddress, maxArcCount, store)
-              .traceRoute(target);
-    }
+    PathTracer.Route route =
+        resources.readWithSpillStore(
+            spillDirectory,
+            store ->
+                new PathTracer(result.layout(), cells, sourceAddress, maxArcCount, store)
+                    .traceRoute(target));
     List<PathArc> arcs = route.arcs();
     List<String> tails = nameTails(result, arcs);
     List<ShortestPath.Edge> edges = new ArrayList<>();

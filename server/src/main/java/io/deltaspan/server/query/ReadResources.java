@@ -5,11 +5,14 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.runtime.TaskExecutor;
 import java.io.Closeable;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -60,6 +63,15 @@ public record ReadResources(
   /** Waits for {@code sizeBytes}; fails with {@code BUSY}, on which clients retry. */
   MemoryPool.Reservation reserveResponse(long sizeBytes) {
     return memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, MEMORY_TIMEOUT);
+  }
+
+  /** Runs {@code reader} with a store that takes the memory for responses if its disk is full. */
+  <T> T readWithSpillStore(Path directory, Function<SpillStore, T> reader) {
+    try (MemoryPool.Reservation heap = reserveResponse(0);
+        SpillStore store =
+            new SpillStore(directory, () -> heap.addBytes(requestBytes, MEMORY_TIMEOUT))) {
+      return reader.apply(store);
+    }
   }
 
   /**

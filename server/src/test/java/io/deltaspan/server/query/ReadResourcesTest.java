@@ -8,14 +8,21 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.runtime.TaskExecutor;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Reads and jobs share the memory budget of one node. */
 class ReadResourcesTest {
@@ -37,6 +44,28 @@ class ReadResourcesTest {
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
     first.close();
     resources.reserveResponse(1).close();
+  }
+
+  @Test
+  void spillsToTheMemoryForResponsesIfTheFileFails(@TempDir Path directory) {
+    Function<Integer, Integer> storeBytes =
+        size ->
+            resources.readWithSpillStore(
+                directory.resolve("missing"),
+                store -> {
+                  store.setHeapLimit(1 << 20);
+                  byte[] content = new byte[size];
+                  new Random(1).nextBytes(content);
+                  SpillBuffer buffer = store.createBuffer();
+                  buffer.appendBytes(content, 0, size);
+                  return Arrays.mismatch(content, buffer.readBytes());
+                });
+    assertThatThrownBy(
+            () -> {
+              var _ = storeBytes.apply(34 << 20);
+            })
+        .isInstanceOf(SpillStore.FileException.class);
+    assertThat(storeBytes.apply(20 << 20)).as("first wrong offset").isEqualTo(-1);
   }
 
   /** The pieces of a hung export directory are never released. */
