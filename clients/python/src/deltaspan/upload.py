@@ -2,8 +2,9 @@
 
 import json
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
+from threading import Thread
 from typing import Any
 
 from deltaspan.connector import Request
@@ -17,6 +18,7 @@ _MIN_CHUNK_BYTES = 1 << 20
 _MAX_CHUNK_BYTES = 16 << 20
 _CHUNKS_PER_NODE = 8
 _CONNECTION_COUNT = 16
+_INTERRUPT_TIMEOUT_SECONDS = 10
 
 
 @contextmanager
@@ -65,6 +67,15 @@ def upload_files(
         if not isinstance(error, UnavailableError):
             pool.cancel_queued_tasks()
             _release_chunks(session, uploads)
+        raise
+    except BaseException:
+        # As after KeyboardInterrupt, which an unreachable cluster must not delay for long.
+        running = [upload for upload in uploads if not upload.cancel()]
+        wait(running, _INTERRUPT_TIMEOUT_SECONDS / 2)
+        finished = [upload for upload in running if upload.done()]
+        releaser = Thread(target=_release_chunks, args=(session, finished), daemon=True)
+        releaser.start()
+        releaser.join(_INTERRUPT_TIMEOUT_SECONDS)
         raise
     finally:
         pool.cancel_queued_tasks()

@@ -50,6 +50,10 @@ final class InterceptingProxy implements AutoCloseable {
         .write(configFile);
   }
 
+  Path getConfigFile() {
+    return configFile;
+  }
+
   /** Runs a command whose only address is this proxy. */
   CommandResult run(Object... arguments) {
     return CommandResult.runCommand(

@@ -8,18 +8,22 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Cuts input files into chunks, and spreads them evenly over the nodes. */
+/**
+ * Cuts input files into chunks, and spreads them evenly over the nodes. Until {@link #keepChunks},
+ * an exit of the JVM releases them.
+ */
 final class ChunkUploader {
   private static final int MIN_CHUNK_BYTES = 1 << 20;
   private static final int MAX_CHUNK_BYTES = 16 << 20;
@@ -27,9 +31,14 @@ final class ChunkUploader {
   private static final int CHUNKS_PER_NODE = 8;
   private static final int CONNECTION_COUNT = 16;
   private static final int SAMPLE_BYTES = 4096;
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final FailoverTransport transport;
   private final Queue<UploadedChunk> storedChunks = new ConcurrentLinkedQueue<>();
+  private final ExecutorService executor =
+      Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
+  private final AtomicBoolean hasEnded = new AtomicBoolean();
+  private final Thread exitHook = new Thread(this::releaseAtExit);
 
   ChunkUploader(FailoverTransport transport) {
     this.transport = transport;
@@ -43,9 +52,7 @@ final class ChunkUploader {
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
     int chunkBytes =
         Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    ExecutorService executor =
-        Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
-    AtomicBoolean hasEnded = new AtomicBoolean();
+    updateExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
     try {
       List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
       int chunkIndex = 0;
@@ -58,9 +65,7 @@ final class ChunkUploader {
           uploads.add(
               executor.submit(
                   () -> {
-                    if (hasEnded.get()) {
-                      throw new CancellationException();
-                    }
+                    requireRunning();
                     UploadedChunk chunk =
                         transport.send(
                             createUploadCall(input, first, end), nodeAddresses, rotation);
@@ -84,6 +89,7 @@ final class ChunkUploader {
         files.add(
             new LoadRequest.InputFile(input.getName(), chunks, input.isPiped() ? true : null));
       }
+      requireRunning();
       return files;
     } catch (DeltaspanException failure) {
       hasEnded.set(true);
@@ -97,12 +103,45 @@ final class ChunkUploader {
     }
   }
 
+  private void requireRunning() {
+    if (hasEnded.get()) {
+      throw new DeltaspanException(ErrorCode.CANCELLED, "the upload was interrupted");
+    }
+  }
+
   /** Frees the chunks of a load that has ended with {@code failure}. Others expire after hours. */
   void releaseChunks(DeltaspanException failure) {
     // After UNAVAILABLE, the submission may still be accepted.
-    if (failure.getCode() == ErrorCode.UNAVAILABLE) {
-      return;
+    if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+      sendReleases();
     }
+  }
+
+  /** Leaves the chunks to their job, or to the expiry. */
+  void keepChunks() {
+    updateExitHook(() -> Runtime.getRuntime().removeShutdownHook(exitHook));
+  }
+
+  private static void updateExitHook(Runnable update) {
+    try {
+      update.run();
+    } catch (IllegalStateException _) {
+      // The JVM is already exiting.
+    }
+  }
+
+  private void releaseAtExit() {
+    hasEnded.set(true);
+    executor.shutdown();
+    try {
+      var _ = executor.awaitTermination(EXIT_TIMEOUT.toMillis() / 2, TimeUnit.MILLISECONDS);
+      var _ = Thread.ofPlatform().daemon().start(this::sendReleases).join(EXIT_TIMEOUT);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void sendReleases() {
     try {
       for (UploadedChunk chunk : storedChunks) {
         transport.send(
@@ -114,8 +153,8 @@ final class ChunkUploader {
                 HttpCall.CONTROL_TIMEOUT,
                 InputStream::readAllBytes));
       }
-    } catch (DeltaspanException releaseFailure) {
-      failure.addSuppressed(releaseFailure);
+    } catch (DeltaspanException _) {
+      // The remaining chunks expire.
     }
   }
 

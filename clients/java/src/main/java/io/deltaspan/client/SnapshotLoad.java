@@ -60,7 +60,7 @@ public final class SnapshotLoad implements AutoCloseable {
   public Job createSnapshot() {
     if (isServerSide) {
       resolveBase();
-      return runJob(listImports());
+      return awaitLoad(submitLoad(listImports()));
     }
     // Saves an upload that the submission would refuse.
     if (client.hasSnapshot(options.name())) {
@@ -74,15 +74,20 @@ public final class SnapshotLoad implements AutoCloseable {
         List<LoadRequest.InputFile> files =
             uploader.uploadFiles(openInputs(), listServingAddresses(), listener);
         requireUnchangedInputs();
-        return runJob(
-            IntStream.range(0, files.size())
-                .mapToObj(index -> files.get(index).withChange(changes.get(index)))
-                .toList());
+        Job job =
+            submitLoad(
+                IntStream.range(0, files.size())
+                    .mapToObj(index -> files.get(index).withChange(changes.get(index)))
+                    .toList());
+        uploader.keepChunks();
+        return awaitLoad(job);
       } catch (DeltaspanException failure) {
         uploader.releaseChunks(failure);
         if (failure.getCode() != ErrorCode.INPUT_LOST || attempt == MAX_ATTEMPT_COUNT) {
           throw failure;
         }
+      } finally {
+        uploader.keepChunks();
       }
     }
   }
@@ -149,8 +154,12 @@ public final class SnapshotLoad implements AutoCloseable {
     return client.hasSnapshot(options.name());
   }
 
-  private Job runJob(List<LoadRequest.InputFile> files) {
-    Job job = client.awaitCompletion(client.submitLoad(createRequest(files)), listener);
+  private Job submitLoad(List<LoadRequest.InputFile> files) {
+    return client.submitLoad(createRequest(files));
+  }
+
+  private Job awaitLoad(Job submitted) {
+    Job job = client.awaitCompletion(submitted, listener);
     snapshotId = job.snapshotId();
     return job;
   }
