@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 
 /** Gives each node a small tmpfs in a private mount namespace, which needs no privileges. */
 final class TmpfsDisks implements AutoCloseable {
@@ -16,7 +17,13 @@ final class TmpfsDisks implements AutoCloseable {
 
   /** Stops the nodes, once each has its reserve, and mounts their disks with {@code options}. */
   TmpfsDisks(LocalCluster launcher, String options) throws IOException, InterruptedException {
-    for (LocalNode node : launcher.getNodes()) {
+    this(launcher, launcher.getNodes(), options);
+  }
+
+  /** Only {@code voters} have a reserve. */
+  TmpfsDisks(LocalCluster launcher, List<LocalNode> voters, String options)
+      throws IOException, InterruptedException {
+    for (LocalNode node : voters) {
       Path reserve = node.getDataDirectory().resolve("reserve");
       TestCluster.waitUntil(reserve + " is written", () -> reserve.toFile().length() > 16 << 20);
     }

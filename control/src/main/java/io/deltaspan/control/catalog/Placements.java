@@ -47,6 +47,12 @@ public record Placements(
       return partsByNode.getOrDefault(nodeId, new int[0]);
     }
 
+    /** Returns the size of one copy of each group, if an artifact's parts are equally large. */
+    public long[] estimateGroupBytes() {
+      return sumByGroup(
+          artifact -> Math.ceilDiv(artifact.sizeBytes(), artifact.countStoredBlobs()));
+    }
+
     /** Returns for each group the sum, over all its blobs, of {@code valuePerBlob}. */
     public long[] sumByGroup(ToLongFunction<ArtifactEntry> valuePerBlob) {
       long[] sumsByBlobCount = new long[groups.countParts() + 1];

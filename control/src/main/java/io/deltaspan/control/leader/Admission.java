@@ -4,12 +4,17 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.catalog.Placements;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Decides whether the cluster has the machines, memory and disk for a submission. */
 final class Admission {
@@ -158,6 +163,56 @@ final class Admission {
           ErrorCode.CONFLICT,
           "draining node %d would leave %d machines that are up, and fault tolerance %d needs %d; restart the machines that are down, or add a machine first"
               .formatted(nodeId, machineCount, settings.faultTolerance(), settings.countVoters()));
+    }
+  }
+
+  /**
+   * Refuses to drain a node that is up if its copies, with those of earlier drains, exceed the free
+   * disk of the nodes that can take them. Parts count as equally large.
+   */
+  static void checkDrainSpace(
+      int nodeId, ClusterSettings settings, Placements placements, Map<Integer, Member> members) {
+    Member drained = members.get(nodeId);
+    if (drained == null || !drained.isUp()) {
+      return;
+    }
+    long movedBytes = 0;
+    Map<String, Long> heldBytesByMachine = new HashMap<>();
+    for (Placements.Table table : placements.tables().values()) {
+      long[] groupBytes = table.estimateGroupBytes();
+      for (int group = 0; group < groupBytes.length; group++) {
+        int[] holderIds = table.getGroups().holderIds()[group];
+        List<String> keptMachines =
+            Arrays.stream(holderIds)
+                .filter(id -> id != nodeId)
+                .mapToObj(members::get)
+                .filter(member -> member != null && member.entry().isActive())
+                .map(member -> member.entry().getMachine())
+                .toList();
+        long bytes = groupBytes[group] * (holderIds.length - keptMachines.size());
+        movedBytes += bytes;
+        keptMachines.forEach(machine -> heldBytesByMachine.merge(machine, bytes, Long::sum));
+      }
+    }
+    Map<String, Long> freeBytesByMachine =
+        members.values().stream()
+            .filter(member -> member.isUp() && member.getId() != nodeId)
+            .collect(
+                Collectors.toMap(
+                    member -> member.entry().getMachine(), Member::getUsableBytes, Long::sum));
+    long placeableBytes = 0;
+    for (Map.Entry<String, Long> machine : freeBytesByMachine.entrySet()) {
+      placeableBytes +=
+          Math.min(
+              machine.getValue(),
+              movedBytes - heldBytesByMachine.getOrDefault(machine.getKey(), 0L));
+    }
+    // The catalog refuses a drain that leaves too few machines, and names that cause.
+    if (placeableBytes < movedBytes && freeBytesByMachine.size() >= settings.countVoters()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "draining node %d would move about %s, and the other machines have room for %s of it; delete jobs or snapshots, or add a machine first"
+              .formatted(nodeId, formatMebibytes(movedBytes), formatMebibytes(placeableBytes)));
     }
   }
 

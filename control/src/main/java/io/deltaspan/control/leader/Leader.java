@@ -205,6 +205,8 @@ final class Leader implements AutoCloseable {
     if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
       awaitReady();
       Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
+      Admission.checkDrainSpace(
+          drain.nodeId(), catalog.getSettings(), catalog.getPlacements(), membership.getMembers());
     }
     return context.commitCommand(command, deadlineMillis);
   }

@@ -25,9 +25,7 @@ final class DiskUsage {
     leavingBytes = new long[view.getIdLimit()];
     weights = new double[view.getIdLimit()];
     for (Placements.Table table : placements.tables().values()) {
-      long[] groupBytes =
-          table.sumByGroup(
-              artifact -> Math.ceilDiv(artifact.sizeBytes(), artifact.countStoredBlobs()));
+      long[] groupBytes = table.estimateGroupBytes();
       groupBytesByTable.put(table.getGroups().id(), groupBytes);
       for (int group = 0; group < groupBytes.length; group++) {
         for (int nodeId : table.getGroups().holderIds()[group]) {
