@@ -19,3 +19,7 @@ which took 1,743 and 5,439. It is now 2,035 and 4,069. The exit code is in [its 
 **Open.** A first result above the typical size still fails after its first batch: `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` is expected to fail.
 The layout does not predict the size: `transport-14` and `express-14` are both one cell without a boundary, and take 1,743 and 6,259 bytes per source.
 An upper bound would refuse most jobs that fit.
+
+**What failed.** A size that the index build measures would not predict it either. On one snapshot, a grid of 250,000 vertices beside separate edges, two lists of 256 sources took 465 and 5,935 bytes per source.
+So any estimate from the snapshot and the number of sources, with free space between the two sizes, accepts a job that fails or refuses one that fits. That includes the estimate from an earlier result.
+A search from the job's own sources tells them apart, and the first batch is that search. Running it before the acceptance was not tried: it can wait minutes for its turn or for the index.

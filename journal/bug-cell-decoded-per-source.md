@@ -25,5 +25,18 @@ Restored, that test failed with 24 s against 5.9 s, in part because only the sma
 | First search after a restart | 8.3 to 10.9 s | 20.2 to 22.4 s |
 | Second search | 4.2 to 4.6 s | 15.7 to 19.0 s |
 
-**Open.** A warm node thus still takes about four times as long. No fix was tried. `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` is expected to fail at the original factor of 3, which it applies to the number of waves,
+**What failed.** The remaining time goes to the decoding of every cell, up to twice per wave, and to garbage collection. Three changes were measured with 500 depots on `transport-21`,
+in 96 MiB with four threads, as the first search after a restart, one run each on an overloaded host. In 2 GiB that search took 8 s of processor time in one wave.
+
+| Change | Waves | Processor time |
+|---|---|---|
+| None | 15 | 95 and 105 s |
+| Widths that are multiples of 16, not powers of two | 11 | 83 s |
+| A quarter of the cache for decoded parts | 15 | 78 s |
+| Both | 11 | 56 s |
+| Both, and no memory planned for copies of the cells' rows | 6 | 36 s |
+
+None reaches the factor of 3. Wider waves use up the margin that keeps accepted jobs from failing for memory, and the last change drops a term that several nodes need, so none was kept.
+
+**Open.** The first search thus takes about twelve times the processor time, and a later one 85 s instead of 2 to 5 s. On `float-18`, a repetition gave 6 s instead of 4 s. `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` is expected to fail at the original factor of 3, which it applies to the number of waves,
 since that does not vary. It fails the build if the processor time after a restart grows sevenfold.

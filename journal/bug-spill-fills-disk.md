@@ -11,3 +11,6 @@
 **Test.** `UnreliableNodesTest.leavesOutANodeThatCannotSpill`.
 
 **Cost.** An outcome has one more field.
+
+**Not reproduced.** A review suspected that an abort during a spill marks a healthy node. A step reports only its first failure, which is then the abort.
+In six loads near the least memory, each with a killed node, no node reported its spill file.
