@@ -12,4 +12,4 @@
 
 **Cost.** One more field in a report. If no node with a log has its `node.json`, the worker still counts.
 
-**Open.** The next tester showed the same with a voter's directory at a new address, whose log makes its own cluster id count. No fix has been tried; `VoterClient.isSameCluster` ignores moved logs. `ForeignVoterTest` is expected to fail.
+The next tester showed the same with [a voter's directory](bug-foreign-voter-blocks-recovery.md).

@@ -35,7 +35,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A vote that moves within the last machine](bug-two-votes-on-one-machine.md) | `VoterManagerTest.movesAVoteWithinTheLastMachineWithoutGivingItTwo` | The two votes, not the faults |
 | [A vote that moves within a zone](bug-three-votes-in-one-zone.md) | `VoterManagerTest.movesAVoteWithinAZoneWithoutGivingItThree` | The three votes, not the fault |
-| [Another cluster's voter blocks a recovery](bug-foreign-worker-blocks-recovery.md) | `ForeignVoterTest.movedVoterOfAnotherClusterDoesNotBlockARecovery` | |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
 | [The upgrade guard misses an old node](bug-upgrade-guard.md) | `UpgradeGuardTest.refusesWhileAnOldNodeRunsBehindARejectingFirewall` | The guard sees exactly what it sees after a full stop |
 | [An HTTP request without a deadline takes effect late](bug-effect-after-unavailable.md) | `DelayedRequestTest.deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` | Not the rebuild or the export |

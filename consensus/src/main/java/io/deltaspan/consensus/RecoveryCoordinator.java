@@ -54,11 +54,14 @@ final class RecoveryCoordinator {
       return;
     }
     Map<String, VoterReport> responses = client.surveyNodes(local);
-    List<VoterReport> reports = VoterClient.listReports(responses);
     if (host.isBootstrapPending()) {
       bootstrapCluster(local, responses);
       return;
     }
+    List<VoterReport> reports =
+        VoterClient.listReports(responses).stream()
+            .filter(report -> RecoveryRules.isSameCluster(local, report))
+            .toList();
     for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
       host.releaseIfRemoved(server);
       if (RecoveryRules.findConflict(server.lineage(), local.logs().stream()).isPresent()) {

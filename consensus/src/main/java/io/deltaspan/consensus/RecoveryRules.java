@@ -345,6 +345,24 @@ final class RecoveryRules {
     return report.sealedGeneration() == generation;
   }
 
+  /** Returns false if the catalog ids or the logs of two nodes belong to different clusters. */
+  static boolean isSameCluster(VoterReport local, VoterReport remote) {
+    List<VoterReport> both = List.of(local, remote);
+    boolean areRegistered = both.stream().allMatch(report -> report.findCatalogId().isPresent());
+    boolean isSameCatalog = areRegistered && local.findCatalogId().equals(remote.findCatalogId());
+    // A node that has received another cluster's log must learn of its removal from that cluster.
+    boolean hasLeader = remote.server() != null && remote.server().leaderActive();
+    if (areRegistered && !isSameCatalog && !hasLeader) {
+      return false;
+    }
+    // After the loss of node.json, a node may register beside an unusable log of another cluster.
+    Stream<LogSummary> logs = isSameCatalog ? streamLogs(both) : streamAllLogs(both);
+    Stream<Lineage> lineages =
+        Stream.concat(
+            logs.map(LogSummary::lineage), streamServers(both).map(ServerStatus::lineage));
+    return lineages.map(Lineage::clusterId).distinct().count() <= 1;
+  }
+
   /** Returns whether a committed configuration, no older than any local entry, omits the node. */
   static boolean isRemoved(VoterReport local, ServerStatus remote) {
     return remote.applied().isAfter(LogPosition.ORIGIN)

@@ -6,7 +6,6 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
-import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -120,6 +119,8 @@ final class VoterClient {
   Map<String, VoterReport> surveyNodes(VoterReport local) {
     Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
     Set<String> surveyed = new HashSet<>(reports.keySet());
+    // Other nodes keep the logs of all clusters, which stop a bootstrap or a rebuild.
+    boolean isVoter = !local.logs().isEmpty() || local.server() != null;
     while (true) {
       List<String> pending =
           Stream.concat(
@@ -132,7 +133,7 @@ final class VoterClient {
       callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
           .forEach(
               (address, report) -> {
-                if (isSameCluster(local, report)) {
+                if (!isVoter || RecoveryRules.isSameCluster(local, report)) {
                   reports.put(address, report);
                 }
               });
@@ -180,15 +181,6 @@ final class VoterClient {
         RecoveryRules.streamAllLogs(reports)
             .flatMap(log -> log.configuration().streamAllMembers())
             .map(Member::address));
-  }
-
-  private static boolean isSameCluster(VoterReport local, VoterReport remote) {
-    List<VoterReport> both = List.of(local, remote);
-    Stream<Lineage> lineages =
-        Stream.concat(
-            RecoveryRules.streamLogs(both).map(LogSummary::lineage),
-            RecoveryRules.streamServers(both).map(ServerStatus::lineage));
-    return lineages.map(Lineage::clusterId).distinct().count() <= 1;
   }
 
   /** Calls all {@code addresses} in parallel, and returns the responses of those that succeed. */

@@ -419,7 +419,7 @@ final class VoterHost {
 
   private void checkCluster(String clusterId) throws IOException {
     checkOpen();
-    if (createReport().logs().stream()
+    if (RecoveryRules.streamAllLogs(List.of(createReport()))
         .anyMatch(log -> !log.lineage().clusterId().equals(clusterId))) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, endpoint.getAddress() + " is a voter of another cluster");

@@ -1,13 +1,16 @@
 package io.deltaspan.consensus;
 
+import static io.deltaspan.consensus.TestCluster.getAddress;
 import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,22 +18,71 @@ import org.junit.jupiter.api.io.TempDir;
 final class ForeignVoterTest extends FormedClusterTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
 
+  @TempDir Path otherRoot;
+
   @Test
-  @ExpectedFailure("the recovered leader")
-  void movedVoterOfAnotherClusterDoesNotBlockARecovery(@TempDir Path otherRoot) throws IOException {
-    TestCluster other = new TestCluster(otherRoot);
-    try (other) {
-      other.formCluster(5);
-    }
+  void movedVoterOfAnotherClusterDoesNotBlockARecovery() throws IOException {
+    createForeignVoter();
     IntStream.of(VOTERS).forEach(cluster::rememberLeader);
     cluster.killNodes(VOTERS);
-    Files.move(other.getDirectory(0), cluster.getDirectory(10));
-    cluster.knownVoters.put(10, getAddresses(20));
-    cluster.knownLeaders.put(10, new Seeds.KnownLeader("other", 1_000_000));
     cluster.setSeeds(10);
     cluster.startNodes(10);
     waitUntil("the foreign node reports its log", () -> cluster.surveyNode(10).hasLog());
     cluster.startNodes(VOTERS);
+    assertRecovery();
+  }
+
+  /** A leader gives its log to any node without one that starts at a voter's address. */
+  @Test
+  void workerOfAnotherClusterAtTheAddressOfAVoterDoesNotBlockARecovery() {
+    cluster.awaitEqualStates(VOTERS);
+    IntStream.of(VOTERS).forEach(cluster::rememberLeader);
+    cluster.killNodes(VOTERS);
+    rememberForeignLeader(4);
+    cluster.startNodes(4, 0, 1, 2, 3);
+    assertRecovery();
+  }
+
+  @Test
+  void movedVoterOfAnotherClusterKeepsItsLogUntilItRegisters() throws IOException {
+    createForeignVoter();
+    IntStream.of(VOTERS).forEach(cluster::rememberLeader);
+    AtomicInteger surveyCount = new AtomicInteger();
+    try (RpcEndpoint seed = cluster.network.openEndpoint(getAddress(11))) {
+      seed.register(
+          VoterMethods.SURVEY,
+          caller -> {
+            surveyCount.addAndGet(caller.equals(getAddress(10)) ? 1 : 0);
+            return cluster.surveyNode(0);
+          });
+      cluster.setSeeds(11);
+      cluster.startNodes(10);
+      waitUntil("the foreign node has ended a survey", () -> surveyCount.get() > 1);
+    }
+    assertThat(cluster.surveyNode(10).movedLogs()).hasSize(1);
+    assertThatThrownBy(
+            () -> cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 10)).join())
+        .hasMessageContaining("is a voter of another cluster");
+
+    cluster.rememberLeader(10);
+    cluster.changeVoters(0, 1, 2, 3, 4, 10);
+  }
+
+  private void createForeignVoter() throws IOException {
+    TestCluster other = new TestCluster(otherRoot);
+    try (other) {
+      other.formCluster(5);
+    }
+    Files.move(other.getDirectory(0), cluster.getDirectory(10));
+    rememberForeignLeader(10);
+  }
+
+  private void rememberForeignLeader(int index) {
+    cluster.knownVoters.put(index, getAddresses(20));
+    cluster.knownLeaders.put(index, new Seeds.KnownLeader("other", 1_000_000));
+  }
+
+  private void assertRecovery() {
     waitUntil(
         "the voters recover or refuse",
         () ->
@@ -41,5 +93,6 @@ final class ForeignVoterTest extends FormedClusterTest {
                     .getRefusalReason()
                     .contains("remembers a later leader"));
     assertThat(cluster.findLeader()).as("the recovered leader").isPresent();
+    cluster.assertNoCommandLost();
   }
 }
