@@ -12,5 +12,4 @@
 
 **Cost.** Up to 16 calls a second from each such node. A survey reaches more workers, and waits for its timeout if one hangs.
 
-**Still open.** A node whose first contact comes after the election follows that leader, and overwrites its stored term: see [the obsolete voters](bug-abandoned-rebuild-voters.md).
-Refusing lower terms was not tried: it would also exclude a node that returns after the operator has chosen the older history.
+A node whose first contact came after the election [still followed that leader](bug-late-node-follows-obsolete-voters.md).

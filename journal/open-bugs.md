@@ -47,7 +47,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |
-| [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | The election, not the nodes that start later |
+| [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | |
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
 | [A sole voter without `node.json` uses its option](bug-sole-voter-option.md) | `VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` | |

@@ -179,11 +179,13 @@ final class RecoveryRules {
     if (decision instanceof Recover recovery) {
       List<String> addresses = reports.stream().map(VoterReport::address).toList();
       for (VoterReport report : listReportsWithLaterLeader(recovery.source(), reports)) {
-        List<String> voters = report.listKnownVoters();
-        if (2 * voters.stream().filter(addresses::contains).count() <= voters.size()) {
+        if (!report.hasVoterMajorityIn(addresses)) {
           return new Refuse(
               "%s remembers a later leader than the log of %s has, so recovery needs a majority of its voters %s"
-                  .formatted(report.address(), recovery.source().member().address(), voters));
+                  .formatted(
+                      report.address(),
+                      recovery.source().member().address(),
+                      report.listKnownVoters()));
         }
       }
     }
@@ -193,11 +195,7 @@ final class RecoveryRules {
   /** Returns the reports that prove a commit in a term after the end of {@code log}. */
   static List<VoterReport> listReportsWithLaterLeader(
       LogSummary log, Collection<VoterReport> reports) {
-    return reports.stream()
-        .filter(
-            report ->
-                report.knownLeader() != null && report.knownLeader().term() > log.last().term())
-        .toList();
+    return reports.stream().filter(report -> report.knowsLeaderAfter(log.last().term())).toList();
   }
 
   /**
@@ -282,13 +280,7 @@ final class RecoveryRules {
             // Voters that include this node predate its rebuild, or its log would have them too.
             .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
             .filter(
-                report ->
-                    local.logs().isEmpty()
-                        || 2
-                                * report.listKnownVoters().stream()
-                                    .filter(responses::containsKey)
-                                    .count()
-                            <= report.listKnownVoters().size())
+                report -> local.logs().isEmpty() || !report.hasVoterMajorityIn(responses.keySet()))
             .findFirst()
             .map(
                 report ->

@@ -1,8 +1,6 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
@@ -11,20 +9,13 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /** The calls to other nodes with which this one surveys them and starts a generation. */
 final class VoterClient {
@@ -71,18 +62,18 @@ final class VoterClient {
     }
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(VoterClient.class);
-
   private final VoterHost host;
   private final RpcEndpoint endpoint;
   private final Seeds seeds;
   private final LogSettings settings;
+  private final NodeSurvey survey;
 
   VoterClient(VoterHost host, RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
     this.host = host;
     this.endpoint = endpoint;
     this.seeds = seeds;
     this.settings = settings;
+    survey = new NodeSurvey(endpoint, seeds, settings);
   }
 
   /** Seals the nodes, and returns the reports of those that are still sealed after that. */
@@ -112,48 +103,8 @@ final class VoterClient {
     return addresses.stream().filter(address -> responses.getOrDefault(address, false)).toList();
   }
 
-  /**
-   * Surveys the seeds, then every node that the reports mention, within the local cluster. Returns
-   * the reports by the address that was called.
-   */
   Map<String, VoterReport> surveyNodes(VoterReport local) {
-    Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
-    Set<String> surveyed = new HashSet<>(reports.keySet());
-    // Other nodes keep the logs of all clusters, which stop a bootstrap or a rebuild.
-    boolean isVoter = !local.logs().isEmpty() || local.server() != null;
-    while (true) {
-      List<String> pending =
-          Stream.concat(
-                  seeds.addresses().get().stream(), streamMentionedAddresses(reports.values()))
-              .filter(surveyed::add)
-              .toList();
-      if (pending.isEmpty()) {
-        return reports;
-      }
-      callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
-          .forEach(
-              (address, report) -> {
-                if (!isVoter || RecoveryRules.isSameCluster(local, report)) {
-                  reports.put(address, report);
-                }
-              });
-      removeForeignWorkers(reports.values());
-    }
-  }
-
-  /** Removes the nodes without a log that belong to another catalog than those with one. */
-  private static void removeForeignWorkers(Collection<VoterReport> reports) {
-    List<String> catalogIds =
-        reports.stream()
-            .filter(VoterReport::hasLog)
-            .flatMap(report -> report.findCatalogId().stream())
-            .toList();
-    if (!catalogIds.isEmpty()) {
-      reports.removeIf(
-          report ->
-              report.server() == null
-                  && report.findCatalogId().filter(id -> !catalogIds.contains(id)).isPresent());
-    }
+    return survey.surveyNodes(local);
   }
 
   /** See {@link RecoveryRules#checkSoleVoter}; {@code responses} are those of the latest survey. */
@@ -171,35 +122,8 @@ final class VoterClient {
     return List.copyOf(reports.values());
   }
 
-  private static Stream<String> streamMentionedAddresses(Collection<VoterReport> reports) {
-    return Stream.concat(
-        reports.stream()
-            .flatMap(
-                report ->
-                    Stream.concat(
-                        report.contactAddresses().stream(), report.listKnownVoters().stream())),
-        RecoveryRules.streamAllLogs(reports)
-            .flatMap(log -> log.configuration().streamAllMembers())
-            .map(Member::address));
-  }
-
-  /** Calls all {@code addresses} in parallel, and returns the responses of those that succeed. */
   <Q, R> Map<String, R> callNodes(
       List<String> addresses, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    Map<String, CompletableFuture<R>> calls = new TreeMap<>();
-    addresses.forEach(
-        address -> calls.put(address, endpoint.call(address, method, request, timeout)));
-    Map<String, R> responses = new TreeMap<>();
-    calls.forEach(
-        (address, call) -> {
-          try {
-            responses.put(address, Futures.awaitResult(call));
-          } catch (DeltaspanException failure) {
-            Level level = method.equals(VoterMethods.INSTALL) ? Level.WARN : Level.DEBUG;
-            LOG.atLevel(level)
-                .log("{} at {} failed: {}", method.name(), address, failure.getMessage());
-          }
-        });
-    return responses;
+    return survey.callNodes(addresses, method, request, timeout);
   }
 }

@@ -44,6 +44,7 @@ final class VoterHost {
   private final LeadershipListener listener;
   private final LogSettings settings;
   private final Seeds seeds;
+  private final LeaderVerifier verifier;
   private final StallDetector stalls;
   private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
   private volatile @Nullable RaftMember member;
@@ -69,6 +70,7 @@ final class VoterHost {
     this.settings = settings;
     this.seeds = seeds;
     this.stalls = stalls;
+    verifier = new LeaderVerifier(endpoint, seeds, settings);
   }
 
   Optional<RaftMember> findMember() {
@@ -177,7 +179,13 @@ final class VoterHost {
     return true;
   }
 
-  synchronized Member handleJoin(JoinRequest request) throws IOException {
+  Member handleJoin(JoinRequest request) throws IOException {
+    // This may survey other nodes, so it must not hold the lock that their surveys need.
+    verifier.verifyJoin(request, createReport());
+    return joinLeader(request);
+  }
+
+  private synchronized Member joinLeader(JoinRequest request) throws IOException {
     Lineage lineage = request.lineage();
     checkCluster(lineage.clusterId());
     RaftMember running = member;

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,16 @@ record VoterReport(
 
   List<String> listKnownVoters() {
     return knownVoters == null ? List.of() : knownVoters;
+  }
+
+  boolean knowsLeaderAfter(long term) {
+    return knownLeader != null && knownLeader.term() > term;
+  }
+
+  /** Returns whether {@code addresses} includes a majority of the known voters. */
+  boolean hasVoterMajorityIn(Collection<String> addresses) {
+    List<String> voters = listKnownVoters();
+    return 2 * voters.stream().filter(addresses::contains).count() > voters.size();
   }
 
   /**

@@ -2,7 +2,6 @@ package io.deltaspan.control;
 
 import io.deltaspan.consensus.RatisLog;
 import io.deltaspan.consensus.ReplicatedLog;
-import io.deltaspan.consensus.Seeds;
 import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.agent.LeaderClient;
 import io.deltaspan.control.agent.NodeAgent;
@@ -87,7 +86,13 @@ public final class ControlNode implements AutoCloseable {
             ProcessHandle.current().pid(),
             settings.dataDirectory().toAbsolutePath().toString());
     LeaderClient leader =
-        new LeaderClient(endpoint, identity, settings.joinAddresses(), timings, tasks);
+        new LeaderClient(
+            endpoint,
+            identity,
+            settings.joinAddresses(),
+            settings.faultTolerance(),
+            timings,
+            tasks);
     controlPlane = new RemoteControlPlane(leader, blobClient);
     AssignmentCodec assignments = new AssignmentCodec(endpoint, timings.callTimeout());
     TaskHost taskHost =
@@ -126,11 +131,7 @@ public final class ControlNode implements AutoCloseable {
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),
             endpoint,
-            new Seeds(
-                leader::getSeedAddresses,
-                identity::getVoterAddresses,
-                identity::findKnownLeader,
-                () -> identity.findFaultTolerance().orElse(settings.faultTolerance())),
+            leader.getSeeds(),
             leaderService.getState(),
             leaderService,
             spaceProvider.andThen(_ -> store.getDiskMonitor().runWriteHook()));

@@ -6,6 +6,7 @@ import static io.deltaspan.control.TestCluster.waitUntil;
 import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -262,18 +263,71 @@ class VoterLossTest {
   @Test
   void formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild() {
     try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
-      rebuildFromOneOfThreeVoters(cluster);
-      IntStream.of(3, 4).forEach(cluster::startNode);
-      awaitThreeStoredVoters(cluster, 3);
-      cluster.startNode(5);
-      awaitThreeStoredVoters(cluster, 5);
-      IntStream.of(5, 0, 3, 4).forEach(cluster::killNode);
-
+      replaceVotersAndStop(cluster);
       IntStream.of(5, 1, 2).forEach(cluster::startNode);
       assertThat(findsLeaderBeforeRefusal(cluster, 1, "node5:1 remembers a later leader"))
           .as("a former voter leads")
           .isFalse();
     }
+  }
+
+  @Test
+  void workerThatKnowsARebuildStopsTheLeaderOfFormerVoters() {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+      replaceVotersAndStop(cluster);
+      var expectedLeader = readIdentity(cluster, 5).findKnownLeader();
+      IntStream.of(1, 2).forEach(cluster::startNode);
+      ControlPlane former = cluster.getControlPlane();
+      former.createToken("ana", "hash", Role.ANALYST, false, null);
+
+      cluster.startNode(5);
+      ControlNode worker = cluster.getNode(5).control();
+      waitUntil(
+          "the worker registers or the leader refuses requests",
+          () ->
+              catchThrowable(worker::getNodeId) == null
+                  || catchThrowable(former::listTokens) != null);
+      assertFails(ErrorCode.UNAVAILABLE, "has not registered", worker::getNodeId);
+      assertFails(ErrorCode.DATA_LOST, "node5:1 remembers a later leader", former::listTokens);
+      assertThat(readIdentity(cluster, 5).findKnownLeader()).isEqualTo(expectedLeader);
+
+      IntStream.of(1, 2).forEach(cluster::killNode);
+      IntStream.of(0, 3, 4).forEach(cluster::startNode);
+      assertThat(worker.getControlPlane().listTokens()).isEmpty();
+    }
+  }
+
+  @Test
+  void lateWorkerFollowsTheVotersThatDiscardedItsTerm() throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+      Path original = directory.resolve("original");
+      cluster.killNode(0);
+      Files.move(cluster.getDirectory(0), original);
+      copyTree(original, cluster.getDirectory(0));
+      IntStream.of(0, 1).forEach(cluster::startNode);
+      waitUntil("the term is stored", () -> !fetchHint(cluster, 1).voterAddresses().isEmpty());
+      IntStream.of(0, 1).forEach(cluster::killNode);
+      cluster.wipeNode(0);
+      Files.move(original, cluster.getDirectory(0));
+      cluster.startNode(0);
+      cluster.waitUntilHealthy();
+
+      cluster.startNode(1);
+      waitUntil(
+          "the worker stores the term of the original log",
+          () -> readIdentity(cluster, 1).findKnownLeader().orElseThrow().term() < 1000);
+      cluster.waitUntilHealthy();
+    }
+  }
+
+  /** Replaces the voters 1 and 2 with 3 and 4 by a rebuild, which the worker 5 remembers. */
+  private static void replaceVotersAndStop(TestCluster cluster) {
+    rebuildFromOneOfThreeVoters(cluster);
+    IntStream.of(3, 4).forEach(cluster::startNode);
+    awaitThreeStoredVoters(cluster, 3);
+    cluster.startNode(5);
+    awaitThreeStoredVoters(cluster, 5);
+    IntStream.of(5, 0, 3, 4).forEach(cluster::killNode);
   }
 
   @Test

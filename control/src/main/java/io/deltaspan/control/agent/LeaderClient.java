@@ -3,6 +3,8 @@ package io.deltaspan.control.agent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
+import io.deltaspan.consensus.LeaderVerifier;
+import io.deltaspan.consensus.Seeds;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -34,6 +37,9 @@ public final class LeaderClient {
   private final List<String> joinAddresses;
   private final ControlTimings timings;
   private final TaskGroup tasks;
+  private final Seeds seeds;
+  private final LeaderVerifier verifier;
+  private final Set<String> verifyingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal leaderChanges = new Signal();
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
@@ -48,6 +54,9 @@ public final class LeaderClient {
   private volatile long clockOffsetMillis =
       Math.max(0, System.currentTimeMillis() - MAX_CLOCK_SKEW.toMillis()) - getMonotonicMillis();
 
+  /** The lowest term to accept below the stored one, whose history was then discarded. */
+  private long verifiedTerm = Long.MAX_VALUE;
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -56,6 +65,7 @@ public final class LeaderClient {
       RpcEndpoint endpoint,
       NodeIdentity identity,
       List<String> joinAddresses,
+      int faultToleranceOption,
       ControlTimings timings,
       TaskGroup tasks) {
     this.endpoint = endpoint;
@@ -63,11 +73,22 @@ public final class LeaderClient {
     this.joinAddresses = joinAddresses;
     this.timings = timings;
     this.tasks = tasks;
+    seeds =
+        new Seeds(
+            this::getSeedAddresses,
+            identity::getVoterAddresses,
+            identity::findKnownLeader,
+            () -> identity.findFaultTolerance().orElse(faultToleranceOption));
+    verifier = new LeaderVerifier(endpoint, seeds);
     discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
   }
 
+  public Seeds getSeeds() {
+    return seeds;
+  }
+
   /** Returns addresses at which voters, or nodes that know them, may be found. */
-  public List<String> getSeedAddresses() {
+  private List<String> getSeedAddresses() {
     return Stream.of(
             Optional.ofNullable(leaderAddress).stream().toList(),
             identity.getVoterAddresses(),
@@ -88,7 +109,7 @@ public final class LeaderClient {
 
   /** Records a message from the leader of {@code term}; returns false if a later one is known. */
   synchronized boolean recordLeader(long term, String address, long timeMillis) {
-    if (term < leaderTerm) {
+    if (term < leaderTerm || term < Math.min(verifiedTerm, verifier.getKnownTerm())) {
       return false;
     }
     leaderTerm = term;
@@ -205,11 +226,38 @@ public final class LeaderClient {
       hintedVoterAddresses = hint.voterAddresses();
     }
     if (hint.refusalReason() != null) {
-      refusalSuffix = "; " + hint.refusalReason() + "; see docs/voter-recovery.md";
+      recordRefusal(hint.refusalReason());
     }
-    if (hint.leaderAddress() != null && !isProbed()) {
-      setLeaderAddress(hint.leaderAddress());
+    String address = hint.leaderAddress();
+    if (address == null || isProbed()) {
+      return;
     }
+    if (verifier.getKnownTerm() == 0) {
+      setLeaderAddress(address);
+    } else {
+      tasks.startExclusiveTask(verifyingAddresses, address, () -> verifyLeader(address));
+    }
+  }
+
+  private void verifyLeader(String address) {
+    try {
+      long term = verifier.verifyLeader(address);
+      synchronized (this) {
+        if (!isProbed()) {
+          verifiedTerm = term;
+          setLeaderAddress(address);
+        }
+      }
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.CONFLICT) {
+        throw failure;
+      }
+      recordRefusal(failure.getMessage());
+    }
+  }
+
+  private void recordRefusal(String reason) {
+    refusalSuffix = "; " + reason + "; see docs/voter-recovery.md";
   }
 
   private Duration getDiscoveryTimeout() {

@@ -1,0 +1,109 @@
+package io.deltaspan.consensus;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Futures;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Finds the other nodes of a cluster, and collects their reports. */
+final class NodeSurvey {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeSurvey.class);
+
+  private final RpcEndpoint endpoint;
+  private final Seeds seeds;
+  private final LogSettings settings;
+
+  NodeSurvey(RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
+    this.endpoint = endpoint;
+    this.seeds = seeds;
+    this.settings = settings;
+  }
+
+  /**
+   * Surveys the seeds, then every node that the reports mention, within the local cluster. Returns
+   * the reports by the address that was called.
+   */
+  Map<String, VoterReport> surveyNodes(VoterReport local) {
+    Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
+    Set<String> surveyed = new HashSet<>(reports.keySet());
+    // Other nodes keep the logs of all clusters, which stop a bootstrap or a rebuild.
+    boolean isVoter = !local.logs().isEmpty() || local.server() != null;
+    while (true) {
+      List<String> pending =
+          Stream.concat(
+                  seeds.addresses().get().stream(), streamMentionedAddresses(reports.values()))
+              .filter(surveyed::add)
+              .toList();
+      if (pending.isEmpty()) {
+        return reports;
+      }
+      callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
+          .forEach(
+              (address, report) -> {
+                if (!isVoter || RecoveryRules.isSameCluster(local, report)) {
+                  reports.put(address, report);
+                }
+              });
+      removeForeignWorkers(reports.values());
+    }
+  }
+
+  /** Removes the nodes without a log that belong to another catalog than those with one. */
+  private static void removeForeignWorkers(Collection<VoterReport> reports) {
+    List<String> catalogIds =
+        reports.stream()
+            .filter(VoterReport::hasLog)
+            .flatMap(report -> report.findCatalogId().stream())
+            .toList();
+    if (!catalogIds.isEmpty()) {
+      reports.removeIf(
+          report ->
+              report.server() == null
+                  && report.findCatalogId().filter(id -> !catalogIds.contains(id)).isPresent());
+    }
+  }
+
+  private static Stream<String> streamMentionedAddresses(Collection<VoterReport> reports) {
+    return Stream.concat(
+        reports.stream()
+            .flatMap(
+                report ->
+                    Stream.concat(
+                        report.contactAddresses().stream(), report.listKnownVoters().stream())),
+        RecoveryRules.streamAllLogs(reports)
+            .flatMap(log -> log.configuration().streamAllMembers())
+            .map(Member::address));
+  }
+
+  /** Calls all {@code addresses} in parallel, and returns the responses of those that succeed. */
+  <Q, R> Map<String, R> callNodes(
+      List<String> addresses, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    Map<String, CompletableFuture<R>> calls = new TreeMap<>();
+    addresses.forEach(
+        address -> calls.put(address, endpoint.call(address, method, request, timeout)));
+    Map<String, R> responses = new TreeMap<>();
+    calls.forEach(
+        (address, call) -> {
+          try {
+            responses.put(address, Futures.awaitResult(call));
+          } catch (DeltaspanException failure) {
+            Level level = method.equals(VoterMethods.INSTALL) ? Level.WARN : Level.DEBUG;
+            LOG.atLevel(level)
+                .log("{} at {} failed: {}", method.name(), address, failure.getMessage());
+          }
+        });
+    return responses;
+  }
+}
