@@ -6,11 +6,10 @@
 
 **Cause.** The rule for a sole voter read the option, which otherwise matters only when a cluster forms.
 
-**Fix.** A node stores the cluster's value in `node.json`.
+**Fix.** A node stores the cluster's value in `node.json`. Without it, as after the loss of that file, a sole voter reads the value from the catalog in its log.
 
-**Test.** `VoterLossTest.rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs`.
+**What failed.** `node.json` alone: the option still applied after its loss.
 
-**Cost.** One more field there and in the response to a registration.
+**Tests.** In `VoterLossTest`: `rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs` and `rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity`.
 
-**Still open.** The option still applies until the value is stored, as after the loss of `node.json`.
-`VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` is expected to fail.
+**Cost.** One more field there and in the response to a registration. A sole voter without that field replays its log twice, and answers no survey during the first replay.

@@ -50,7 +50,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | |
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
-| [A sole voter without `node.json` uses its option](bug-sole-voter-option.md) | `VoterLossTest.rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity` | |
 
 ## Without a test
 

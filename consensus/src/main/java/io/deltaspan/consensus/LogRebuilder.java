@@ -102,7 +102,7 @@ final class LogRebuilder {
   }
 
   /** Returns whether this node refuses to start as the only voter. */
-  boolean isSoleVoterRefused() {
+  boolean isSoleVoterRefused() throws IOException {
     VoterReport local = host.createReport();
     return client.checkSoleVoter(local, client.surveyNodes(local)).isPresent();
   }

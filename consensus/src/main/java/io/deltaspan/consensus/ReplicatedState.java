@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Optional;
 
 /** A deterministic state machine. The log calls it from one thread at a time. */
 public interface ReplicatedState {
@@ -32,4 +33,9 @@ public interface ReplicatedState {
    * copies of logs. They may be current, or backups that lack commits.
    */
   default void recordRecoveryFromCopies() {}
+
+  /** Returns the machines that the cluster may lose, once that is set. Any thread may call it. */
+  default Optional<Integer> findFaultTolerance() {
+    return Optional.empty();
+  }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.consensus;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -11,13 +10,15 @@ import java.util.function.Supplier;
  * @param addresses a few nodes to survey besides the stored voters, ideally current voters
  * @param knownVoters the voters that a leader last named to this node, if any
  * @param knownLeader the leader that named them
- * @param faultTolerance the machines that the cluster may lose
+ * @param knownFaultTolerance the machines that the cluster may lose, as that leader named them
+ * @param faultToleranceOption applies if neither a leader nor the log gives that number
  */
 public record Seeds(
     Supplier<List<String>> addresses,
     Supplier<List<String>> knownVoters,
     Supplier<Optional<KnownLeader>> knownLeader,
-    IntSupplier faultTolerance) {
+    Supplier<Optional<Integer>> knownFaultTolerance,
+    int faultToleranceOption) {
   /**
    * A leader that has committed an entry in {@code term}, which is 0 if unknown.
    *

@@ -108,11 +108,11 @@ final class VoterClient {
   }
 
   /** See {@link RecoveryRules#checkSoleVoter}; {@code responses} are those of the latest survey. */
-  Optional<String> checkSoleVoter(VoterReport local, Map<String, VoterReport> responses) {
+  Optional<String> checkSoleVoter(VoterReport local, Map<String, VoterReport> responses)
+      throws IOException {
     Set<String> addresses = new TreeSet<>(seeds.addresses().get());
     addresses.add(local.address());
-    return RecoveryRules.checkSoleVoter(
-        local, addresses, responses, seeds.faultTolerance().getAsInt());
+    return RecoveryRules.checkSoleVoter(local, addresses, responses, host.loadFaultTolerance());
   }
 
   /** Returns one report for each node; a seed may be another name of a node. */

@@ -14,6 +14,8 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -278,6 +280,26 @@ final class VoterHost {
     // After this time the other voters assume that the disk hangs, and recover without this node.
     replayDeadlineNanos = System.nanoTime() + settings.getCallTimeout(byteCount).toNanos();
     return directory;
+  }
+
+  /** Returns the cluster's fault tolerance, and replays the best log if only that has it. */
+  synchronized int loadFaultTolerance() throws IOException {
+    Optional<Integer> known = seeds.knownFaultTolerance().get().or(state::findFaultTolerance);
+    if (known.isEmpty() && member == null && !store.getStoppedLogs().isEmpty()) {
+      checkNotReplaying();
+      MemberDirectory directory =
+          Collections.max(
+                  store.getStoppedLogs().entrySet(),
+                  Comparator.comparing(stopped -> stopped.getValue().last()))
+              .getKey();
+      try {
+        var _ = StoredLog.readLog(directory, state);
+      } catch (IOException failure) {
+        store.loadLog(directory.path());
+        throw failure;
+      }
+    }
+    return known.or(state::findFaultTolerance).orElse(seeds.faultToleranceOption());
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */

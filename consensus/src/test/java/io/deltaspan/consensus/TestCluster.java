@@ -212,7 +212,8 @@ final class TestCluster implements AutoCloseable {
                   () -> seedAddresses,
                   () -> knownVoters.getOrDefault(index, List.of()),
                   () -> Optional.ofNullable(knownLeaders.get(index)),
-                  () -> faultTolerance),
+                  () -> Optional.of(faultTolerance),
+                  faultTolerance),
               state,
               listener,
               settings.scaleTimeouts(endpoint::getTimeoutScale));

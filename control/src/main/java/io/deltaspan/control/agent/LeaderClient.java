@@ -78,7 +78,8 @@ public final class LeaderClient {
             this::getSeedAddresses,
             identity::getVoterAddresses,
             identity::findKnownLeader,
-            () -> identity.findFaultTolerance().orElse(faultToleranceOption));
+            identity::findFaultTolerance,
+            faultToleranceOption);
     verifier = new LeaderVerifier(endpoint, seeds);
     discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
   }

@@ -202,6 +202,13 @@ public final class Catalog implements ReplicatedState {
     return nodes.getSettings();
   }
 
+  @Override
+  public Optional<Integer> findFaultTolerance() {
+    return Optional.of(getSettings())
+        .filter(settings -> !settings.clusterId().isEmpty())
+        .map(ClusterSettings::faultTolerance);
+  }
+
   /** Returns the nodes that were not replaced, by ascending id. */
   public synchronized List<NodeEntry> listNodes() {
     return nodes.listNodes();
