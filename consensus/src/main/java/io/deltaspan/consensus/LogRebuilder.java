@@ -195,16 +195,9 @@ final class LogRebuilder {
   private Rebuild planRebuild(List<VoterReport> reports, List<VoterReport> reportsBeforeSeal) {
     RecoveryRules.Decision decision =
         RecoveryRules.checkLaterLeaders(RecoveryRules.decideRecovery(reports), reportsBeforeSeal);
-    // Only the voter itself knows its seeds.
     boolean isSoleVoterRefused =
         decision instanceof RecoveryRules.Recover recovery
-            && recovery.hasSoleVoter()
-            && Futures.awaitResult(
-                endpoint.call(
-                    recovery.source().member().address(),
-                    VoterMethods.CHECK_SOLE_VOTER,
-                    endpoint.getAddress(),
-                    SURVEY_TIMEOUT));
+            && client.isRefusedBySoleVoter(recovery, SURVEY_TIMEOUT);
     if (!isSoleVoterRefused && !(decision instanceof RecoveryRules.Refuse)) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,

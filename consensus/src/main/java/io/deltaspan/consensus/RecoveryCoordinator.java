@@ -77,10 +77,7 @@ final class RecoveryCoordinator {
       case FollowLeader _ -> resetDelay("");
       case Refuse refusal -> resetDelay(refusal.reason());
       case Recover recovery -> {
-        Optional<String> refusal =
-            recovery.hasSoleVoter() && recovery.source().member().address().equals(local.address())
-                ? client.checkSoleVoter(local, responses)
-                : Optional.empty();
+        Optional<String> refusal = checkSoleVoter(recovery, local, responses);
         refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
         if (refusal.isEmpty() && findLocalSource(recovery, reports).isPresent()) {
           recoverCluster(recovery, reports);
@@ -89,6 +86,20 @@ final class RecoveryCoordinator {
         }
       }
     }
+  }
+
+  /** A member that the sole voter was about to add has the same log, and must wait as well. */
+  private Optional<String> checkSoleVoter(
+      Recover recovery, VoterReport local, Map<String, VoterReport> responses) throws IOException {
+    List<String> voters = recovery.source().configuration().listAddresses();
+    if (voters.equals(List.of(local.address()))) {
+      return client.checkSoleVoter(local, responses);
+    }
+    return client.isRefusedBySoleVoter(recovery, settings.getCallTimeout(0))
+        ? Optional.of(
+            "the only voter %s waits for other nodes, or for 'deltaspan cluster rebuild'"
+                .formatted(voters.getFirst()))
+        : Optional.empty();
   }
 
   /**

@@ -49,9 +49,9 @@ final class RecoveryRules {
    */
   record Recover(LogSummary source, int absentCount, boolean quorumRunning, boolean reliesOnCopies)
       implements Decision {
-    /** Returns whether {@link #checkSoleVoter} must also allow the holder of the source. */
+    /** Returns whether {@link #checkSoleVoter} must also allow the only voter of the source. */
     boolean hasSoleVoter() {
-      return source.configuration().listAddresses().equals(List.of(source.member().address()));
+      return source.configuration().members().size() == 1;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
@@ -113,6 +114,19 @@ final class VoterClient {
     Set<String> addresses = new TreeSet<>(seeds.addresses().get());
     addresses.add(local.address());
     return RecoveryRules.checkSoleVoter(local, addresses, responses, host.loadFaultTolerance());
+  }
+
+  /**
+   * Asks the sole voter of {@code recovery}, if it has one, since only that node knows its seeds.
+   */
+  boolean isRefusedBySoleVoter(RecoveryRules.Recover recovery, Duration timeout) {
+    return recovery.hasSoleVoter()
+        && Futures.awaitResult(
+            endpoint.call(
+                recovery.source().configuration().listAddresses().getFirst(),
+                VoterMethods.CHECK_SOLE_VOTER,
+                endpoint.getAddress(),
+                timeout));
   }
 
   /** Returns one report for each node; a seed may be another name of a node. */

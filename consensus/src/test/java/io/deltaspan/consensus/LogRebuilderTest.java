@@ -326,6 +326,46 @@ final class LogRebuilderTest extends FormedClusterTest {
     assertLeaderWithoutRebuild(source);
   }
 
+  /** The returning nodes have the files of {@link #sourceOfALosslessRebuildRestartsByItself}. */
+  @Test
+  void sourceOfALosslessRebuildWaitsForALaterOneThatReachedNoWitness() throws IOException {
+    int source = rebuildMovedVoters();
+    cluster.close();
+    cluster.startNodes(3, 5, 6);
+    awaitRebuild(3, false);
+    cluster.changeVoters(3, 5, 6);
+    cluster.commitCommands(1);
+    cluster.close();
+
+    cluster.startNodes(MOVED_VOTERS);
+    cluster.assertRefusal(source, "was rebuilt");
+    cluster.startNodes(3, 5, 6);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void memberThatOnlyCaughtUpDoesNotRecoverAnAbandonedRebuild() throws IOException {
+    cluster.awaitEqualStates(0);
+    cluster.close();
+    cluster.startNodes(0);
+    awaitRebuild(0, false);
+    cluster.commitCommands(1);
+    TestCluster.CommandList state = cluster.getNode(0).state();
+    cluster.killNodes(0);
+    cluster.startNodes(0);
+    LogSummary log = RecoveryRules.findBestLog(cluster.surveyNode(0).logs().stream()).orElseThrow();
+    // These are the files of a member that the source had not yet added to its configuration.
+    MemberDirectory staged =
+        new VoterStore(cluster.getDirectory(5), TestCluster.getAddress(5))
+            .createMember(Member.createAt(TestCluster.getAddress(5)), log.lineage());
+    staged.writeSnapshot(log.last(), log.configuration(), state);
+
+    cluster.startNodes(5);
+    cluster.assertRefusal(5, "the only voter host0:7000 waits");
+    awaitRebuild(5, false);
+    cluster.assertNoCommandLost();
+  }
+
   @Test
   void refusesToDiscardTheCommitsOfVotersThatContinuedAfterARebuild() {
     restartAfterAbandonedRebuild();

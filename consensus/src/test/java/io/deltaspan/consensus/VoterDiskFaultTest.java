@@ -288,6 +288,27 @@ final class VoterDiskFaultTest {
     cluster.assertNoCommandLost();
   }
 
+  /** The four nodes have the files of {@link #exactCopiesRecoverWhileOneVoterIsAbsent}. */
+  @Test
+  void copiesWaitForTheVoterThatHasALaterCommit() throws IOException {
+    formCluster();
+    cluster.killNodes(VOTERS);
+    List<Path> backups = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      backups.add(cluster.backUpDisk(index));
+    }
+    cluster.startNodes(2, 3, 4);
+    cluster.commitCommands(1);
+    cluster.killNodes(VOTERS);
+    for (int index = 0; index < 4; index++) {
+      cluster.restoreDisk(index, backups.get(index));
+    }
+    cluster.startNodes(0, 1, 2, 3);
+    cluster.assertRefusal(0, "the logs of " + getAddresses(0, 1, 2, 3) + " are copies");
+    cluster.startNodes(4);
+    cluster.assertNoCommandLost();
+  }
+
   @Test
   void refusedSoleVoterCanBeRebuilt() {
     RatisLog.formatCluster(cluster.getDirectory(0));
