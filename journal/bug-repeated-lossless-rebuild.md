@@ -21,3 +21,6 @@ or from a voter that was absent, may have reached no witness, and only the opera
 
 **Why no fix is safe.** In one run, the source and its witnesses stop and restart. In another, the operator meanwhile rebuilds from a backup on other machines, and commits there.
 The returning nodes have the same files and messages in both. The first run asks for a leader, which in the second is a second cluster. Waiting loses nothing.
+
+**What failed.** Letting the source lead if its log is an original and all witnesses confirm it. The first run then passed, and the second formed a second cluster.
+`LogRebuilderTest.sourceOfALosslessRebuildWaitsForALaterOneThatReachedNoWitness` is that second run.
