@@ -83,6 +83,25 @@ class LeaderViewTest {
   }
 
   @Test
+  void reportsALateNodeBesideDrainedOnes() {
+    cluster = TestCluster.start(directory, 8, 1, TIMINGS);
+    for (int index = 5; index < 8; index++) {
+      cluster.getControlPlane().drainNode(cluster.getNode(index).control().getNodeId());
+    }
+    waitUntil(
+        "three nodes are drained",
+        () ->
+            cluster.getControlPlane().getClusterView().nodes().stream()
+                    .filter(node -> node.state() == NodeRecord.State.DRAINED)
+                    .count()
+                == 3);
+    List.of(5, 6, 7).forEach(cluster::killNode);
+    String address = getAddress((cluster.getLeaderIndex() + 1) % 5);
+    delayProbes(Duration.ofMillis(200), 1, address::equals, cluster.network::setDeliveryHook);
+    waitUntil("the late node is slow", () -> listSlowAddresses().contains(address));
+  }
+
+  @Test
   void keepsAVoterUpThatAnswersOnlyOtherCallsForOneTimeout() {
     cluster = TestCluster.start(directory, 3, 1, TIMINGS);
     int leader = cluster.getLeaderIndex();

@@ -5,10 +5,13 @@ import static io.deltaspan.control.TestCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.Json;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.transport.rpc.RpcEndpoint;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,15 +29,46 @@ class ReplacedNodeTest {
     }
   }
 
+  @Test
+  void resumedProcessDoesNotDisplaceItsCopyAtTheSameAddress(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.start(directory, 2, 0, TIMINGS);
+        RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5))) {
+      String diskId = readDiskId(cluster.getControlPlane().getClusterView().nodes().getLast());
+      Command.RegisterNode command = createCommand(getAddress(1), diskId, "resumed");
+      assertThatThrownBy(
+              () ->
+                  endpoint
+                      .call(
+                          getAddress(0),
+                          LeaderProtocol.REPEAT_REGISTRATION,
+                          command,
+                          TestCluster.TIMEOUT)
+                      .join())
+          .hasMessageContaining("is a copy of that of the live node");
+    }
+  }
+
+  private static String readDiskId(NodeRecord node) throws IOException {
+    return Json.MAPPER
+        .readTree(Path.of(node.dataDirectory(), "node.json").toFile())
+        .findValue("disk_id")
+        .asText();
+  }
+
   private static int registerNode(RpcEndpoint endpoint, String diskId, String incarnation) {
-    String address = endpoint.getAddress();
-    NodeEntry.Registration registration =
-        new NodeEntry.Registration(
-            diskId, incarnation, "machine", null, address, address, 1, 1, 1 << 30, 0, 1, diskId);
-    Command.RegisterNode command = new Command.RegisterNode(registration, null, 0);
+    Command.RegisterNode command = createCommand(endpoint.getAddress(), diskId, incarnation);
     return endpoint
         .call(getAddress(0), LeaderProtocol.REGISTER_NODE, command, TestCluster.TIMEOUT)
         .join()
         .nodeId();
+  }
+
+  private static Command.RegisterNode createCommand(
+      String address, String diskId, String incarnation) {
+    NodeEntry.Registration registration =
+        new NodeEntry.Registration(
+            diskId, incarnation, "machine", null, address, address, 1, 1, 1 << 30, 0, 1, diskId);
+    return new Command.RegisterNode(registration, null, 0);
   }
 }

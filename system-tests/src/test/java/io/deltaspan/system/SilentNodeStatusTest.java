@@ -3,6 +3,8 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.cli.launcher.LocalNode;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -10,7 +12,7 @@ class SilentNodeStatusTest {
   /** Six workers per processor make the failure timeout at least 12 s. */
   @Test
   @Timeout(300)
-  void clusterWaitFailsAfterALossAlthoughTheFailureTimeoutIsLong() {
+  void clusterWaitFailsAfterALossAlthoughTheFailureTimeoutIsLong() throws Exception {
     int threadCount = 6 * Runtime.getRuntime().availableProcessors();
     try (TestCluster cluster =
         new TestCluster("silent-node", "--nodes=6", "--threads-per-node=" + threadCount)) {
@@ -27,6 +29,9 @@ class SilentNodeStatusTest {
                   .run("cluster", "wait", "--timeout=8s", "--machine", follower.getMachine())
                   .exitCode())
           .isEqualTo(1);
+      HttpRequest.Builder metrics = cluster.createRequest("GET", "/v1/metrics/cluster", "");
+      assertThat(cluster.sendAsRoot(metrics, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("deltaspan_nodes{state=\"down\"} 1");
       follower.setPaused(false);
       cluster.run("cluster", "wait").requireSuccess();
     }

@@ -248,7 +248,10 @@ public final class NodeAgent {
         new Command.RegisterNode(registration, identity.getClusterId(), faultTolerance);
     LeaderProtocol.Enrollment enrollment;
     try {
-      enrollment = leader.callLeader(LeaderProtocol.REGISTER_NODE, command);
+      enrollment =
+          leader.callLeader(
+              nodeId == 0 ? LeaderProtocol.REGISTER_NODE : LeaderProtocol.REPEAT_REGISTRATION,
+              command);
     } catch (DeltaspanException failure) {
       LOG.warn("cannot register: {}", failure.getMessage());
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);

@@ -299,7 +299,7 @@ final class HealthMonitor {
    */
   private long getConfirmationNanos(Suspects.Part part) {
     boolean isCongested =
-        Member.countMachines(membership.getMembers().values()) > MAX_CALM_MACHINE_COUNT
+        Member.countMachines(membership.listUndrained()) > MAX_CALM_MACHINE_COUNT
             || attemptStartNanos.size() > 1;
     boolean isBuilding =
         context.catalog().listUnfinishedJobs().stream()

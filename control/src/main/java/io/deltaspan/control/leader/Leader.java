@@ -115,7 +115,8 @@ final class Leader implements AutoCloseable {
     return jobReader;
   }
 
-  LeaderProtocol.Enrollment registerNode(Command.RegisterNode command) {
+  /** {@code isRepeated} means that the process has registered before, and so is no restart. */
+  LeaderProtocol.Enrollment registerNode(Command.RegisterNode command, boolean isRepeated) {
     NodeEntry.Registration registration = command.registration();
     // A replaced process gets no probes, and so registers again for as long as it runs.
     if (catalog.isReplaced(registration.incarnation())) {
@@ -127,7 +128,8 @@ final class Leader implements AutoCloseable {
     for (NodeEntry entry : catalog.listNodes()) {
       NodeEntry.Registration other = entry.registration();
       if (other.diskId().equals(registration.diskId())
-          && !other.address().equals(registration.address())
+          && (!other.address().equals(registration.address())
+              || (isRepeated && !other.incarnation().equals(registration.incarnation())))
           && membership.checkLiveness(entry)) {
         throw new DeltaspanException(
             ErrorCode.CONFLICT,
@@ -310,9 +312,10 @@ final class Leader implements AutoCloseable {
     long liveCount = -1;
     while (!context.changes().waitUntil(membership::isDecided, REPORT_INTERVAL)
         && System.nanoTime() - deadlineNanos < 0) {
-      int nodeCount = membership.getMembers().size();
+      List<Member> members = membership.listUndrained();
+      int nodeCount = members.size();
       long previousCount = liveCount;
-      liveCount = membership.getMembers().values().stream().filter(Member::live).count();
+      liveCount = members.stream().filter(Member::live).count();
       if (liveCount == previousCount && liveCount >= nodeCount - Math.max(1, nodeCount / 50)) {
         return;
       }

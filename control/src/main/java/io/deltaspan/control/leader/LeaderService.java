@@ -63,7 +63,10 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
   /** Starts to serve; {@code startedLog} may have reported leadership already. */
   public synchronized void start(ReplicatedLog startedLog) {
     log = startedLog;
-    endpoint.register(LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command));
+    endpoint.register(
+        LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command, false));
+    endpoint.register(
+        LeaderProtocol.REPEAT_REGISTRATION, command -> getLeader().registerNode(command, true));
     endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
     endpoint.register(
         LeaderProtocol.SUBMIT_JOB,

@@ -152,6 +152,13 @@ final class Membership {
         .toList();
   }
 
+  /** Returns the members without the drained ones, which stay listed after they were stopped. */
+  List<Member> listUndrained() {
+    return members.values().stream()
+        .filter(member -> member.entry().lifecycle() != NodeEntry.Lifecycle.DRAINED)
+        .toList();
+  }
+
   Optional<Member> findMember(String address) {
     return members.values().stream()
         .filter(member -> member.getAddress().equals(address))

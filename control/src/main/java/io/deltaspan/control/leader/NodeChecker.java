@@ -112,7 +112,7 @@ record NodeChecker(LeaderContext context, Membership membership) {
         membership.listResponsive().stream()
             .filter(other -> membership.countLateProbes(other) == 0)
             .count();
-    requireConclusive(2 * promptCount > membership.getMembers().size(), "most nodes are late");
+    requireConclusive(2 * promptCount > membership.listUndrained().size(), "most nodes are late");
     return Optional.of(
         new NodeFault(
             NodeFault.Kind.SLOW_NODE,

@@ -23,6 +23,12 @@ final class ShareBalancer {
   /** With fewer copies per node, a node that took part in the load may have none. */
   private static final int MIN_SHARE = 4;
 
+  /** A node below this fraction of its share may be a recipient of the previous leader. */
+  private static final double UNFINISHED_FRACTION = 0.75;
+
+  /** The nodes that an earlier plan has seen writable. */
+  private final Set<Integer> knownNodeIds = new HashSet<>();
+
   /** Nodes that have received only some of their share. */
   private final Set<Recipient> recipients = new HashSet<>();
 
@@ -35,7 +41,9 @@ final class ShareBalancer {
       Shares shares = new Shares(table.getGroups(), nodes, view, usage);
       for (NodeStatus node : nodes) {
         Recipient recipient = new Recipient(table.getGroups().id(), node.getId());
-        if (shares.equalShare >= MIN_SHARE && shares.partCounts[node.getId()] == 0) {
+        double maxLoad =
+            knownNodeIds.contains(node.getId()) ? 0 : UNFINISHED_FRACTION * shares.equalShare;
+        if (shares.equalShare >= MIN_SHARE && shares.computeLoad(node.getId(), 0) <= maxLoad) {
           recipients.add(recipient);
         }
         if (recipients.contains(recipient) && node.failureCount() == 0) {
@@ -43,6 +51,7 @@ final class ShareBalancer {
         }
       }
     }
+    nodes.forEach(node -> knownNodeIds.add(node.getId()));
     if (moves.isEmpty() && nodes.stream().allMatch(node -> node.failureCount() == 0)) {
       recipients.clear();
     }

@@ -62,6 +62,9 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
+  public static final RpcMethod<Command.RegisterNode, Enrollment> REPEAT_REGISTRATION =
+      RpcMethod.forJson(
+          "control.repeat_registration", Command.RegisterNode.class, Enrollment.class);
   public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
       RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);
   public static final RpcMethod<TimedRequest, Submission> SUBMIT_JOB =

@@ -59,7 +59,7 @@ final class ModelCluster {
 
   final Catalog catalog = new Catalog(() -> {});
   final Map<Integer, Node> nodes = new TreeMap<>();
-  private final MovePlanner planner = new MovePlanner();
+  private MovePlanner planner = new MovePlanner();
 
   ModelCluster(int nodeCount) {
     IntStream.rangeClosed(1, nodeCount).forEach(id -> registerNode(id, "machine" + id, null));
@@ -153,6 +153,10 @@ final class ModelCluster {
 
   ReplicaHealth countParts() {
     return ReplicaCounter.countParts(catalog.getPlacements(), getView());
+  }
+
+  void replaceLeader() {
+    planner = new MovePlanner();
   }
 
   List<Move> planMoves(Set<Move.Group> movingGroups) {

@@ -162,6 +162,19 @@ class MovePlannerTest {
   }
 
   @Test
+  void completesTheShareOfANewNodeUnderTheNextLeader() {
+    cluster = new ModelCluster(4);
+    loadWithResult(20, part -> rotateNodes(part, 4));
+    ModelCluster.Node node = cluster.registerNode(5, "machine5", null);
+    cluster.commitMove(cluster.makeCopies(cluster.planMoves(Set.of()).getFirst()));
+    cluster.replaceLeader();
+    cluster.reconcileGroups();
+    assertThat(node.blobs).hasSize(24);
+    cluster.replaceLeader();
+    assertThat(cluster.planMoves(Set.of())).isEmpty();
+  }
+
+  @Test
   void repairsInProportionToTheDisks() {
     cluster = new ModelCluster(7);
     loadWithResult(60, part -> new int[] {1, 2, 3});

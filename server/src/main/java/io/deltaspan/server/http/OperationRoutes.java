@@ -207,7 +207,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
     return new Route.Content(
         METRICS_TYPE,
         ClusterMetrics.formatMetrics(
-            CatalogViews.describeCluster(control.getClusterView()),
+            CatalogViews.describeCluster(control.confirmClusterView()),
             control.streamSnapshots("").map(CatalogViews.createDescriber(control)),
             control.getTotals()));
   }
