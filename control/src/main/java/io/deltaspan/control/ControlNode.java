@@ -126,7 +126,8 @@ public final class ControlNode implements AutoCloseable {
             endpoint,
             timings,
             assignments,
-            new LeaderService.NodeServices(controlPlane, blobClient, health, driver));
+            new LeaderService.NodeServices(
+                controlPlane, blobClient, health, driver, settings.machine()));
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),

@@ -39,8 +39,11 @@ public interface ControlPlane {
    */
   ControlPlane bindDeadline(long deadlineMillis);
 
-  /** Returns the leader's time according to its latest probe, without a call; it may lag. */
+  /** Returns the clock of deadlines according to the latest probe, without a call; it may lag. */
   long estimateLeaderMillis();
+
+  /** Reads the clock of deadlines on the leader. */
+  long fetchLeaderMillis();
 
   /**
    * Makes {@code refusal} the outcome of {@code requestId} unless it has one. Returns only if an
@@ -51,8 +54,11 @@ public interface ControlPlane {
   /** Returns whether an attempt under {@code requestId} has changed the catalog or been refused. */
   boolean hasOutcome(String requestId);
 
-  /** Returns the time of the leader's clock, which dates jobs and snapshots. */
+  /** Returns the cluster time: the median of the machines' clocks, which dates all objects. */
   Instant getTime();
+
+  /** Like {@link #getTime}, but calls the leader only before its first probe; it may lag. */
+  long estimateClusterMillis();
 
   /** Returns the key's job, after binding an unused key to the index build {@code jobId}. */
   JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId);

@@ -1,13 +1,57 @@
 package io.deltaspan.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderTimeTest {
+  @ParameterizedTest
+  @ValueSource(ints = {-400, 8})
+  void ignoresTheWrongClockOfTheLeader(int errorDays, @TempDir Path directory) {
+    try (TestCluster cluster = startCluster(directory, Duration.ofDays(errorDays))) {
+      long startMillis = System.currentTimeMillis();
+      long[] times = {
+        cluster.loadSnapshot("roads").createdAtMillis(),
+        cluster.getControlPlane().getTime().toEpochMilli()
+      };
+      for (long timeMillis : times) {
+        assertThat(timeMillis).isBetween(startMillis - 60_000, System.currentTimeMillis() + 60_000);
+      }
+      ControlPlane control = cluster.getNode(0).control().getControlPlane();
+      TestCluster.waitUntil(
+          "node 0 has the cluster time",
+          () -> Math.abs(control.estimateClusterMillis() - System.currentTimeMillis()) < 60_000);
+    }
+  }
+
+  @Test
+  void keepsADeadlineExpiredUnderALeaderWithAnEarlierClock(@TempDir Path directory) {
+    try (TestCluster cluster = startCluster(directory, Duration.ofHours(1))) {
+      ControlPlane control = cluster.getControlPlane();
+      long deadlineMillis = System.currentTimeMillis() + 1_800_000;
+      TestCluster.waitUntil(
+          "the deadline has passed", () -> control.estimateLeaderMillis() > deadlineMillis);
+      cluster.killNode(0);
+      assertThatThrownBy(() -> control.bindDeadline(deadlineMillis).cancelJob("job-1"))
+          .hasMessageContaining("Deltaspan-Deadline has passed");
+    }
+  }
+
+  private static TestCluster startCluster(Path directory, Duration firstLeaderError) {
+    TestCluster cluster = new TestCluster(directory, 1, TestCluster.TIMINGS);
+    cluster.setClockError(0, firstLeaderError);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.waitUntilHealthy();
+    return cluster;
+  }
+
   @Test
   void allowsForClockSkewUntilTheFirstProbe(@TempDir Path directory) {
     try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {

@@ -64,6 +64,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Node> nodes = new ConcurrentSkipListMap<>();
   private final Map<Integer, String> zones = new ConcurrentHashMap<>();
   private final Map<Integer, String> machines = new ConcurrentHashMap<>();
+  private final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
   private volatile int port = 1;
   private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
@@ -119,6 +120,11 @@ final class TestCluster implements AutoCloseable {
     zones.put(index, zone);
   }
 
+  /** Sets by how much the node's clock is ahead from its next start. */
+  void setClockError(int index, Duration error) {
+    clockErrors.put(index, error);
+  }
+
   void setMachine(int index, String machine) {
     machines.put(index, machine);
   }
@@ -171,10 +177,32 @@ final class TestCluster implements AutoCloseable {
         index,
         new Node(
             new ControlNode(
-                settings, endpoint, store, blobClient, driver, executor, _ -> {}, timings),
+                settings,
+                endpoint,
+                store,
+                blobClient,
+                driver,
+                executor,
+                _ -> {},
+                createTimings(index)),
             endpoint,
             store,
             executor));
+  }
+
+  private ControlTimings createTimings(int index) {
+    long errorNanos = clockErrors.getOrDefault(index, Duration.ZERO).toNanos();
+    return new ControlTimings(
+        timings.probeInterval(),
+        timings.probeTimeout(),
+        timings.replacementDelay(),
+        timings.callTimeout(),
+        timings.blockedTimeout(),
+        timings.stallTimeout(),
+        timings.maxRetryDelay(),
+        timings.exclusionDuration(),
+        timings.inventoryInterval(),
+        () -> timings.getNanos() + errorNanos);
   }
 
   void killNode(int index) {

@@ -112,12 +112,11 @@ public final class NodeServer implements AutoCloseable {
     MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");
     TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
+    UploadStore uploads = new UploadStore(directory.resolve("uploads"));
+    uploads.setClock(() -> controlPlane.join().estimateClusterMillis());
     LoadInputs inputs =
         new LoadInputs(
-            new UploadService(
-                new UploadStore(directory.resolve("uploads")),
-                endpoint,
-                chunk -> controlPlane.join().locateUpload(chunk)),
+            new UploadService(uploads, endpoint, chunk -> controlPlane.join().locateUpload(chunk)),
             new ImportDirectories(config.importDirectories()));
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =

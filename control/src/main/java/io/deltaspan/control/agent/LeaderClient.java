@@ -57,6 +57,9 @@ public final class LeaderClient {
   /** The lowest term to accept below the stored one, whose history was then discarded. */
   private long verifiedTerm = Long.MAX_VALUE;
 
+  /** The cluster time minus the monotonic time; null until a probe has carried it. */
+  private volatile @Nullable Long clusterOffsetMillis;
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -104,17 +107,30 @@ public final class LeaderClient {
     return getMonotonicMillis() + clockOffsetMillis;
   }
 
+  /** Returns nothing until a probe has carried the leader's clocks. */
+  Optional<NodeProtocol.LeaderTimes> estimateTimes() {
+    return Optional.ofNullable(clusterOffsetMillis)
+        .map(
+            offset ->
+                new NodeProtocol.LeaderTimes(
+                    getMonotonicMillis() + offset, estimateLeaderMillis()));
+  }
+
   private static long getMonotonicMillis() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Records a message from the leader of {@code term}; returns false if a later one is known. */
-  synchronized boolean recordLeader(long term, String address, long timeMillis) {
+  synchronized boolean recordLeader(
+      long term, String address, NodeProtocol.@Nullable LeaderTimes times) {
     if (term < leaderTerm || term < Math.min(verifiedTerm, verifier.getKnownTerm())) {
       return false;
     }
     leaderTerm = term;
-    clockOffsetMillis = timeMillis - getMonotonicMillis();
+    if (times != null) {
+      clockOffsetMillis = times.deadlineClockMillis() - getMonotonicMillis();
+      clusterOffsetMillis = times.clusterMillis() - getMonotonicMillis();
+    }
     refusalSuffix = "";
     probedAtNanos = System.nanoTime();
     setLeaderAddress(address);

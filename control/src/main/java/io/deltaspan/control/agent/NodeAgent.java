@@ -93,6 +93,11 @@ public final class NodeAgent {
           leader.acceptHint(hint);
           return true;
         });
+    endpoint.register(
+        NodeProtocol.READ_CLOCK,
+        _ ->
+            new NodeProtocol.ClockReading(
+                registration.machine(), timings.getMillis(), leader.estimateTimes().orElse(null)));
     endpoint.register(NodeProtocol.RUN_STEP, steps::runStep);
     endpoint.register(
         NodeProtocol.UPDATE_FENCE,
@@ -165,8 +170,7 @@ public final class NodeAgent {
           ErrorCode.CONFLICT,
           "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
     }
-    if (!leader.recordLeader(
-        probe.fence().epoch().term(), probe.leaderAddress(), probe.timeMillis())) {
+    if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress(), probe.times())) {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
     }
     probedAtNanos = System.nanoTime();
@@ -186,7 +190,10 @@ public final class NodeAgent {
     }
     health.updateFaults(probe.directory().faults());
     return blobs.createHeartbeat(
-        health.drainSuspicions(), steps.getProgress(), steps.measureBlockedMillis());
+        health.drainSuspicions(),
+        steps.getProgress(),
+        steps.measureBlockedMillis(),
+        timings.getMillis());
   }
 
   private ControlTimings getTimings() {

@@ -104,7 +104,20 @@ public final class RemoteControlPlane implements ControlPlane {
 
   @Override
   public Instant getTime() {
-    return Instant.ofEpochMilli(leader.callLeader(LeaderProtocol.GET_TIME, true));
+    return Instant.ofEpochMilli(leader.callLeader(LeaderProtocol.GET_TIME, true).clusterMillis());
+  }
+
+  @Override
+  public long estimateClusterMillis() {
+    return leader
+        .estimateTimes()
+        .orElseGet(() -> leader.callLeader(LeaderProtocol.GET_TIME, true))
+        .clusterMillis();
+  }
+
+  @Override
+  public long fetchLeaderMillis() {
+    return leader.callLeader(LeaderProtocol.GET_TIME, true).deadlineClockMillis();
   }
 
   @Override

@@ -58,14 +58,16 @@ public final class ReplicaHost {
   NodeProtocol.Heartbeat createHeartbeat(
       HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress,
-      Map<Long, Long> blockedMillis) {
+      Map<Long, Long> blockedMillis,
+      long wallMillis) {
     return new NodeProtocol.Heartbeat(
         incarnation,
         store.getFreeBytes(),
         store.getListingVersion(),
         suspicions,
         progress,
-        blockedMillis);
+        blockedMillis,
+        wallMillis);
   }
 
   NodeProtocol.Listing listCopies(NodeProtocol.ListRequest request) {

@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -90,6 +91,7 @@ public final class Catalog implements ReplicatedState {
   private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
   private TokenTable tokens = new TokenTable();
   private int logVersion = RELEASED_VERSION;
+  private OptionalLong latestTime = OptionalLong.empty();
   private long term;
 
   /**
@@ -196,6 +198,11 @@ public final class Catalog implements ReplicatedState {
   /** Returns the {@code artifactIdBase} of a leader whose term starts at {@code nowMillis}. */
   public synchronized long chooseArtifactIdBase(long nowMillis) {
     return artifacts.chooseIdBase(nowMillis);
+  }
+
+  /** Returns the time of the latest entry that this process has applied. */
+  public synchronized OptionalLong findLatestTime() {
+    return latestTime;
   }
 
   public synchronized ClusterSettings getSettings() {
@@ -390,6 +397,7 @@ public final class Catalog implements ReplicatedState {
       artifacts.skipIds(entry.artifactIdBase());
     }
     long nowMillis = entry.timeMillis();
+    latestTime = OptionalLong.of(nowMillis);
     idempotency.removeExpired(nowMillis);
     if (version > RELEASED_VERSION) {
       if (logVersion == RELEASED_VERSION) {

@@ -48,7 +48,7 @@ final class IndexRetrier {
     long delayMillis =
         context.timings().replacementDelay().toMillis()
             << (2 * Math.min(retryCount, MAX_DELAY_EXPONENT));
-    if (context.timings().getMillis() - failed.status().finishedAtMillis() < delayMillis) {
+    if (context.getClusterMillis() - failed.status().finishedAtMillis() < delayMillis) {
       return;
     }
     // A refused submission costs nothing, so it is repeated until the capacity has returned.

@@ -83,6 +83,7 @@ final class Leader implements AutoCloseable {
 
   /** Does not block. */
   void start() {
+    context.clocks().start(context);
     membership.start(inheritedFaults);
     health.start();
     inventories.start();

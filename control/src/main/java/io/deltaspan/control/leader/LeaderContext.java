@@ -10,6 +10,7 @@ import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.protocol.AssignmentCodec;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -30,6 +31,7 @@ record LeaderContext(
     RpcEndpoint endpoint,
     AssignmentCodec assignments,
     ControlTimings baseTimings,
+    ClockSynchronizer clocks,
     Signal changes,
     TaskGroup tasks) {
 
@@ -44,10 +46,19 @@ record LeaderContext(
     return baseTimings.getNanos();
   }
 
+  /** Blocks at the start of a term, until the other nodes' clocks are known. */
+  NodeProtocol.LeaderTimes readTimes() {
+    return clocks.awaitTimes(timings().callTimeout());
+  }
+
+  long getClusterMillis() {
+    return readTimes().clusterMillis();
+  }
+
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
     checkLeading();
-    byte[] entry = Catalog.encodeCommand(term, timings().getMillis(), artifactIdBase, command);
+    byte[] entry = Catalog.encodeCommand(term, getClusterMillis(), artifactIdBase, command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =
@@ -70,7 +81,7 @@ record LeaderContext(
   /** Commits a client's {@code command}, unless its call may have ended. */
   JsonNode commitCommand(Command command, long deadlineMillis) {
     checkLeading();
-    ExpiredDeadline.checkDeadline(deadlineMillis, System.currentTimeMillis());
+    ExpiredDeadline.checkDeadline(deadlineMillis, readTimes().deadlineClockMillis());
     return commitCommand(command);
   }
 

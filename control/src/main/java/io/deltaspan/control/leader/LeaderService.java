@@ -30,7 +30,11 @@ import org.slf4j.LoggerFactory;
 public final class LeaderService implements ReplicatedLog.LeadershipListener, AutoCloseable {
   /** The parts of this node that a leader uses. */
   public record NodeServices(
-      ControlPlane control, BlobClient blobs, HealthAgent health, StepDriver driver) {}
+      ControlPlane control,
+      BlobClient blobs,
+      HealthAgent health,
+      StepDriver driver,
+      String machine) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
 
@@ -82,7 +86,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
     endpoint.register(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
-    registerRead(LeaderProtocol.GET_TIME, _ -> System.currentTimeMillis());
+    registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().readTimes());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
@@ -158,6 +162,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                   endpoint,
                   assignments,
                   timings,
+                  new ClockSynchronizer(node.machine(), timings),
                   changes,
                   new TaskGroup()),
               node);

@@ -40,7 +40,7 @@ final class Membership {
     NodeEntry entry;
     Heartbeat heartbeat =
         new Heartbeat(
-            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of());
+            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of(), null);
     boolean probing;
     long sentProbeNanos;
     long answeredProbeNanos;
@@ -308,9 +308,10 @@ final class Membership {
               voterAddresses,
               context.endpoint().getTimeoutScale(),
               exclusions.listFaults(System.nanoTime()));
+      NodeProtocol.LeaderTimes times = context.clocks().findTimes().orElse(null);
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
-          sends.add(prepareProbe(peer, tombstoneCount, directory));
+          sends.add(prepareProbe(peer, tombstoneCount, directory, times));
         }
       }
     }
@@ -427,7 +428,11 @@ final class Membership {
     context.endpoint().setTimeoutScale(timeoutScale.getScale());
   }
 
-  private Runnable prepareProbe(Peer peer, long tombstoneCount, Directory directory) {
+  private Runnable prepareProbe(
+      Peer peer,
+      long tombstoneCount,
+      Directory directory,
+      NodeProtocol.@Nullable LeaderTimes times) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
@@ -436,7 +441,7 @@ final class Membership {
             fences.getFence(),
             tombstoneCount,
             directory,
-            System.currentTimeMillis());
+            times);
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
     RpcMethod<NodeProtocol.Probe, Heartbeat> method =
         peer.probing ? NodeProtocol.URGENT_PROBE : NodeProtocol.PROBE;
@@ -449,12 +454,20 @@ final class Membership {
                 peers.size() * PROBE_SPACING_NANOS * context.endpoint().getTimeoutScale());
     long sentAtNanos = clockNanos;
     String address = peer.entry.getAddress();
+    String machine = peer.entry.getMachine();
     return () -> {
+      long sentAtMillis = context.clocks().getMonotonicMillis();
       var _ =
           context
               .endpoint()
               .call(address, method, probe, context.timings().probeTimeout())
-              .whenComplete((heartbeat, _) -> recordOutcome(peer, probe, sentAtNanos, heartbeat));
+              .whenComplete(
+                  (heartbeat, _) -> {
+                    if (heartbeat != null && heartbeat.wallMillis() != null) {
+                      context.clocks().recordSample(machine, heartbeat.wallMillis(), sentAtMillis);
+                    }
+                    recordOutcome(peer, probe, sentAtNanos, heartbeat);
+                  });
     };
   }
 

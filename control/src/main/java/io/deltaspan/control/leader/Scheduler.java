@@ -334,7 +334,7 @@ final class Scheduler {
     // A job that has not started may have waited under earlier leaders.
     long waitedMillis =
         job.state() == JobState.QUEUED
-            ? context.timings().getMillis() - entry.status().submittedAtMillis()
+            ? context.getClusterMillis() - entry.status().submittedAtMillis()
             : 0;
     task.servedAtNanos =
         context.getNanos() - Duration.ofMillis(Math.max(0, waitedMillis)).toNanos();

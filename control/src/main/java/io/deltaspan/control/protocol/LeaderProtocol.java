@@ -88,9 +88,8 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, CatalogTotals> GET_TOTALS =
       RpcMethod.forJson("control.get_totals", Boolean.class, CatalogTotals.class);
 
-  /** Returns the leader's time in milliseconds since the Unix epoch. */
-  public static final RpcMethod<Boolean, Long> GET_TIME =
-      RpcMethod.forJson("control.get_time", Boolean.class, Long.class);
+  public static final RpcMethod<Boolean, NodeProtocol.LeaderTimes> GET_TIME =
+      RpcMethod.forJson("control.get_time", Boolean.class, NodeProtocol.LeaderTimes.class);
 
   public static final RpcMethod<String, Boolean> HAS_OUTCOME =
       RpcMethod.forJson("control.has_outcome", String.class, Boolean.class);

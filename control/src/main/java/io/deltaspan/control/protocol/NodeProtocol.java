@@ -48,10 +48,21 @@ public final class NodeProtocol {
       List<NodeFault> faults) {}
 
   /**
+   * The leader's clocks, in milliseconds since the Unix epoch.
+   *
+   * @param clusterMillis the median of the machines' wall clocks, which dates and expires objects
+   * @param deadlineClockMillis the clock of requests' deadlines, which never decreases
+   */
+  public record LeaderTimes(long clusterMillis, long deadlineClockMillis) {}
+
+  /** A node's wall clock, and its estimate of the leader's clocks if a probe has carried them. */
+  public record ClockReading(String machine, long wallMillis, @Nullable LeaderTimes leaderTimes) {}
+
+  /**
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
-   * @param timeMillis the leader's time
+   * @param times null until a new leader has read the other nodes' clocks
    */
   public record Probe(
       String clusterId,
@@ -60,7 +71,7 @@ public final class NodeProtocol {
       Fence fence,
       long tombstoneCount,
       Directory directory,
-      long timeMillis) {}
+      @Nullable LeaderTimes times) {}
 
   /**
    * A node's answer to a probe.
@@ -68,6 +79,7 @@ public final class NodeProtocol {
    * @param progress keyed by artifact id
    * @param blockedMillis by artifact id, how long a worker has been blocked; null from an earlier
    *     release
+   * @param wallMillis the node's wall clock
    */
   public record Heartbeat(
       String incarnation,
@@ -75,7 +87,8 @@ public final class NodeProtocol {
       long lossCount,
       HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress,
-      @Nullable Map<Long, Long> blockedMillis) {}
+      @Nullable Map<Long, Long> blockedMillis,
+      @Nullable Long wallMillis) {}
 
   /** The addresses of the leader and the voters, as last known to one node. */
   public record LeaderHint(
@@ -186,6 +199,9 @@ public final class NodeProtocol {
   /** Overtakes a probe that waits behind other calls. */
   public static final RpcMethod<Probe, Heartbeat> URGENT_PROBE =
       new RpcMethod<>("control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true);
+
+  public static final RpcMethod<Boolean, ClockReading> READ_CLOCK =
+      RpcMethod.forJson("control.read_clock", Boolean.class, ClockReading.class);
 
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
       RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);

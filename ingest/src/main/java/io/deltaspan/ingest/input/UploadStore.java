@@ -50,6 +50,7 @@ public final class UploadStore {
 
   private final Duration expiry;
   private final AtomicLong usedBytes = new AtomicLong();
+  private volatile LongSupplier clock = System::currentTimeMillis;
 
   /** Opens a store that may fill half of the space that other files leave at each upload. */
   public UploadStore(Path directory) {
@@ -81,6 +82,11 @@ public final class UploadStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sets the clock, in milliseconds since the Unix epoch, that dates and expires chunks. */
+  public void setClock(LongSupplier newClock) {
+    clock = newClock;
   }
 
   /** Opens a store for a load's temporary data, on the disk of the uploads. */
@@ -132,6 +138,7 @@ public final class UploadStore {
           output.write(block, 0, length + Integer.BYTES);
           sizeBytes += length;
         }
+        var _ = temporary.toFile().setLastModified(clock.getAsLong());
         if (syncs) {
           output.getFD().sync();
         }
@@ -162,7 +169,7 @@ public final class UploadStore {
     Path path = directory.resolve(chunk.chunkId());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       // A disk that has become read-only still serves its chunks.
-      var _ = path.toFile().setLastModified(System.currentTimeMillis());
+      var _ = path.toFile().setLastModified(clock.getAsLong());
       if (file.length() != getFileOffset(chunk.sizeBytes())) {
         throw createLostError(chunk, "does not have " + chunk.sizeBytes() + " bytes");
       }
@@ -194,7 +201,7 @@ public final class UploadStore {
 
   public List<StoredChunk> listChunks() {
     restoreDirectory();
-    long expiredMillis = System.currentTimeMillis() - expiry.toMillis();
+    long expiredMillis = clock.getAsLong() - expiry.toMillis();
     List<StoredChunk> chunks = new ArrayList<>();
     try {
       for (Path path : listFiles(directory)) {

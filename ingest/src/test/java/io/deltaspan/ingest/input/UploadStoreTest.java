@@ -109,6 +109,18 @@ class UploadStoreTest {
   }
 
   @Test
+  void datesAndExpiresChunksByItsClockInsteadOfTheLocalOne() {
+    AtomicLong nowMillis =
+        new AtomicLong(System.currentTimeMillis() + Duration.ofDays(2).toMillis());
+    UploadStore store = new UploadStore(directory);
+    store.setClock(nowMillis::get);
+    String chunkId = storeZeros(store, 10).chunkId();
+    assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, false));
+    nowMillis.addAndGet(Duration.ofHours(7).toMillis());
+    assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, true));
+  }
+
+  @Test
   void createsADeletedDirectoryAgain() throws IOException {
     UploadStore store = new UploadStore(directory.resolve("uploads"));
     Files.delete(directory.resolve("uploads"));

@@ -117,7 +117,7 @@ public final class Authenticator {
   }
 
   private Identity authenticateGrant(Grant grant) {
-    if (System.currentTimeMillis() >= grant.expiresAtMillis()) {
+    if (control.estimateClusterMillis() >= grant.expiresAtMillis()) {
       throw new DeltaspanException(
           ErrorCode.UNAUTHORIZED,
           "the dashboard's token has expired; run 'deltaspan dashboard' for a new one");
@@ -147,7 +147,7 @@ public final class Authenticator {
         new Grant(
             user,
             isEqual(creatorToken, credentials.clientToken()) ? null : hashToken(creatorToken),
-            System.currentTimeMillis() + 1000 * seconds);
+            control.estimateClusterMillis() + 1000 * seconds);
     String content = Base64.getUrlEncoder().withoutPadding().encodeToString(Json.encode(grant));
     return new DashboardToken(
         GRANT_PREFIX + content + "." + signGrant(content),

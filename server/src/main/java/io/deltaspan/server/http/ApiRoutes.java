@@ -127,7 +127,7 @@ public record ApiRoutes(
                     request ->
                         control
                             .streamJobs(ListQueries.parseJobFilter(request))
-                            .map(JobViews::describeJob)
+                            .map(job -> JobViews.describeJob(job, control.estimateClusterMillis()))
                             .iterator()),
             declare(
                     READER,
@@ -249,7 +249,7 @@ public record ApiRoutes(
     JobRecord job = control.cancelJob(jobId);
     return job.state() == JobState.COMPLETE
         ? jobs.awaitJob(jobId, Duration.ZERO)
-        : JobViews.describeJob(job);
+        : JobViews.describeJob(job, control.estimateClusterMillis());
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
@@ -284,7 +284,8 @@ public record ApiRoutes(
                     request.getPathParameter(),
                     request.findId("snapshot_id"),
                     request.findPriority()),
-                snapshot -> checkOwner(request, snapshot)));
+                snapshot -> checkOwner(request, snapshot)),
+        control.estimateClusterMillis());
   }
 
   /** The command has the id of the snapshot whose owner was checked. */
@@ -319,7 +320,8 @@ public record ApiRoutes(
             request,
             bound ->
                 JobViews.describeJob(
-                    submission.submitJob(submitter.withControl(bound), request.getCaller(), body)));
+                    submission.submitJob(submitter.withControl(bound), request.getCaller(), body),
+                    bound.estimateClusterMillis()));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {

@@ -49,7 +49,7 @@ public final class JobDescriber {
     try {
       JobRecord job = control.getJob(jobId);
       reserveBytes.accept(DecodedJobCache.estimateBytes(job));
-      return JobViews.describeJob(job);
+      return JobViews.describeJob(job, control.estimateClusterMillis());
     } finally {
       permits.release();
     }

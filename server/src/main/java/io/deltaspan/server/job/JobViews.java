@@ -33,7 +33,8 @@ public final class JobViews {
 
   private JobViews() {}
 
-  public static Job describeJob(JobRecord job) {
+  /** {@code nowMillis} is the cluster time. */
+  public static Job describeJob(JobRecord job, long nowMillis) {
     byte[] summary = job.status().summary();
     boolean hasCreatedSnapshot =
         job.status().kind() == JobKind.LOAD && job.state() == JobState.COMPLETE;
@@ -43,13 +44,23 @@ public final class JobViews {
             ? Long.valueOf(job.steps().getLast().artifactId())
             : findInputId(job.status()),
         summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
-        job.state() == JobState.COMPLETE ? summarizeJob(job) : null);
+        job.state() == JobState.COMPLETE ? summarizeJob(job) : null,
+        nowMillis);
+  }
+
+  /** Describes a finished job as an item of a list. */
+  public static Job describeJob(JobStatus job) {
+    return describeJob(job, job.finishedAtMillis());
   }
 
   /** Describes an item of a list of jobs. */
-  public static Job describeJob(JobStatus job) {
+  public static Job describeJob(JobStatus job, long nowMillis) {
     return createJob(
-        job, findInputId(job), JobTotals.decode(Objects.requireNonNull(job.summary())), null);
+        job,
+        findInputId(job),
+        JobTotals.decode(Objects.requireNonNull(job.summary())),
+        null,
+        nowMillis);
   }
 
   /** Returns {@code job} as the response to its submission showed it. */
@@ -77,7 +88,11 @@ public final class JobViews {
   }
 
   private static Job createJob(
-      JobStatus job, @Nullable Long snapshotId, JobTotals totals, Job.@Nullable Summary summary) {
+      JobStatus job,
+      @Nullable Long snapshotId,
+      JobTotals totals,
+      Job.@Nullable Summary summary,
+      long nowMillis) {
     JobRecord.Failure failure = job.failure();
     return new Job(
         job.jobId(),
@@ -89,10 +104,10 @@ public final class JobViews {
         job.priority(),
         Instant.ofEpochMilli(job.submittedAtMillis()).toString(),
         job.state() == JobState.RUNNING || job.progress() != null
-            ? describeProgress(job, totals)
+            ? describeProgress(job, nowMillis, totals)
             : null,
         summary,
-        describeMetrics(job, totals),
+        describeMetrics(job, nowMillis, totals),
         failure == null ? null : new ErrorResponse(failure.code(), failure.message()),
         totals.indexUse() == JobTotals.IndexUse.NOT_APPLICABLE
             ? null
@@ -114,7 +129,7 @@ public final class JobViews {
         job.steps().stream().map(step -> StepOutput.decode(step).trace()).toList());
   }
 
-  private static Job.Progress describeProgress(JobStatus job, JobTotals totals) {
+  private static Job.Progress describeProgress(JobStatus job, long nowMillis, JobTotals totals) {
     JobRecord.Progress step =
         Objects.requireNonNullElse(job.progress(), JobRecord.Progress.STARTING);
     int sourceCount = totals.sourceCount();
@@ -124,19 +139,19 @@ public final class JobViews {
           step.phase(), (double) doneCount / Math.max(1, sourceCount), null, describeRestart(job));
     }
     if (job.kind() != JobKind.SSSP) {
-      return estimateProgress(job, totals, step.phase(), step.fraction());
+      return estimateProgress(job, nowMillis, totals, step.phase(), step.fraction());
     }
     return estimateProgress(
         job,
+        nowMillis,
         totals,
         doneCount + " of " + sourceCount + " sources stored",
         (doneCount + step.fraction() * (sourceCount - doneCount)) / sourceCount);
   }
 
   private static Job.Progress estimateProgress(
-      JobStatus job, JobTotals totals, String phase, double fraction) {
-    double elapsedSeconds =
-        Math.max(0, System.currentTimeMillis() - job.startedAtMillis()) / 1000.0;
+      JobStatus job, long nowMillis, JobTotals totals, String phase, double fraction) {
+    double elapsedSeconds = Math.max(0, nowMillis - job.startedAtMillis()) / 1000.0;
     boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || totals.stepCount() > 0);
     return new Job.Progress(
         phase,
@@ -199,8 +214,8 @@ public final class JobViews {
         steps.stream().flatMap(step -> step.violations().stream()).limit(MAX_VIOLATIONS).toList());
   }
 
-  private static Job.Metrics describeMetrics(JobStatus job, JobTotals totals) {
-    long endMillis = job.state().isTerminal() ? job.finishedAtMillis() : System.currentTimeMillis();
+  private static Job.Metrics describeMetrics(JobStatus job, long nowMillis, JobTotals totals) {
+    long endMillis = job.state().isTerminal() ? job.finishedAtMillis() : nowMillis;
     return new Job.Metrics(
         totals.superstepCount(),
         totals.bytesSent(),
