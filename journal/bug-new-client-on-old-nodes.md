@@ -8,3 +8,6 @@
 - **Rejected.** A request header, which the released nodes ignore. Restoring Python's check of partitions, which leaves the ids and deadlines ignored.
 - **Test.** `OutdatedNodeTest`, `test_outdated_node.py`, and `ReleasedProgramTest.currentCommandsRefuseTheReleasedNode` on a node of 0.1.0.
 - **Cost.** 27 bytes per response, which a proxy must forward. A new client cannot even read from old nodes.
+
+An independent tester found that Python then took a gateway's JSON error for an earlier release, and did not retry. An unknown code without the header is a network failure now:
+`test_retries_after_a_gateway_error_with_a_code`.

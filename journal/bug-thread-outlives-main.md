@@ -6,3 +6,6 @@
 - **Fix.** `ThreadPool` starts plain threads. The pool of `multiprocessing` was rejected, since it needs `/dev/shm`.
 - **Test.** `test_transfers_after_the_main_thread_has_ended`.
 - **Cost.** None.
+
+An independent tester found that daemon threads with endless downloads then kept the process from exiting. The pool refuses their tasks after the main thread has ended:
+`test_exits_while_daemon_threads_transfer`.

@@ -55,3 +55,21 @@ print_distances()
 libraries = ("numpy", "pandas", "pyarrow")
 print(sorted(name for name in sys.modules.keys() - imported if name.startswith(libraries)))""")
     assert output == ["[0, 5]", "[]"]
+
+
+def test_exits_while_daemon_threads_transfer(run_script):
+    output = run_script("""
+import atexit, contextlib, itertools, signal, time
+from deltaspan.parallel import map_in_order
+
+def transfer_forever():
+    with contextlib.suppress(RuntimeError):
+        for _ in map_in_order(time.sleep, itertools.repeat(0.05), 2, 8):
+            started.set()
+
+started = threading.Event()
+threading.Thread(target=transfer_forever, daemon=True).start()
+started.wait()
+signal.alarm(30)
+atexit.register(print, "exited")""")
+    assert output == ["exited"]

@@ -6,10 +6,12 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
 import deltaspan
+from deltaspan import upload
 from deltaspan.connector import Request
 from deltaspan.transport import create_post
 
@@ -123,6 +125,34 @@ def test_sends_no_change_without_a_deadline_after_a_gateway_error(server, monkey
     create_client(server)._transport.send_request(Request("DELETE", "/v1/jobs/j1"))
     assert len(deadlines) == 1
     assert deadlines[0] is not None
+
+
+def test_retries_after_a_gateway_error_with_a_code(server):
+    timeout = format_response(504, {"code": "GatewayTimeout", "message": "timed out"}, "")
+    client = create_client(server, timeout, format_response(200, JOB))
+    assert client.get_job("j1").job_id == "j1"
+
+
+@pytest.mark.parametrize(("target_seconds", "expected_count"), [(0, 2), (3600, 16)])
+def test_adds_upload_connections_only_on_a_fast_link(target_seconds, expected_count, monkeypatch):
+    monkeypatch.setattr(upload, "_TARGET_CHUNK_SECONDS", target_seconds)
+    barrier = threading.Barrier(expected_count, timeout=60)
+    running, counts = set(), []
+
+    def send_request(request, addresses, chunk_index):
+        running.add(chunk_index)
+        counts.append(len(running))
+        if chunk_index >= 2:
+            barrier.wait()
+        time.sleep(0.01)
+        running.remove(chunk_index)
+        return json.dumps({"size_bytes": 16 << 20})
+
+    session, file = MagicMock(), MagicMock()
+    session.transport.send_request = send_request
+    file.status.st_size = 18 * (16 << 20)
+    with upload.upload_files(session, [file], ["node"]):
+        assert max(counts) == expected_count
 
 
 def test_repeated_stream_is_no_outage_while_bytes_arrive(server, monkeypatch):

@@ -100,6 +100,11 @@ _CLASS_BY_CODE: dict[str, type[DeltaspanError]] = {
 } | {"TOO_LARGE": InvalidInputError}
 
 
+def is_known_code(code: str) -> bool:
+    """A gateway's own error may have the form of a node's, with another code."""
+    return code in _CLASS_BY_CODE
+
+
 def create_error(code: str, message: str, job: Job | None = None) -> DeltaspanError:
     """Return the exception for ``code``; an unknown code gets the base class."""
     error = _CLASS_BY_CODE.get(code, DeltaspanError)(translate_options(message))

@@ -30,21 +30,32 @@ class ThreadPool:
         self._lock = threading.Lock()
 
     def submit_task(self, function: Callable[[T], R], item: T) -> Future[R]:
+        # The threads of a daemon's tasks would keep the process from exiting.
+        if threading.current_thread().daemon and not threading.main_thread().is_alive():
+            raise RuntimeError("a daemon thread cannot transfer data after the main thread's end")
         future: Future[R] = Future()
         with self._lock:
             self._tasks.append((future, partial(function, item)))
-            if self._thread_count < self._max_thread_count:
-                # Not a daemon: Arrow aborts the process if the exit ends a thread within its code.
-                threading.Thread(
-                    target=self._run_tasks, name="deltaspan-transfer", daemon=False
-                ).start()
-                self._thread_count += 1
+            self._start_threads(1)
         return future
+
+    def raise_thread_limit(self, max_thread_count: int) -> None:
+        with self._lock:
+            self._max_thread_count = max(self._max_thread_count, max_thread_count)
+            self._start_threads(len(self._tasks))
 
     def cancel_queued_tasks(self) -> None:
         with self._lock:
             while self._tasks:
                 self._tasks.pop()[0].cancel()
+
+    def _start_threads(self, count: int) -> None:
+        for _ in range(min(count, self._max_thread_count - self._thread_count)):
+            # Not a daemon: Arrow aborts the process if the exit ends a thread within its code.
+            threading.Thread(
+                target=self._run_tasks, name="deltaspan-transfer", daemon=False
+            ).start()
+            self._thread_count += 1
 
     def _run_tasks(self) -> None:
         while True:

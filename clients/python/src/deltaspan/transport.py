@@ -29,7 +29,7 @@ from deltaspan.connector import (
     StalledStreamError,
     has_revision,
 )
-from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error
+from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error, is_known_code
 from deltaspan.models import ErrorResponse
 
 logger = logging.getLogger("deltaspan")
@@ -210,6 +210,8 @@ class Transport:
                 # A proxy may answer UNAVAILABLE for a change that it has forwarded.
                 if not (has_revision(response) or (error and error.code == "UNAVAILABLE")):
                     response.close()
+                    if error and not is_known_code(error.code):
+                        raise HTTPError(f"HTTP status {response.status} with the code {error.code}")
                     raise OutdatedNodeError(address)
             except HTTPError as network_error:
                 self._record_network_failure(attempts, address, network_error)

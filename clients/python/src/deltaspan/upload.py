@@ -1,6 +1,7 @@
 """Cuts input files into chunks, and spreads them evenly over the nodes."""
 
 import json
+import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import contextmanager, suppress
@@ -18,6 +19,9 @@ _MIN_CHUNK_BYTES = 1 << 20
 _MAX_CHUNK_BYTES = 16 << 20
 _CHUNKS_PER_NODE = 8
 _CONNECTION_COUNT = 16
+# Concurrent chunks share the link, and each has a time limit. So the first ones measure the link.
+_INITIAL_WINDOW_BYTES = 32 << 20
+_TARGET_CHUNK_SECONDS = 60
 _INTERRUPT_TIMEOUT_SECONDS = 10
 
 
@@ -36,7 +40,8 @@ def upload_files(
         for file_index, file in enumerate(files)
         for start in range(0, file.status.st_size, chunk_bytes)
     ]
-    pool = ThreadPool(_CONNECTION_COUNT)
+    initial_count = min(_CONNECTION_COUNT, _INITIAL_WINDOW_BYTES // chunk_bytes)
+    pool = ThreadPool(initial_count)
 
     def upload_chunk(chunk_index: int) -> dict[str, Any]:
         file_index, start = ranges[chunk_index]
@@ -46,8 +51,13 @@ def upload_files(
             files[file_index].read_range(start, chunk_bytes),
             {"Content-Type": "application/octet-stream"},
         )
+        start_time = time.monotonic()
         chunk: dict[str, Any] = json.loads(
             session.transport.send_request(request, addresses, chunk_index)
+        )
+        rate = initial_count * chunk["size_bytes"] / max(0.001, time.monotonic() - start_time)
+        pool.raise_thread_limit(
+            min(_CONNECTION_COUNT, int(rate * _TARGET_CHUNK_SECONDS / chunk_bytes))
         )
         return chunk
 

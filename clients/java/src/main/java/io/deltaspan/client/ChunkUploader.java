@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -30,13 +30,24 @@ final class ChunkUploader {
 
   private static final int CHUNKS_PER_NODE = 8;
   private static final int CONNECTION_COUNT = 16;
+
+  /** Concurrent chunks share the link, and each has a time limit. So the first ones measure it. */
+  private static final int INITIAL_WINDOW_BYTES = 32 << 20;
+
+  private static final Duration TARGET_CHUNK_TIME = Duration.ofMinutes(1);
   private static final int SAMPLE_BYTES = 4096;
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final FailoverTransport transport;
   private final Queue<UploadedChunk> storedChunks = new ConcurrentLinkedQueue<>();
-  private final ExecutorService executor =
-      Executors.newFixedThreadPool(CONNECTION_COUNT, Thread.ofPlatform().daemon().factory());
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().factory());
   private final AtomicBoolean hasEnded = new AtomicBoolean();
   private final Thread exitHook = new Thread(this::releaseAtExit);
 
@@ -52,6 +63,8 @@ final class ChunkUploader {
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
     int chunkBytes =
         Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / chunkBytes);
+    raiseConnectionCount(initialCount);
     updateExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
     try {
       List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
@@ -66,10 +79,17 @@ final class ChunkUploader {
               executor.submit(
                   () -> {
                     requireRunning();
+                    long startNanos = System.nanoTime();
                     UploadedChunk chunk =
                         transport.send(
                             createUploadCall(input, first, end), nodeAddresses, rotation);
                     storedChunks.add(chunk);
+                    double bytesPerNano =
+                        (double) initialCount
+                            * chunk.sizeBytes()
+                            / (System.nanoTime() - startNanos);
+                    raiseConnectionCount(
+                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / chunkBytes));
                     return chunk;
                   }));
           start = end;
@@ -101,6 +121,11 @@ final class ChunkUploader {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  private synchronized void raiseConnectionCount(int count) {
+    executor.setMaximumPoolSize(Math.clamp(count, executor.getCorePoolSize(), CONNECTION_COUNT));
+    executor.setCorePoolSize(executor.getMaximumPoolSize());
   }
 
   private void requireRunning() {

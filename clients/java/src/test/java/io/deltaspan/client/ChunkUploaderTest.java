@@ -1,0 +1,57 @@
+package io.deltaspan.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.UploadedChunk;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChunkUploaderTest {
+  private static final int CHUNK_BYTES = 16 << 20;
+  private static final int CHUNK_COUNT = 8;
+  private static final int INITIAL_COUNT = 2;
+
+  @Test
+  @Timeout(120)
+  void addsConnectionsOnlyAfterAChunkHasMeasuredTheLink(@TempDir Path directory)
+      throws IOException {
+    Path path = directory.resolve("edges");
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength((long) CHUNK_COUNT * CHUNK_BYTES);
+    }
+    AtomicInteger requestCount = new AtomicInteger();
+    AtomicInteger countAtFirstResponse = new AtomicInteger();
+    CountDownLatch laterRequests = new CountDownLatch(CHUNK_COUNT - INITIAL_COUNT);
+    StubNode.Handler handler =
+        exchange -> {
+          int count = requestCount.incrementAndGet();
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          if (count > INITIAL_COUNT) {
+            laterRequests.countDown();
+            laterRequests.await();
+          }
+          countAtFirstResponse.compareAndSet(0, requestCount.get());
+          StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), CHUNK_BYTES));
+        };
+    try (StubNode node = new StubNode(handler);
+        InputSource input = InputSource.open(path)) {
+      List<String> addresses = List.of(node.getAddress());
+      ChunkUploader uploader =
+          new ChunkUploader(
+              new FailoverTransport(
+                  new ClientConfig(addresses, "token", null), Duration.ofMinutes(1), "user"));
+      uploader.uploadFiles(List.of(input), addresses, ProgressListener.NONE);
+      uploader.keepChunks();
+    }
+    assertThat(countAtFirstResponse).hasValueBetween(1, INITIAL_COUNT);
+  }
+}
