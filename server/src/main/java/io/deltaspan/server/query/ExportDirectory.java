@@ -27,6 +27,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -271,10 +272,10 @@ record ExportDirectory(Path root, String name, String fingerprint) {
    * Deletes the staged parts, and keeps the origin as a marker for the nodes that get later polls.
    * It needs no free space. Returns false if the export was committed or cancelled first.
    */
-  boolean cancelStaging() throws IOException {
+  boolean cancelStaging(long nowMillis) throws IOException {
     Path origin = getStagingPath().resolve(ORIGIN_NAME);
     try {
-      Files.setLastModifiedTime(origin, FileTime.from(Instant.now()));
+      Files.setLastModifiedTime(origin, FileTime.fromMillis(nowMillis));
       Files.move(origin, getCancellationPath(), StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException _) {
       return false;
@@ -295,7 +296,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   /** Returns nothing if the export is being committed or deleted. */
-  Optional<UnfinishedExport> describeStaging() throws IOException {
+  Optional<UnfinishedExport> describeStaging(long nowMillis) throws IOException {
     Origin origin = findOrigin().orElse(null);
     if (origin == null) {
       return Optional.empty();
@@ -303,7 +304,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     try {
       Instant updatedAt = Files.getLastModifiedTime(getStagingPath()).toInstant();
       boolean isRunning =
-          updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.now())
+          updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.ofEpochMilli(nowMillis))
               && !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME))
                   .equals(FAILURE_TIME);
       LongSummaryStatistics sizes = measureStagedParts();
@@ -352,13 +353,14 @@ record ExportDirectory(Path root, String name, String fingerprint) {
 
   /**
    * Deletes the staging directories and markers of cancellations in {@code root} that were last
-   * written more than {@link #STAGING_RETENTION} ago. Any number of nodes may do so at once.
+   * written more than {@link #STAGING_RETENTION} ago, both by {@code clusterClock} and by the clock
+   * that dates the files. Any number of nodes may do so at once.
    */
-  static void deleteAbandonedStaging(Path root) throws IOException {
-    long expiryMillis = Instant.now().minus(STAGING_RETENTION).toEpochMilli();
+  static void deleteAbandonedStaging(Path root, LongSupplier clusterClock) throws IOException {
     for (Path staging : listFiles(root)) {
       if (STAGING_NAME.matcher(staging.toFile().getName()).matches()
-          && staging.toFile().lastModified() < expiryMillis) {
+          && hasExpired(staging, clusterClock.getAsLong())
+          && hasExpired(staging, readFileSystemMillis(root))) {
         if (Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)) {
           deleteStaging(root, staging);
         } else if (staging.toString().endsWith(CANCELLATION_SUFFIX)) {
@@ -366,6 +368,21 @@ record ExportDirectory(Path root, String name, String fingerprint) {
         }
       }
     }
+  }
+
+  private static boolean hasExpired(Path staging, long nowMillis) {
+    return staging.toFile().lastModified() < nowMillis - STAGING_RETENTION.toMillis();
+  }
+
+  /**
+   * Returns the modification time of a new entry in {@code root}, or {@code Long.MAX_VALUE} if none
+   * can be created, so that a full file system is still cleaned.
+   */
+  private static long readFileSystemMillis(Path root) {
+    File probe = createUnlistedPath(root, null).toFile();
+    long millis = probe.mkdir() ? probe.lastModified() : Long.MAX_VALUE;
+    var _ = probe.delete();
+    return millis;
   }
 
   /**

@@ -103,7 +103,7 @@ public final class ServerExports {
   public void deleteAbandonedExports() {
     try {
       if (root != null && Files.isDirectory(root)) {
-        ExportDirectory.deleteAbandonedStaging(root);
+        ExportDirectory.deleteAbandonedStaging(root, control::estimateClusterMillis);
       }
     } catch (IOException | UncheckedIOException failure) {
       LOG.warn("cannot delete the abandoned exports in {}", root, failure);
@@ -111,13 +111,13 @@ public final class ServerExports {
   }
 
   public long fetchLeaderMillis() {
-    return control.getTime().toEpochMilli();
+    return control.fetchLeaderMillis();
   }
 
   public List<UnfinishedExport> listExports() throws IOException {
     List<UnfinishedExport> exports = new ArrayList<>();
     for (ExportDirectory directory : listStaged()) {
-      directory.describeStaging().ifPresent(exports::add);
+      directory.describeStaging(control.estimateClusterMillis()).ifPresent(exports::add);
     }
     return exports;
   }
@@ -136,7 +136,7 @@ public final class ServerExports {
       if (origin != null && (startedAt == null || startedAt.equals(origin.formatStartTime()))) {
         Authenticator.checkOwner(
             requester.identity(), "the export " + name, () -> resolveOwner(origin, requester));
-        if (directory.cancelStaging()) {
+        if (directory.cancelStaging(control.estimateClusterMillis())) {
           LOG.info(
               "{} cancelled the export to {}", requester.identity().user(), directory.getPath());
           return;
@@ -385,7 +385,7 @@ public final class ServerExports {
         new ExportDirectory.Origin(
             jobId,
             requester.identity().user(),
-            System.currentTimeMillis(),
+            control.estimateClusterMillis(),
             partCount,
             requester.token().get().map(TokenRecord::deriveId).orElse(null),
             requestId);

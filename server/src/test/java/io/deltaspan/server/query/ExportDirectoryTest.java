@@ -75,9 +75,11 @@ class ExportDirectoryTest {
     writePart(directory, "part-0");
     directory.markInterrupted();
     writePart(directory, "part-1");
-    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("interrupted");
+    assertThat(directory.describeStaging(System.currentTimeMillis()).orElseThrow().state())
+        .isEqualTo("interrupted");
     directory.markRunning();
-    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("running");
+    assertThat(directory.describeStaging(System.currentTimeMillis()).orElseThrow().state())
+        .isEqualTo("running");
   }
 
   @Test
@@ -85,12 +87,13 @@ class ExportDirectoryTest {
     ExportDirectory directory = new ExportDirectory(root, "v1.2", new UUID(1, 2).toString());
     writePart(directory, "part-0");
     assertThat(ExportDirectory.listStaged(root)).containsExactly(directory);
-    assertThat(directory.describeStaging())
+    assertThat(directory.describeStaging(System.currentTimeMillis()))
         .contains(
             new UnfinishedExport(
                 "v1.2", "running", "job", "ada", "1970-01-01T00:00:00Z", 2, 1, 10));
     directory.markInterrupted();
-    assertThat(directory.describeStaging().orElseThrow().state()).isEqualTo("interrupted");
+    assertThat(directory.describeStaging(System.currentTimeMillis()).orElseThrow().state())
+        .isEqualTo("interrupted");
 
     directory.deleteStaging();
     assertThatThrownBy(() -> directory.writePart("part-1", _ -> {})).hasMessageContaining("see");
@@ -114,9 +117,9 @@ class ExportDirectoryTest {
     writePart(first, "part-0");
     assertThatThrownBy(() -> writePart(second, "part-0")).hasMessageContaining("unfinished export");
     assertThat(ExportDirectory.listStaged(root)).containsExactly(first);
-    assertThat(first.cancelStaging()).isTrue();
+    assertThat(first.cancelStaging(System.currentTimeMillis())).isTrue();
     second.commitParts("job", List.of(writePart(second, "part-0")));
-    assertThat(second.cancelStaging()).isFalse();
+    assertThat(second.cancelStaging(System.currentTimeMillis())).isFalse();
     assertThat(ExportDirectory.listCancelled(root)).containsExactly(first);
   }
 
@@ -145,6 +148,23 @@ class ExportDirectoryTest {
   }
 
   @Test
+  void keepsStagingThatHasExpiredByOnlyOneClock() throws IOException {
+    ExportDirectory running = new ExportDirectory(root, "running", new UUID(1, 2).toString());
+    var _ = writePart(running, "part-0");
+    long nowMillis = System.currentTimeMillis();
+    long errorMillis = 2 * ExportDirectory.STAGING_RETENTION.toMillis();
+
+    ExportDirectory.deleteAbandonedStaging(root, () -> nowMillis + errorMillis);
+    assertThat(running.isStaged()).isTrue();
+    assertThat(root.toFile().list()).hasSize(1);
+
+    Files.setLastModifiedTime(
+        root.resolve(root.toFile().list()[0]), FileTime.fromMillis(nowMillis - errorMillis));
+    ExportDirectory.deleteAbandonedStaging(root, () -> nowMillis - errorMillis);
+    assertThat(running.isStaged()).isTrue();
+  }
+
+  @Test
   void deletesOnlyExpiredStagingDirectories() throws IOException {
     String fingerprint = new UUID(1, 2).toString();
     ExportDirectory finished = new ExportDirectory(root, "finished", fingerprint);
@@ -161,7 +181,7 @@ class ExportDirectoryTest {
     }
     List<ExportDirectory.Part> resumedParts = List.of(resumedPart, writePart(resumed, "part-1"));
 
-    ExportDirectory.deleteAbandonedStaging(root);
+    ExportDirectory.deleteAbandonedStaging(root, System::currentTimeMillis);
 
     resumed.commitParts("job", resumedParts);
     assertThatThrownBy(() -> abandoned.commitParts("job", List.of(abandonedPart)))
