@@ -10,4 +10,4 @@
 
 **Test.** `ExportDirectoryTest.reportsAFullDiskAsInsufficientCapacity` covers the code only.
 
-**Open.** The error is recognized by its English message. `ExportDirectoryTest.reportsAFullDiskInAnotherLanguageAsInsufficientCapacity` is expected to fail.
+The error was at first recognized [only in English](bug-localized-full-disk.md).

@@ -42,7 +42,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
 | [Slow exports outlast a job's attempts](bug-export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
-| [A full export disk in another language](bug-full-export-disk.md) | `ExportDirectoryTest.reportsAFullDiskInAnotherLanguageAsInsufficientCapacity` | A planted message |
 | [A cut-off worker after an undone restore](bug-undone-restore-workers-stay-down.md) | `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` | |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |

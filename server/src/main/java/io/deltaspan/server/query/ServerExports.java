@@ -9,6 +9,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SingleFlight;
+import io.deltaspan.common.SystemErrors;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.TokenRecord;
@@ -462,14 +463,8 @@ public final class ServerExports {
 
   static DeltaspanException describeFailure(ExportDirectory directory, IOException failure) {
     return new DeltaspanException(
-        isDiskFull(failure) ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.INTERNAL,
+        SystemErrors.isDiskFull(failure) ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.INTERNAL,
         "cannot write " + directory.getPath() + ": " + failure,
         failure);
-  }
-
-  /** The JDK has no type for ENOSPC or EDQUOT, whose message depends on the C library. */
-  private static boolean isDiskFull(IOException failure) {
-    String message = failure.toString().toLowerCase(Locale.ROOT);
-    return message.contains("no space left on device") || message.contains("quota exceeded");
   }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -225,12 +224,5 @@ class ExportDirectoryTest {
     assertThat(failure.getCode())
         .as("code of the failure")
         .isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
-  }
-
-  /** The C library translates the message into the language of the node's locale. */
-  @Test
-  @ExpectedFailure("code of the failure")
-  void reportsAFullDiskInAnotherLanguageAsInsufficientCapacity() {
-    reportsAFullDiskAsInsufficientCapacity("Aucun espace disponible sur le périphérique");
   }
 }
