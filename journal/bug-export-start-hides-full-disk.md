@@ -20,5 +20,4 @@ The next request within a minute got its failure, although space was free by the
 
 **Test.** `ServerExportCancellationTest.newRequestIgnoresFailureOfReplacementRun`.
 
-**Cost and limits.** That request may exceed its `wait_millis`. If a replacement fails after more than 10 s without getting further, the next request is taken as its poll and gets the failure:
-it is identical to one, and polls would otherwise never end.
+**Cost and limits.** That request may exceed its `wait_millis`. A [later fix](bug-export-old-limit-on-other-nodes.md) covers other nodes, and a replacement that fails after more than 10 s.

@@ -101,6 +101,30 @@ class ServerExportCancellationTest {
         .contains("\"state\":\"complete\"");
   }
 
+  /** The node does not know whether another one has received a request with {@code start}. */
+  @Test
+  void pollWithHigherLimitIgnoresFailedSizeCheckOfEarlierRun() throws Exception {
+    createExportWithLargePart();
+    String address = cluster.getClientConfig().addresses().getLast();
+    createUnreportedFailure(address, Map.of("name", name, "max_size_bytes", 1 << 20));
+    assertThat(pollExport(address, Map.of("name", name, "start", false)).toString())
+        .contains("\"state\":\"complete\"");
+  }
+
+  @Test
+  void pollReportsFailureOfEarlierRunOnlyIfItPersists() throws Exception {
+    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
+    Files.delete(manifest);
+    Files.createDirectory(manifest);
+    String address = cluster.getClientConfig().addresses().getLast();
+    Map<String, Object> poll = Map.of("name", name, "start", false);
+    createUnreportedFailure(address, poll);
+    assertThat(pollExport(address, poll, 0).toString()).contains("cannot write");
+    createUnreportedFailure(address, poll);
+    Files.delete(manifest);
+    assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
+  }
+
   @Test
   void pollsWithStartReportDiskWithoutInodes(@TempDir Path directory) throws Exception {
     TmpfsDisks.requireNamespaces();

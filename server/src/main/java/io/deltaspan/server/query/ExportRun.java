@@ -75,6 +75,12 @@ final class ExportRun {
   /** Completes when the run has finished more parts than that. */
   private final CompletableFuture<Void> progress = new CompletableFuture<>();
 
+  private final Duration progressTimeout;
+  private final long startNanos = System.nanoTime();
+
+  /** How long the run took to fail, if it did so without {@link #progress}. */
+  private volatile Duration repeatedFailureDuration = Duration.ZERO;
+
   ExportRun(
       ResultCatalog.Result result,
       ResultCatalog.Reference reference,
@@ -83,6 +89,10 @@ final class ExportRun {
       long maxSizeBytes,
       @Nullable ExportRun predecessor) {
     predecessorPartCount = predecessor == null ? -1 : predecessor.parts.size();
+    progressTimeout =
+        predecessor == null
+            ? PROGRESS_TIMEOUT
+            : PROGRESS_TIMEOUT.plus(predecessor.repeatedFailureDuration.multipliedBy(2));
     recordProgress();
     // A run outlives the pin of its job, so it must not keep the result.
     this.reference = reference;
@@ -118,22 +128,34 @@ final class ExportRun {
     return directory.findOrigin().filter(staged -> !staged.equals(origin)).isPresent();
   }
 
-  /** Synchronized, so that {@link #isRetryable} sees every failure that the listing has shown. */
+  /**
+   * Synchronized, so that {@link #hasStaleFailure} sees every failure that the listing has shown.
+   */
   synchronized void recordFailure(Throwable failure) {
     directory.markInterrupted();
+    if (!progress.isDone()) {
+      repeatedFailureDuration = Duration.ofNanos(System.nanoTime() - startNanos);
+    }
     completion.completeExceptionally(failure);
   }
 
   /**
-   * Returns whether the run has failed for lack of capacity, which may be available by now. A
-   * replacement is retryable only if it got further than its predecessor, so that polls report a
-   * failure that persists.
+   * Returns whether the run has failed for a cause that may not apply to a request with {@code
+   * requestedMaxSizeBytes} that arrives now. Only another run can tell, since the cause may have
+   * been removed, and the export resumed on any node. A failure that clients retry needs no check.
    */
-  synchronized boolean isRetryable() {
-    return progress.isDone()
-        && completion.isCompletedExceptionally()
-        && DeltaspanException.from(completion.exceptionNow()).getCode()
-            == ErrorCode.INSUFFICIENT_CAPACITY;
+  synchronized boolean hasStaleFailure(long requestedMaxSizeBytes) {
+    if (!completion.isCompletedExceptionally()) {
+      return false;
+    }
+    return sizeBytes.get() > maxSizeBytes
+        ? exceedsOtherLimit(requestedMaxSizeBytes)
+        : !ServerExports.isRetried(DeltaspanException.from(completion.exceptionNow()));
+  }
+
+  /** Returns whether the run has exceeded a limit other than {@code requestedMaxSizeBytes}. */
+  boolean exceedsOtherLimit(long requestedMaxSizeBytes) {
+    return sizeBytes.get() > maxSizeBytes && maxSizeBytes != requestedMaxSizeBytes;
   }
 
   private void recordProgress() {
@@ -144,12 +166,13 @@ final class ExportRun {
 
   /**
    * Waits until a replacement has ended or got further than its predecessor, so that the request
-   * which starts it also gets a failure that persists.
+   * which starts it also gets a failure that persists. If that failure comes after the timeout, the
+   * next replacement has a timeout above its duration, so that polls end.
    */
   void awaitProgress() {
     Futures.awaitResult(
         CompletableFuture.anyOf(progress, completion.exceptionally(_ -> null))
-            .completeOnTimeout(null, PROGRESS_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+            .completeOnTimeout(null, progressTimeout.toMillis(), TimeUnit.MILLISECONDS));
   }
 
   int countParts() {

@@ -227,7 +227,7 @@ public final class ServerExports {
     }
   }
 
-  private static boolean isRetried(DeltaspanException failure) {
+  static boolean isRetried(DeltaspanException failure) {
     return failure.getCode() == ErrorCode.UNAVAILABLE || failure.getCode() == ErrorCode.BUSY;
   }
 
@@ -255,7 +255,7 @@ public final class ServerExports {
               || earlier.isSuperseded()
               || earlier.completion.state() == Future.State.SUCCESS) {
             runs.remove(directory, earlier);
-          } else if (Boolean.TRUE.equals(request.start()) && earlier.isRetryable()) {
+          } else if (earlier.hasStaleFailure(maxSizeBytes)) {
             runs.remove(directory, earlier);
             isRetry = true;
           }
@@ -275,7 +275,7 @@ public final class ServerExports {
           run.awaitProgress();
         }
         notes = run.describeProgress().notes();
-        if (!awaitRun(directory, run, timeout)) {
+        if (!awaitRun(directory, run, maxSizeBytes, timeout)) {
           return run.describeProgress();
         }
         manifest = directory.findManifest();
@@ -319,7 +319,8 @@ public final class ServerExports {
   }
 
   /** Returns whether the export is complete. A failure is thrown once; the next request resumes. */
-  private boolean awaitRun(ExportDirectory directory, ExportRun run, Duration timeout)
+  private boolean awaitRun(
+      ExportDirectory directory, ExportRun run, long maxSizeBytes, Duration timeout)
       throws IOException {
     try {
       run.completion.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
@@ -332,7 +333,7 @@ public final class ServerExports {
       runs.remove(directory, run);
       directory.finishCancellation();
       boolean isStaged = directory.isStaged();
-      if (run.isSuperseded()) {
+      if (run.isSuperseded() || run.exceedsOtherLimit(maxSizeBytes)) {
         return false;
       }
       // The run also fails when another node completes the same export first.
