@@ -34,7 +34,12 @@ class ReplacedNodeTest {
       throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 2, 0, TIMINGS);
         RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5))) {
-      String diskId = readDiskId(cluster.getControlPlane().getClusterView().nodes().getLast());
+      String diskId =
+          readDiskId(
+              cluster.getControlPlane().getClusterView().nodes().stream()
+                  .filter(node -> node.node().address().equals(getAddress(1)))
+                  .findFirst()
+                  .orElseThrow());
       Command.RegisterNode command = createCommand(getAddress(1), diskId, "resumed");
       assertThatThrownBy(
               () ->

@@ -29,7 +29,20 @@ class SilentNodeStatusTest {
                   .run("cluster", "wait", "--timeout=8s", "--machine", follower.getMachine())
                   .exitCode())
           .isEqualTo(1);
-      HttpRequest.Builder metrics = cluster.createRequest("GET", "/v1/metrics/cluster", "");
+      follower.setPaused(false);
+      cluster.run("cluster", "wait", "--machine", follower.getMachine()).requireSuccess();
+
+      String voterAddress =
+          cluster.getStatus().nodes().stream()
+              .filter(node -> node.voter())
+              .findFirst()
+              .orElseThrow()
+              .httpAddress();
+      follower.setPaused(true);
+      // Longer than the 3 s after which the status doubts a node, and shorter than the timeout.
+      Thread.sleep(4000);
+      HttpRequest.Builder metrics =
+          TestCluster.createRequest(voterAddress, "GET", "/v1/metrics/cluster", "");
       assertThat(cluster.sendAsRoot(metrics, HttpResponse.BodyHandlers.ofString()).body())
           .contains("deltaspan_nodes{state=\"down\"} 1");
       follower.setPaused(false);
