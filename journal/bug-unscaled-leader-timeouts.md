@@ -12,3 +12,7 @@
 
 - **Tests.** `RatisLogTest.keepsALeaderWhoseSendersStallWhileTheTimeoutsAreScaled` and `replacesALeaderThatIsKilledDuringItsGracePeriod` fail without the first and third fix. The others have no test of their own. With the JVM stopped for 1.2 s every 1 to 2 s, the unchanged `keepsASilentLeaderWhileTheTimeoutsAreScaled` failed 3 of 3 runs before, and none of 12 after.
 - **Cost.** Ratis calls its senders through a reflective proxy; not measured.
+
+**A regression of the first version,** found in the logs of `SilentNodeStatusTest`: with scaled timeouts, an idle cluster changed its leader every 2 s.
+Each read renewed the response time, from which Ratis also times its heartbeats, so it sent none. Only an overdue time is renewed now, and that triggers a heartbeat:
+`RatisLogTest.sendsHeartbeatsWhileTheTimeoutsAreScaled`.

@@ -29,7 +29,7 @@ final class FollowerContact {
   }
 
   /**
-   * Returns a view of {@code appender} whose follower has just responded, until the grace period
+   * Returns a view of {@code appender} whose follower has responded in time, until the grace period
    * ends. Ratis's quorum check reads the time through it. No other thread could renew that time
    * reliably, because after a pause of the process the check may run first.
    */
@@ -41,9 +41,8 @@ final class FollowerContact {
             // A failed appender asks Ratis to remove it from a list that holds the view.
             return arguments[0] == view || arguments[0] == appender;
           }
-          if (method.getName().equals("getFollower")
-              && responseTime.elapsedTimeMs() < settings.getGracePeriod().toMillis()) {
-            follower.updateLastRpcResponseTime();
+          if (method.getName().equals("getFollower")) {
+            renewOverdueTime(appender);
           }
           try {
             return method.invoke(appender, arguments);
@@ -54,5 +53,15 @@ final class FollowerContact {
     return (LogAppender)
         Proxy.newProxyInstance(
             LogAppender.class.getClassLoader(), new Class<?>[] {LogAppender.class}, handler);
+  }
+
+  /** Ratis also times its heartbeats from the last response, so a renewal must not delay one. */
+  private void renewOverdueTime(LogAppender appender) {
+    if (follower.getLastRpcResponseTime().elapsedTimeMs() > settings.electionTimeout().toMillis()
+        && responseTime.elapsedTimeMs()
+            < settings.getGracePeriod().plus(settings.electionTimeout()).toMillis()) {
+      follower.updateLastRpcResponseTime();
+      appender.triggerHeartbeat();
+    }
   }
 }

@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,23 @@ final class RatisLogTest extends FormedClusterTest {
     cluster.killNodes(leader);
     cluster.commitCommands(3);
     cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void sendsHeartbeatsWhileTheTimeoutsAreScaled() throws InterruptedException {
+    IntStream.range(0, 5).forEach(index -> cluster.getNode(index).endpoint().setTimeoutScale(100));
+    cluster.commitCommands(1);
+    int leader = cluster.awaitLeader().index();
+    String followerAddress = cluster.getNode((leader + 1) % 5).endpoint().getAddress();
+    CountDownLatch heartbeats = new CountDownLatch(10);
+    cluster.network.setSendHook(
+        (address, _) -> {
+          if (address.equals(followerAddress) && isSenderThread()) {
+            heartbeats.countDown();
+          }
+        });
+    // They are due every 0.1 s, and the grace period is 20 s.
+    assertThat(heartbeats.await(15, TimeUnit.SECONDS)).isTrue();
   }
 
   /** As in a pause of its process, the leader's senders neither send nor probe. */
@@ -233,10 +252,14 @@ final class RatisLogTest extends FormedClusterTest {
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
+  private static boolean isSenderThread() {
+    return Thread.currentThread().getName().contains("LogAppender");
+  }
+
   private void stallSenders() {
     cluster.network.setSendHook(
         (_, _) -> {
-          if (Thread.currentThread().getName().contains("LogAppender")) {
+          if (isSenderThread()) {
             LockSupport.parkNanos(2_000_000_000L);
           }
         });
