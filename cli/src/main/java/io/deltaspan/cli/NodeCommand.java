@@ -150,7 +150,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         Objects.requireNonNullElse(
             credentialsFile, dataDirectory.resolve(ClusterBootstrap.CREDENTIALS_FILE_NAME));
     requireUsage(
-        Files.exists(credentials),
+        !Files.notExists(credentials),
         credentials
             + " does not exist: copy it from the node on which 'deltaspan cluster init' ran, or pass --credentials");
     ClusterBootstrap.checkFaultTolerance(faultTolerance);

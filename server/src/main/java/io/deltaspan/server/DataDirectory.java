@@ -102,7 +102,7 @@ public final class DataDirectory implements AutoCloseable {
     for (String name : List.of(ControlNode.IDENTITY_FILE, ControlNode.LOG_DIRECTORY, "blobs")) {
       Path entry = path.resolve(name);
       try {
-        if (Files.exists(entry)) {
+        if (!Files.notExists(entry)) {
           DurableFiles.syncFileSystem(entry);
         }
       } catch (IOException failure) {

@@ -6,10 +6,10 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
+import io.deltaspan.common.FileStatus;
 import io.deltaspan.server.NodeServer;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -31,11 +31,11 @@ public final class ClusterBootstrap {
 
   /** Writes new credentials and formats {@code firstNodeDirectory}; exactly once per cluster. */
   public static void formatCluster(Path credentialsFile, Path firstNodeDirectory) {
-    if (Files.exists(credentialsFile)) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT, credentialsFile + " exists: the cluster is already initialized");
-    }
     try {
+      if (FileStatus.isPresent(credentialsFile)) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT, credentialsFile + " exists: the cluster is already initialized");
+      }
       DurableFiles.createDirectories(firstNodeDirectory);
       FileModes.restrictPath(firstNodeDirectory);
       NodeServer.formatCluster(firstNodeDirectory);

@@ -2,6 +2,7 @@ package io.deltaspan.control.agent;
 
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileScrubber;
+import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.consensus.Seeds;
@@ -171,7 +172,10 @@ public final class NodeIdentity extends FileScrubber {
   private static Optional<Content> readContent(Path file) {
     String text;
     try {
-      text = Files.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8) : "";
+      text =
+          FileStatus.isPresent(file)
+              ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+              : "";
     } catch (IOException failure) {
       throw new UncheckedIOException("cannot read " + file, failure);
     }

@@ -6,7 +6,6 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
-import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,10 +15,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -205,19 +206,29 @@ public final class UploadStore {
     List<StoredChunk> chunks = new ArrayList<>();
     try {
       for (Path path : listFiles(directory)) {
-        File file = path.toFile();
-        long fileBytes = file.length();
-        long modifiedMillis = file.lastModified();
-        if (isChunk(path) && file.exists()) {
-          long blockCount = Math.ceilDiv(fileBytes, BLOCK_BYTES + Integer.BYTES);
-          int sizeBytes = (int) (fileBytes - Integer.BYTES * blockCount);
-          chunks.add(new StoredChunk(file.getName(), sizeBytes, modifiedMillis < expiredMillis));
+        if (isChunk(path)) {
+          describeChunk(path, expiredMillis).ifPresent(chunks::add);
         }
       }
     } catch (IOException | UncheckedIOException e) {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot list " + directory + ": " + e, e);
     }
     return chunks;
+  }
+
+  /** Returns nothing if the file was deleted meanwhile or is unreadable. */
+  private static Optional<StoredChunk> describeChunk(Path file, long expiredMillis) {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      long blockCount = Math.ceilDiv(attributes.size(), BLOCK_BYTES + Integer.BYTES);
+      return Optional.of(
+          new StoredChunk(
+              String.valueOf(file.getFileName()),
+              (int) (attributes.size() - Integer.BYTES * blockCount),
+              attributes.lastModifiedTime().toMillis() < expiredMillis));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   /** Creates the directory again if another program has deleted it. */

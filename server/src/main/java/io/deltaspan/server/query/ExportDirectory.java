@@ -5,6 +5,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
+import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PageCache;
 import java.io.File;
@@ -19,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -137,11 +139,12 @@ record ExportDirectory(Path root, String name, String fingerprint) {
 
   /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */
   Optional<Manifest> findManifest() throws IOException {
-    if (!Files.exists(getPath(), LinkOption.NOFOLLOW_LINKS)) {
+    if (!FileStatus.isPresent(getPath(), LinkOption.NOFOLLOW_LINKS)) {
       return Optional.empty();
     }
     Path file = getPath().resolve(MANIFEST_NAME);
-    if (Files.isDirectory(getPath(), LinkOption.NOFOLLOW_LINKS) && Files.isRegularFile(file)) {
+    if (FileStatus.isDirectory(getPath(), LinkOption.NOFOLLOW_LINKS)
+        && FileStatus.isRegularFile(file)) {
       Manifest manifest = Json.decode(Files.readAllBytes(file), Manifest.class);
       if (fingerprint.equals(manifest.fingerprint()) && hasParts(getPath(), manifest.parts())) {
         deleteWorkingFiles();
@@ -153,8 +156,8 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   /** Returns false before the export starts, and after it was committed or cancelled. */
-  boolean isStaged() {
-    return Files.isDirectory(getStagingPath());
+  boolean isStaged() throws IOException {
+    return FileStatus.isDirectory(getStagingPath());
   }
 
   /**
@@ -210,7 +213,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   /** Deletes the directories that attempts of {@code requestId} have prepared but not renamed. */
   static void revokeStarts(Path root, String requestId) throws IOException {
     String prefix = "." + deriveStartName(requestId) + ".";
-    for (Path file : Files.isDirectory(root) ? listFiles(root) : List.<Path>of()) {
+    for (Path file : FileStatus.isDirectory(root) ? listFiles(root) : List.<Path>of()) {
       if (file.toFile().getName().startsWith(prefix)) {
         deleteStaging(root, file);
       }
@@ -239,7 +242,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   private static List<ExportDirectory> listExports(Path root, String suffix) throws IOException {
-    return (Files.isDirectory(root) ? listFiles(root) : List.<Path>of())
+    return (FileStatus.isDirectory(root) ? listFiles(root) : List.<Path>of())
         .stream()
             .map(file -> file.toFile().getName())
             .sorted()
@@ -280,7 +283,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     } catch (NoSuchFileException _) {
       return false;
     }
-    if (!deleteStaging(root, getStagingPath()) && Files.exists(getPath())) {
+    if (!deleteStaging(root, getStagingPath()) && FileStatus.isPresent(getPath())) {
       Files.deleteIfExists(getCancellationPath());
       return false;
     }
@@ -371,7 +374,8 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   private static boolean hasExpired(Path staging, long nowMillis) {
-    return staging.toFile().lastModified() < nowMillis - STAGING_RETENTION.toMillis();
+    long modifiedMillis = staging.toFile().lastModified(); // 0 after an I/O error.
+    return modifiedMillis != 0 && modifiedMillis < nowMillis - STAGING_RETENTION.toMillis();
   }
 
   /**
@@ -402,7 +406,7 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
   }
 
-  void requireStaged() {
+  void requireStaged() throws IOException {
     if (!isStaged()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
@@ -507,8 +511,15 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   }
 
   /** No part is empty, and the length of a missing file is 0. */
-  private static boolean hasParts(Path directory, List<Part> parts) {
-    return parts.stream()
-        .allMatch(part -> directory.resolve(part.name()).toFile().length() == part.sizeBytes());
+  private static boolean hasParts(Path directory, List<Part> parts) throws IOException {
+    for (Part part : parts) {
+      if (FileStatus.findAttributes(directory.resolve(part.name()))
+              .map(BasicFileAttributes::size)
+              .orElse(0L)
+          != part.sizeBytes()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

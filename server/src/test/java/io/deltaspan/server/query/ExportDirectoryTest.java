@@ -225,4 +225,12 @@ class ExportDirectoryTest {
         .as("code of the failure")
         .isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
   }
+
+  @Test
+  void failedLookupDoesNotExpireAFile() throws IOException {
+    Path marker = root.resolve(".name." + new UUID(1, 2) + ".cancelled");
+    Files.createSymbolicLink(marker, marker); // Java reports ELOOP like EIO.
+    ExportDirectory.deleteAbandonedStaging(root, System::currentTimeMillis);
+    assertThat(ExportDirectory.listCancelled(root)).hasSize(1);
+  }
 }

@@ -10,7 +10,9 @@ import io.deltaspan.common.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -65,17 +67,37 @@ public record ClusterCredentials(
   }
 
   public static ClusterCredentials read(Path file) {
+    byte[] bytes = readBytes(file);
     try {
-      JsonNode content = Json.MAPPER.readTree(Files.readAllBytes(file));
+      JsonNode content = Json.MAPPER.readTree(bytes);
       FormatVersion.check(file.toString(), content.path(VERSION_FIELD).asInt(), FORMAT_VERSION);
       return Json.MAPPER.treeToValue(content, ClusterCredentials.class);
     } catch (IOException | DeltaspanException failure) {
-      // Parser messages quote the content, so only the type of the failure is reported.
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "cannot read %s as cluster credentials of format version %d (%s); copy it again from another node"
-              .formatted(file, FORMAT_VERSION, failure.getClass().getSimpleName()));
+      throw describeInvalidFile(file, failure);
     }
+  }
+
+  /** An I/O error is {@code UNAVAILABLE}, so that a service manager starts the node again. */
+  private static byte[] readBytes(Path file) {
+    try {
+      return Files.readAllBytes(file);
+    } catch (IOException failure) {
+      if (failure instanceof NoSuchFileException
+          || failure instanceof AccessDeniedException
+          || Files.isDirectory(file)) {
+        throw describeInvalidFile(file, failure);
+      }
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "cannot read " + file + ": " + failure, failure);
+    }
+  }
+
+  /** Parser messages quote the content, so only the type of the failure is reported. */
+  private static DeltaspanException describeInvalidFile(Path file, Exception failure) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        "cannot read %s as cluster credentials of format version %d (%s); copy it again from another node"
+            .formatted(file, FORMAT_VERSION, failure.getClass().getSimpleName()));
   }
 
   /** Replaces {@code file} atomically and durably, with mode 0600. */

@@ -3,6 +3,7 @@ package io.deltaspan.transport.tls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,5 +39,18 @@ class ClusterCredentialsTest {
     assertThatThrownBy(() -> ClusterCredentials.read(file))
         .hasMessageContaining(file.toString())
         .hasMessageNotContaining("secret");
+  }
+
+  @Test
+  void readErrorIsUnavailableAndMissingFileIsInvalid() throws IOException {
+    Path file = directory.resolve("credentials.json");
+    for (Path invalid : List.of(file, directory)) {
+      assertThatThrownBy(() -> ClusterCredentials.read(invalid))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+    }
+    Files.createSymbolicLink(file, file); // Java reports ELOOP like EIO.
+    assertThatThrownBy(() -> ClusterCredentials.read(file))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining(file.toString());
   }
 }
