@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ record CachedLog(
     LogPosition committed,
     List<LogEntryProto> entries,
     long flushIndex) {
-  /** Applies the remaining entries to {@code state}, and stores it as the log in {@code target}. */
-  void writeLog(MemberDirectory target, ReplicatedState state) throws IOException {
+  /** Applies the remaining entries to {@code state}, and returns its position. Call it once. */
+  StateAdapter.Progress applyEntries(ReplicatedState state) throws IOException {
     if (applied == null) {
       throw new IOException("the state in memory is incomplete");
     }
@@ -42,7 +43,20 @@ record CachedLog(
     if (last.index() < flushIndex) {
       throw new IOException("entry " + (last.index() + 1) + " is not in memory");
     }
+    return new StateAdapter.Progress(last, configuration);
+  }
+
+  /** Stores {@code state}, which is at {@code last}, as a new log, and returns its path. */
+  Path writeLog(StateAdapter.Progress last, ReplicatedState state) throws IOException {
+    MemberDirectory target =
+        new MemberDirectory(
+            getRestoredPath(directory.path()), directory.member(), directory.lineage(), committed);
     target.createDirectory();
-    target.writeSnapshot(last, configuration, state);
+    target.writeSnapshot(last.position(), last.configuration(), state);
+    return target.path();
+  }
+
+  static Path getRestoredPath(Path original) {
+    return Path.of(original + "-restored");
   }
 }

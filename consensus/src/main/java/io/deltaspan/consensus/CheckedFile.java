@@ -2,6 +2,7 @@ package io.deltaspan.consensus;
 
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import java.io.BufferedInputStream;
@@ -9,12 +10,15 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.FileInputStream;
+import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
@@ -23,10 +27,17 @@ import java.util.zip.CheckedOutputStream;
 
 /**
  * An atomically written file: a CRC-32C of the rest, a version byte, a JSON header and a body of
- * any size, which is streamed. Corruption is an {@link IOException}; an unknown version is a {@code
- * DeltaspanException}.
+ * any size, which is streamed. Corruption is a {@link DamagedException}; an unknown version is a
+ * {@code DeltaspanException}.
  */
 final class CheckedFile {
+  /** The file was read without an I/O error, and is invalid. */
+  static final class DamagedException extends IOException {
+    DamagedException(String message) {
+      super(message);
+    }
+  }
+
   /** Reads a file's body. */
   interface BodyReader {
     void readBody(InputStream body) throws IOException;
@@ -104,10 +115,10 @@ final class CheckedFile {
 
   /** Verifies the whole file, then passes its body to {@code reader}, and returns its header. */
   static <H> H readFile(Path file, Class<H> headerType, BodyReader reader) throws IOException {
-    try (RandomAccessFile source = new RandomAccessFile(file.toFile(), "r")) {
+    try (RandomAccessFile source = openFile(file)) {
       if (source.length() <= Integer.BYTES
           || Integer.reverseBytes(source.readInt()) != computeChecksum(source)) {
-        throw new IOException("checksum mismatch in " + file);
+        throw new DamagedException("checksum mismatch in " + file);
       }
       source.seek(Integer.BYTES);
       InputStream input =
@@ -122,6 +133,22 @@ final class CheckedFile {
       }
       reader.readBody(input);
       return header;
+    }
+  }
+
+  /** Returns whether a file is missing or invalid. After any other failure, it may be intact. */
+  static boolean provesDamage(IOException failure) {
+    return failure instanceof DamagedException
+        || failure instanceof NoSuchFileException
+        || failure instanceof NotDirectoryException;
+  }
+
+  private static RandomAccessFile openFile(Path file) throws IOException {
+    try {
+      return new RandomAccessFile(file.toFile(), "r");
+    } catch (FileNotFoundException failure) {
+      // RandomAccessFile reports every error with this class.
+      throw FileStatus.isRegularFile(file) ? failure : new NoSuchFileException(file.toString());
     }
   }
 

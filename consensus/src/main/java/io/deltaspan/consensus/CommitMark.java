@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -82,7 +83,7 @@ final class CommitMark {
     writtenIndex = index;
   }
 
-  long readIndex() {
+  long readIndex() throws IOException {
     return readValue(0);
   }
 
@@ -115,14 +116,14 @@ final class CommitMark {
         Files.readAttributes(file.resolveSibling("."), BasicFileAttributes.class));
   }
 
-  private long readValue(int offset) {
+  private long readValue(int offset) throws IOException {
     try {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
       return content.limit() >= offset + VALUE_BYTES
               && content.getLong(offset) == ~content.getLong(offset + Long.BYTES)
           ? content.getLong(offset)
           : 0;
-    } catch (IOException _) {
+    } catch (NoSuchFileException _) {
       return 0;
     }
   }

@@ -88,6 +88,7 @@ public final class LeaderVerifier {
   private static boolean mayHaveLaterLog(long term, Collection<VoterReport> reports) {
     List<String> earlierAddresses =
         reports.stream()
+            .filter(report -> !report.logUnreadable())
             .filter(
                 report ->
                     RecoveryRules.streamAllLogs(List.of(report))

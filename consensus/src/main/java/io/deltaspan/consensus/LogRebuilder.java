@@ -206,6 +206,9 @@ final class LogRebuilder {
                   ? describeUnwritableNodes(reports)
                   : ""));
     }
+    if (reports.stream().noneMatch(VoterReport::hasLog)) {
+      checkReadable(reportsBeforeSeal);
+    }
     LogSummary best = findBestLog(reports);
     List<LogSummary> logs = RecoveryRules.streamAllLogs(reports).toList();
     List<VoterReport> holders = reports.stream().filter(VoterReport::hasLog).toList();
@@ -222,9 +225,12 @@ final class LogRebuilder {
             .findFirst()
             .orElseThrow();
     checkSingleHistory(best, source, holders);
+    List<VoterReport> readable =
+        reports.stream().filter(report -> !report.logUnreadable()).toList();
     boolean complete =
         (!isSoleVoterRefused || isConfirmedByWitnesses(best, reportsBeforeSeal))
-            && includesEveryCommit(logs, best.configuration())
+            && includesEveryCommit(
+                RecoveryRules.streamAllLogs(readable).toList(), best.configuration())
             && RecoveryRules.listLogsWithLaterCommits(
                     best, RecoveryRules.streamAllLogs(reportsBeforeSeal))
                 .isEmpty()
@@ -232,8 +238,23 @@ final class LogRebuilder {
             && RecoveryRules.listReportsWithLaterLeader(best, reportsBeforeSeal).isEmpty()
             && !mayLackRebuild(best, reportsBeforeSeal)
             && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
+    if (!complete) {
+      checkReadable(reportsBeforeSeal);
+      checkReadable(reports);
+    }
     return new Rebuild(
         source.address(), listAddresses(holders), complete, best.last().generation());
+  }
+
+  /** Logs that become readable after a rebuild without them could form a second cluster. */
+  private static void checkReadable(List<VoterReport> reports) {
+    List<String> addresses = RecoveryRules.listUnreadableNodes(reports);
+    if (!addresses.isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          addresses
+              + " cannot read their logs: repair their disks, or stop them to rebuild without their logs");
+    }
   }
 
   /**

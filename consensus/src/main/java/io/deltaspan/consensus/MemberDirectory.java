@@ -3,6 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.PageCache;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -39,13 +40,16 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
    * if that is unknown, as for the logs of earlier releases. An incremental restore keeps the
    * identity, which never changes, but replaces the sync mark.
    */
-  boolean isCopy() {
+  boolean isCopy() throws IOException {
     try {
       return CheckedFile.readFile(path.resolve(CREATION_TIME_FILE), Long.class)
               != readCreationMillis()
           || CommitMark.createSyncMark(this).isReplaced();
-    } catch (IOException _) {
-      return false;
+    } catch (IOException failure) {
+      if (CheckedFile.provesDamage(failure)) {
+        return false;
+      }
+      throw failure;
     }
   }
 
@@ -83,6 +87,8 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
       return files.sorted().toList();
     } catch (NoSuchFileException _) {
       return List.of();
+    } catch (UncheckedIOException failure) {
+      throw new IOException("cannot list " + directory, failure);
     }
   }
 

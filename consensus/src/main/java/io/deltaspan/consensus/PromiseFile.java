@@ -5,28 +5,43 @@ import io.deltaspan.common.FileScrubber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A durably promised generation. A missing or unreadable file counts as 0. */
+/** A durably promised generation. A missing or damaged file counts as 0. */
 final class PromiseFile extends FileScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(PromiseFile.class);
 
   private final Path directory;
   private final Path file;
   private long generation;
+  private boolean known;
 
   PromiseFile(Path directory, String name) {
     super(directory.resolve(name));
     this.directory = directory;
     file = directory.resolve(name);
-    if (Files.exists(file)) {
+  }
+
+  /** Reads the generation unless it is known; {@code listedFiles} is the directory's content. */
+  void loadGeneration(List<Path> listedFiles) throws IOException {
+    if (!known && listedFiles.contains(file)) {
       try {
         generation = CheckedFile.readFile(file, Long.class);
       } catch (IOException failure) {
-        LOG.warn("ignoring an unreadable promise: {}", failure.toString());
+        if (!CheckedFile.provesDamage(failure)) {
+          throw new IOException("cannot read " + file + ": " + failure, failure);
+        }
+        LOG.warn("ignoring a damaged promise: {}", failure.toString());
       }
     }
+    known = true;
+  }
+
+  /** Returns false while the file may hold a higher generation than {@link #getGeneration}. */
+  boolean isKnown() {
+    return known;
   }
 
   long getGeneration() {
@@ -37,6 +52,7 @@ final class PromiseFile extends FileScrubber {
     DurableFiles.createDirectories(directory);
     CheckedFile.writeFile(file, newGeneration);
     generation = newGeneration;
+    known = true;
   }
 
   void deleteFile() throws IOException {
@@ -44,6 +60,7 @@ final class PromiseFile extends FileScrubber {
       DurableFiles.syncDirectory(directory);
     }
     generation = 0;
+    known = true;
   }
 
   @Override

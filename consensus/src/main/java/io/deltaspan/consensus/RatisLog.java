@@ -228,7 +228,7 @@ public final class RatisLog implements ReplicatedLog {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
       host = new VoterHost(store, endpoint, state, events, settings, seeds, stalls);
       loadedHost.complete(host);
-    } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+    } catch (RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
       refusalReason = failure.toString();
       loadedHost.completeExceptionally(failure);

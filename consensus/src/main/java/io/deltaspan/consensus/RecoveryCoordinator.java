@@ -128,7 +128,11 @@ final class RecoveryCoordinator {
       host.cancelBootstrap();
       return;
     }
-    Optional<String> refusal = client.checkSoleVoter(local, responses);
+    List<String> unreadable = RecoveryRules.listUnreadableNodes(responses.values());
+    Optional<String> refusal =
+        unreadable.isEmpty()
+            ? client.checkSoleVoter(local, responses)
+            : Optional.of(unreadable + " cannot read their logs, and may belong to a cluster");
     resetDelay(refusal.orElse(""));
     if (refusal.isEmpty()) {
       host.bootstrapCluster();

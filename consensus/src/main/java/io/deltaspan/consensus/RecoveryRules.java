@@ -110,6 +110,7 @@ final class RecoveryRules {
         unsealed.stream()
             .filter(report -> voters.contains(report.address()))
             .filter(report -> report.server() == null && !report.replaying())
+            .filter(report -> !report.logUnreadable())
             .filter(
                 report ->
                     report.logs().stream()
@@ -119,14 +120,16 @@ final class RecoveryRules {
                                     || log.committed().isAfter(best.last())))
             .count();
     boolean reliesOnCopies = 2 * originalHolders.size() <= voters.size();
-    if (responses.size() + witnessCount < voters.size() && reliesOnCopies) {
+    int readableCount = responses.size() - listUnreadableNodes(responses).size();
+    if (readableCount + witnessCount < voters.size() && reliesOnCopies) {
       return new Refuse(
           ("the logs of %s are copies and may lack commits, so recovery needs all of the voters %s,"
-                  + " or the original logs of %d")
-              .formatted(
-                  holders.stream().filter(holder -> !originalHolders.contains(holder)).toList(),
-                  voters,
-                  voters.size() / 2 + 1));
+                      + " or the original logs of %d")
+                  .formatted(
+                      holders.stream().filter(holder -> !originalHolders.contains(holder)).toList(),
+                      voters,
+                      voters.size() / 2 + 1)
+              + describeDamage(reports));
     }
     List<String> superseded = listNodesWithLaterRebuild(best, responses);
     if (!superseded.isEmpty() && holders.size() < voters.size()) {
@@ -177,7 +180,11 @@ final class RecoveryRules {
    */
   static Decision checkLaterLeaders(Decision decision, Collection<VoterReport> reports) {
     if (decision instanceof Recover recovery) {
-      List<String> addresses = reports.stream().map(VoterReport::address).toList();
+      List<String> addresses =
+          reports.stream()
+              .filter(report -> !report.logUnreadable())
+              .map(VoterReport::address)
+              .toList();
       for (VoterReport report : listReportsWithLaterLeader(recovery.source(), reports)) {
         if (!report.hasVoterMajorityIn(addresses)) {
           return new Refuse(
@@ -248,7 +255,13 @@ final class RecoveryRules {
             .filter(report -> report.movedLogs().stream().anyMatch(LogSummary::damaged))
             .map(VoterReport::address)
             .toList();
-    return addresses.isEmpty() ? "" : "; the logs of " + addresses + " are damaged";
+    List<String> unreadable = listUnreadableNodes(reports);
+    return (addresses.isEmpty() ? "" : "; the logs of " + addresses + " are damaged")
+        + (unreadable.isEmpty() ? "" : "; " + unreadable + " cannot read their logs, and retry");
+  }
+
+  static List<String> listUnreadableNodes(Collection<VoterReport> reports) {
+    return reports.stream().filter(VoterReport::logUnreadable).map(VoterReport::address).toList();
   }
 
   /**
@@ -273,14 +286,18 @@ final class RecoveryRules {
         findBestLog(local.logs().stream()).filter(log -> log.lineage().hasRebuildAfter(0));
     boolean isRebuilt = rebuiltLog.filter(log -> !log.copied()).isPresent();
     // If most of those voters respond, their logs decide.
+    List<String> readable =
+        responses.entrySet().stream()
+            .filter(response -> !response.getValue().logUnreadable())
+            .map(Map.Entry::getKey)
+            .toList();
     Optional<String> objection =
         responses.values().stream()
             .filter(report -> !report.address().equals(local.address()))
             .filter(report -> !report.listKnownVoters().isEmpty())
             // Voters that include this node predate its rebuild, or its log would have them too.
             .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
-            .filter(
-                report -> local.logs().isEmpty() || !report.hasVoterMajorityIn(responses.keySet()))
+            .filter(report -> local.logs().isEmpty() || !report.hasVoterMajorityIn(readable))
             .findFirst()
             .map(
                 report ->
@@ -418,6 +435,7 @@ final class RecoveryRules {
       List<VoterReport> reports, Configuration configuration, Predicate<LogSummary> logFilter) {
     List<Member> members = configuration.streamAllMembers().toList();
     return reports.stream()
+        .filter(report -> !report.logUnreadable())
         .filter(
             report ->
                 report.logs().stream()

@@ -133,7 +133,7 @@ final class StoredLog {
     }
   }
 
-  private LogSummary summarize() {
+  private LogSummary summarize() throws IOException {
     long commitTerm = Objects.requireNonNull(termsByFirstIndex.floorEntry(commitIndex)).getValue();
     // A generation's first snapshot is only a proposal until a later entry commits.
     LogPosition committed =

@@ -79,12 +79,13 @@ final class VoterHost {
     return Optional.ofNullable(member);
   }
 
-  /** Blocks while this node has no server, no log and no bootstrap marker. */
+  /** Blocks while this node has no server, no log, no unreadable file and no bootstrap marker. */
   synchronized void awaitVoterRole() throws InterruptedException {
     while (!closed
         && member == null
         && store.getStoppedLogs().isEmpty()
         && store.getMovedLogs().isEmpty()
+        && !store.needsRetry()
         && !store.isBootstrapPending()) {
       wait();
     }
@@ -111,7 +112,8 @@ final class VoterHost {
           seeds.knownVoters().get(),
           sealFailed,
           store.getRebuildGeneration(),
-          seeds.knownLeader().get().orElse(null));
+          seeds.knownLeader().get().orElse(null),
+          store.isLatestLogUnreadable());
     }
   }
 
@@ -182,6 +184,7 @@ final class VoterHost {
   }
 
   Member handleJoin(JoinRequest request) throws IOException {
+    retryFailures();
     // This may survey other nodes, so it must not hold the lock that their surveys need.
     verifier.verifyJoin(request, createReport());
     return joinLeader(request);
@@ -277,6 +280,7 @@ final class VoterHost {
             + StoredLog.findSnapshot(directory)
                 .map(snapshot -> snapshot.file().toFile().length())
                 .orElse(0L);
+    store.cancelRestore();
     // After this time the other voters assume that the disk hangs, and recover without this node.
     replayDeadlineNanos = System.nanoTime() + settings.getCallTimeout(byteCount).toNanos();
     return directory;
@@ -292,6 +296,7 @@ final class VoterHost {
                   store.getStoppedLogs().entrySet(),
                   Comparator.comparing(stopped -> stopped.getValue().last()))
               .getKey();
+      store.cancelRestore();
       try {
         var _ = StoredLog.readLog(directory, state);
       } catch (IOException failure) {
@@ -306,7 +311,9 @@ final class VoterHost {
   synchronized void releaseIfRemoved(ServerStatus remote) throws IOException {
     VoterReport local = createReport();
     boolean isLeaderless =
-        local.server() == null ? !local.logs().isEmpty() : !local.server().leaderActive();
+        local.server() == null
+            ? !local.logs().isEmpty() && !local.logUnreadable()
+            : !local.server().leaderActive();
     if (replayDeadlineNanos != null) {
       return;
     }
@@ -343,6 +350,16 @@ final class VoterHost {
     }
     if (!closed) {
       store.scrubPromise();
+    }
+    retryFailures();
+  }
+
+  /** A member that has a leader needs no earlier log. */
+  private synchronized void retryFailures() {
+    if (!closed
+        && store.needsRetry()
+        && findMember().filter(running -> running.getStatus().leaderActive()).isEmpty()) {
+      store.retryFailures();
     }
   }
 
@@ -406,6 +423,7 @@ final class VoterHost {
     try {
       discardInstallation();
       store.clearBootstrap();
+      store.cancelRestore();
       RaftMember started =
           new RaftMember(directory, initialMembers, endpoint, state, listener, settings, stalls);
       member = started;
@@ -441,7 +459,8 @@ final class VoterHost {
     if (conflict.isPresent()) {
       throw new DeltaspanException(ErrorCode.DATA_LOST, conflict.get());
     }
-    if (logs.stream().anyMatch(log -> log.last().generation() > lineage.computeGeneration())) {
+    if (logs.stream().anyMatch(log -> log.last().generation() > lineage.computeGeneration())
+        || store.hasUnreadableLogAfter(lineage.computeGeneration())) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "generation " + lineage.computeGeneration() + " is obsolete");
     }

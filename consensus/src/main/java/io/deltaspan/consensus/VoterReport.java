@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebuildGeneration the latest rebuild that sealed the node since it last set its logs
  *     aside, or 0
  * @param knownLeader the leader that named {@code knownVoters}
+ * @param logUnreadable whether an I/O error hides a log that may be later than {@code logs}
  */
 record VoterReport(
     String address,
@@ -33,7 +34,8 @@ record VoterReport(
     @Nullable List<String> knownVoters,
     boolean sealFailed,
     long rebuildGeneration,
-    Seeds.@Nullable KnownLeader knownLeader) {
+    Seeds.@Nullable KnownLeader knownLeader,
+    boolean logUnreadable) {
   boolean hasLog() {
     return !logs.isEmpty() || !movedLogs.isEmpty();
   }

@@ -1,21 +1,34 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.DurableFiles;
+import io.deltaspan.common.FileStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** A node's consensus directory: its promises, the bootstrap marker and its member directories. */
+/**
+ * A node's consensus directory: its promises, the bootstrap marker and its member directories. An
+ * I/O error proves nothing about a file, which stays unknown until {@link #retryFailures} reads it.
+ */
 final class VoterStore {
+  /** A log whose only complete copy may be {@code state}, which is at {@code last}. */
+  private record PendingRestore(
+      CachedLog cached, StateAdapter.Progress last, ReplicatedState state) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(VoterStore.class);
   private static final String BOOTSTRAP_FILE = "bootstrap";
   private static final String PROMISE_FILE = "promise";
@@ -23,6 +36,10 @@ final class VoterStore {
   private static final String MEMBER_PREFIX = "member-";
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
   private static final String RETAINED_PREFIX = "retained-";
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
+
+  /** A retry blocks surveys, so the next one waits this many times as long as it took. */
+  private static final int RETRY_DELAY_FACTOR = 10;
 
   private final Path root;
   private final String address;
@@ -30,35 +47,117 @@ final class VoterStore {
   private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
   private final PromiseFile promise;
   private final PromiseFile rebuildPromise;
+  private final Set<Path> unreadablePaths = new HashSet<>();
+
+  /**
+   * The logs that were unreadable when a later member was created, so they may conflict with it.
+   */
+  private final Set<Path> uncheckedPaths = new HashSet<>();
+
   private @Nullable MemberDirectory latestMember;
+  private @Nullable PendingRestore pendingRestore;
+  private boolean listed;
+  private boolean hasBootstrapMarker;
+  private long nextRetryNanos = System.nanoTime();
+
+  /** Retries log their failures at a lower level. */
+  private Level failureLevel = Level.WARN;
 
   /** Reads every log under {@code root}. A corrupt log counts as missing. */
-  VoterStore(Path root, String address) throws IOException {
+  VoterStore(Path root, String address) {
     this.root = root;
     this.address = address;
     promise = new PromiseFile(root, PROMISE_FILE);
     rebuildPromise = new PromiseFile(root, REBUILD_PROMISE_FILE);
-    for (Path path : listMemberPaths(root)) {
-      loadLog(path);
+    loadRoot();
+  }
+
+  /** Reads the unknown promises, and the logs after the first successful listing. */
+  private void loadRoot() {
+    try {
+      List<Path> files = MemberDirectory.listFiles(root);
+      if (!listed) {
+        hasBootstrapMarker = files.contains(root.resolve(BOOTSTRAP_FILE));
+        files.stream().filter(VoterStore::isMemberPath).forEach(this::loadLog);
+        listed = true;
+      }
+      try {
+        promise.loadGeneration(files);
+      } finally {
+        rebuildPromise.loadGeneration(files);
+      }
+    } catch (IOException failure) {
+      LOG.atLevel(failureLevel).log("the read of {} will be retried: {}", root, failure.toString());
     }
+  }
+
+  boolean needsRetry() {
+    return !arePromisesKnown() || !unreadablePaths.isEmpty() || pendingRestore != null;
+  }
+
+  private boolean arePromisesKnown() {
+    return promise.isKnown() && rebuildPromise.isKnown();
+  }
+
+  /** Repeats the reads, and the restore from memory, that failed with an I/O error. */
+  void retryFailures() {
+    long startNanos = System.nanoTime();
+    if (!needsRetry() || startNanos - nextRetryNanos < 0) {
+      return;
+    }
+    failureLevel = Level.DEBUG;
+    try {
+      List.copyOf(unreadablePaths).forEach(this::loadLog);
+      restoreLog();
+      if (!arePromisesKnown()) {
+        loadRoot();
+      }
+    } finally {
+      failureLevel = Level.WARN;
+      long endNanos = System.nanoTime();
+      nextRetryNanos =
+          endNanos
+              + Math.min(RETRY_DELAY_FACTOR * (endNanos - startNanos), MAX_RETRY_DELAY.toNanos());
+    }
+  }
+
+  /** Returns whether an I/O error hides a log that may be later than all stopped logs. */
+  boolean isLatestLogUnreadable() {
+    return !listed
+        || pendingRestore != null
+        || !unreadablePaths.stream().allMatch(this::isSuperseded);
+  }
+
+  boolean hasUnreadableLogAfter(long generation) {
+    return unreadablePaths.stream().anyMatch(path -> parseGeneration(path).orElse(0L) > generation);
+  }
+
+  private boolean isSuperseded(Path path) {
+    long generation = parseGeneration(path).orElse(Long.MAX_VALUE);
+    return stoppedLogs.keySet().stream()
+        .anyMatch(
+            directory ->
+                directory.lineage().computeGeneration() > generation
+                    || directory.path().equals(CachedLog.getRestoredPath(path)));
   }
 
   /** Writes the bootstrap marker, unless {@code root} has ever held a member. */
   static void markBootstrap(Path root) throws IOException {
-    if (listMemberPaths(root).isEmpty() && !Files.exists(root.resolve(PROMISE_FILE))) {
+    if (listMemberPaths(root).isEmpty() && !FileStatus.isPresent(root.resolve(PROMISE_FILE))) {
       DurableFiles.createDirectories(root);
       DurableFiles.writeFile(root.resolve(BOOTSTRAP_FILE));
     }
   }
 
   boolean isBootstrapPending() {
-    return stoppedLogs.isEmpty() && Files.exists(root.resolve(BOOTSTRAP_FILE));
+    return hasBootstrapMarker && stoppedLogs.isEmpty() && !needsRetry();
   }
 
   void clearBootstrap() throws IOException {
     if (Files.deleteIfExists(root.resolve(BOOTSTRAP_FILE))) {
       DurableFiles.syncDirectory(root);
     }
+    hasBootstrapMarker = false;
   }
 
   long getPromisedGeneration() {
@@ -66,17 +165,29 @@ final class VoterStore {
   }
 
   void promiseGeneration(long generation) throws IOException {
+    checkPromiseKnown();
     if (generation > promise.getGeneration()) {
       promise.writeGeneration(generation);
     }
   }
 
   void rewritePromise() throws IOException {
+    checkPromiseKnown();
     promise.writeGeneration(promise.getGeneration());
   }
 
+  private void checkPromiseKnown() throws IOException {
+    if (!promise.isKnown()) {
+      throw new IOException("cannot read " + root.resolve(PROMISE_FILE));
+    }
+  }
+
+  /** Returns an upper bound if the file exists but is unreadable. */
   long getRebuildGeneration() {
-    return rebuildPromise.getGeneration();
+    if (rebuildPromise.isKnown() || !listed) {
+      return rebuildPromise.getGeneration();
+    }
+    return promise.isKnown() ? promise.getGeneration() : Long.MAX_VALUE;
   }
 
   /** Records, until {@link #removeMembers}, that a rebuild may have superseded the logs. */
@@ -119,7 +230,14 @@ final class VoterStore {
 
   MemberDirectory createMember(Member member, Lineage lineage) throws IOException {
     deleteUnusedMember();
-    promiseGeneration(lineage.computeGeneration());
+    if (!listed) {
+      throw new IOException("cannot list " + root);
+    }
+    // A leader may add a node whose promise is unreadable, since that node accepts no seal.
+    if (promise.isKnown()) {
+      promiseGeneration(lineage.computeGeneration());
+    }
+    uncheckedPaths.addAll(unreadablePaths);
     Path path = root.resolve(MEMBER_PREFIX + lineage.computeGeneration() + "-" + member.id());
     MemberDirectory directory = new MemberDirectory(path, member, lineage, null);
     latestMember = directory;
@@ -161,35 +279,76 @@ final class VoterStore {
         (moved || log.damaged() ? movedLogs : stoppedLogs).put(directory, log);
       }
     } catch (IOException failure) {
-      LOG.warn("ignoring the log in {}: {}", path, failure.toString());
+      if (CheckedFile.provesDamage(failure)) {
+        LOG.warn("ignoring the log in {}: {}", path, failure.toString());
+      } else {
+        unreadablePaths.add(path);
+        LOG.atLevel(failureLevel)
+            .log("the read of the log in {} will be retried: {}", path, failure.toString());
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      unreadablePaths.add(path);
+      throw failure;
     }
   }
 
   /** Reads the log of a member that has just stopped, or restores it if its files lack an entry. */
   void loadLog(CachedLog cached, ReplicatedState state) {
-    MemberDirectory directory = cached.directory();
-    loadLog(directory.path());
-    LogSummary stored = stoppedLogs.get(directory);
-    if (stored == null ? cached.flushIndex() <= 0 : stored.last().index() >= cached.flushIndex()) {
+    Path path = cached.directory().path();
+    loadLog(path);
+    if (keepIfComplete(cached)) {
       return;
     }
-    forgetLog(directory.path());
-    Path path = Path.of(directory.path() + "-restored");
     try {
-      cached.writeLog(
-          new MemberDirectory(path, directory.member(), directory.lineage(), cached.committed()),
-          state);
-      LOG.warn("restored the damaged log from memory, in {}", path);
-      loadLog(path);
+      pendingRestore = new PendingRestore(cached, cached.applyEntries(state), state);
     } catch (IOException | RuntimeException failure) {
-      LOG.warn("cannot restore the log in {}: {}", directory.path(), failure.toString());
+      LOG.warn("cannot restore the log in {}: {}", path, failure.toString());
     }
+    restoreLog();
   }
 
   /**
-   * Removes every member directory except {@code running}. One that is damaged, or was written at
-   * another address or before a rebuild in {@code lineage}, may hold commits that were lost, and is
-   * only set aside.
+   * Returns whether the loaded files have all entries of {@code cached}; else they do not count.
+   */
+  private boolean keepIfComplete(CachedLog cached) {
+    LogSummary stored = stoppedLogs.get(cached.directory());
+    if (stored == null ? cached.flushIndex() <= 0 : stored.last().index() >= cached.flushIndex()) {
+      return true;
+    }
+    if (!unreadablePaths.contains(cached.directory().path())) {
+      forgetLog(cached.directory().path());
+    }
+    return false;
+  }
+
+  private void restoreLog() {
+    PendingRestore restore = pendingRestore;
+    if (restore == null || keepIfComplete(restore.cached())) {
+      cancelRestore();
+      return;
+    }
+    Path original = restore.cached().directory().path();
+    try {
+      Path path = restore.cached().writeLog(restore.last(), restore.state());
+      LOG.warn("restored the damaged log from memory, in {}", path);
+      cancelRestore();
+      forgetLog(original);
+      loadLog(path);
+    } catch (IOException | RuntimeException failure) {
+      LOG.atLevel(failureLevel)
+          .log("cannot restore the log in {}: {}", original, failure.toString());
+    }
+  }
+
+  /** Must precede every change of the state, which a pending restore would store as its log. */
+  void cancelRestore() {
+    pendingRestore = null;
+  }
+
+  /**
+   * Removes every member directory except {@code running}. One that is damaged or unreadable, or
+   * was written at another address or before a rebuild in {@code lineage}, may hold commits that
+   * were lost, and is only set aside.
    */
   void removeMembers(@Nullable Path running, Lineage lineage) throws IOException {
     retainMovedLogs();
@@ -203,15 +362,26 @@ final class VoterStore {
           }
         });
     stoppedLogs.clear();
+    cancelRestore();
+    uncheckedPaths.addAll(unreadablePaths);
+    unreadablePaths.clear();
     for (Path path : listMemberPaths(root)) {
-      Matcher name = MEMBER_NAME.matcher(String.valueOf(path.getFileName()));
-      if (name.lookingAt() && lineage.hasRebuildAfter(Long.parseLong(name.group(1)))) {
+      if (uncheckedPaths.contains(path)
+          || parseGeneration(path).filter(lineage::hasRebuildAfter).isPresent()) {
         retainMember(path);
       } else if (!path.equals(running)) {
         MemberDirectory.deleteDirectory(path);
       }
     }
+    uncheckedPaths.clear();
     rebuildPromise.deleteFile();
+    if (!promise.isKnown()) {
+      loadRoot();
+    }
+    if (!promise.isKnown() && running != null) {
+      // A majority has committed since this process started, so no earlier seal has a majority.
+      promise.writeGeneration(lineage.computeGeneration());
+    }
   }
 
   void retainMovedLogs() throws IOException {
@@ -228,13 +398,21 @@ final class VoterStore {
   }
 
   private void forgetLog(Path path) {
+    unreadablePaths.remove(path);
     stoppedLogs.keySet().removeIf(directory -> directory.path().equals(path));
     movedLogs.keySet().removeIf(directory -> directory.path().equals(path));
   }
 
   private static List<Path> listMemberPaths(Path root) throws IOException {
-    return MemberDirectory.listFiles(root).stream()
-        .filter(path -> String.valueOf(path.getFileName()).startsWith(MEMBER_PREFIX))
-        .toList();
+    return MemberDirectory.listFiles(root).stream().filter(VoterStore::isMemberPath).toList();
+  }
+
+  private static boolean isMemberPath(Path path) {
+    return String.valueOf(path.getFileName()).startsWith(MEMBER_PREFIX);
+  }
+
+  private static Optional<Long> parseGeneration(Path path) {
+    Matcher name = MEMBER_NAME.matcher(String.valueOf(path.getFileName()));
+    return name.lookingAt() ? Optional.of(Long.parseLong(name.group(1))) : Optional.empty();
   }
 }

@@ -142,7 +142,8 @@ final class ModelState {
         List.of(),
         false,
         0,
-        null);
+        null,
+        false);
   }
 
   List<VoterReport> createReports(int mask) {
