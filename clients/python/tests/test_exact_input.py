@@ -192,6 +192,13 @@ def test_checks_partition_keys_against_the_columns(client, snapshot_name, tmp_pa
     assert read_column(client, snapshot, "reverse_weight") == [1, None]
 
 
+@pytest.mark.parametrize("reader_class", [pq.ParquetDataset, pq.ParquetFile])
+def test_refuses_a_parquet_reader_by_name(client, snapshot_name, tmp_path, reader_class):
+    create_frame([1, 2]).to_parquet(tmp_path / "a")
+    with pytest.raises(deltaspan.InvalidInputError, match=f"not {reader_class.__name__}"):
+        client.load_snapshot(snapshot_name, reader_class(tmp_path / "a"), directed=True)
+
+
 def test_ignores_a_struct_of_string_views(client, snapshot_name):
     frame = pl.from_pandas(create_frame([1] * 2000))
     frame = frame.with_columns(tags=pl.struct(name=pl.col("source").cast(pl.String)))

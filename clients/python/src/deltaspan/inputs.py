@@ -87,7 +87,8 @@ def prepare_files(
             # The nodes check the partition keys in a file's name against its columns.
             name = parts.take_partitions() + name
             files.append(InputFile(name, path, path.stat(), causes_by_unusable_column=causes))
-        elif hasattr(item, "read"):
+        # The read method of pyarrow's ParquetDataset and ParquetFile returns a table.
+        elif hasattr(item, "read") and not hasattr(item, "schema"):
             files.append(
                 _copy_stream(str(getattr(item, "name", "stream")), item, temporary_directory)
             )
