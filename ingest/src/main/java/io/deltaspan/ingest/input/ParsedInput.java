@@ -15,6 +15,7 @@ import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
 import io.deltaspan.tables.edges.ParsedChunk;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +44,14 @@ final class ParsedInput {
 
     this.ownChunks = ownChunks;
 
-    rowOffsets = sumPrefixes(ParsedChunk::getRowCount);
-    lineOffsets = sumPrefixes(ParsedChunk::getLineCount);
+    long[] offsets = sumPrefixes();
+    int chunkCount = plan.getChunks().size();
+    rowOffsets = Arrays.copyOf(offsets, chunkCount + 1);
+    lineOffsets =
+        Arrays.stream(offsets)
+            .skip(chunkCount)
+            .map(offset -> offset - offsets[chunkCount])
+            .toArray();
   }
 
   Map<Chunk, ParsedChunk> getOwnChunks() {
@@ -160,6 +166,10 @@ final class ParsedInput {
     new TotalRowValidator(exchange, this).refuseTotalRows();
   }
 
+  int getFirstChunkIndex(int fileIndex) {
+    return plan.getFirstChunkIndex(fileIndex);
+  }
+
   boolean hasLastRowOfFile(Chunk chunk) {
     return rowOffsets[chunk.index() + 1]
         == rowOffsets[plan.getFirstChunkIndex(chunk.fileIndex() + 1)];
@@ -242,14 +252,24 @@ final class ParsedInput {
         .findFirst();
   }
 
+  long countRowsOfChunks(int startIndex, int endIndex) {
+    return rowOffsets[endIndex] - rowOffsets[startIndex];
+  }
+
   long countRowsOfFile(int fileIndex) {
     return rowOffsets[plan.getFirstChunkIndex(fileIndex + 1)]
         - rowOffsets[plan.getFirstChunkIndex(fileIndex)];
   }
 
-  private long[] sumPrefixes(ToIntFunction<ParsedChunk> count) {
-    long[] counts = new long[plan.getChunks().size()];
-    ownChunks.forEach((chunk, parsed) -> counts[chunk.index()] = count.applyAsInt(parsed));
+  /** Returns the prefix sums of all chunks' row counts, followed by their line counts. */
+  private long[] sumPrefixes() {
+    int chunkCount = plan.getChunks().size();
+    long[] counts = new long[2 * chunkCount];
+    ownChunks.forEach(
+        (chunk, parsed) -> {
+          counts[chunk.index()] = parsed.getRowCount();
+          counts[chunkCount + chunk.index()] = parsed.getLineCount();
+        });
     return Reductions.sumPrefixes(exchange, counts);
   }
 }

@@ -7,6 +7,7 @@ import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.TotalRow;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,7 +19,11 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
 
   /** A collective call. */
   void refuseTotalRows() {
-    long[] ownCandidates = new long[input.getFileCount()];
+    int fileCount = input.getFileCount();
+    // The weight sums of the chunks follow the files' counts in one reduction.
+    long[] ownCandidates = new long[fileCount + input.getChunkCount()];
+    InnerTotalValidator innerTotals = new InnerTotalValidator(exchange, input);
+    innerTotals.writeWeightSums(ownCandidates, fileCount);
     input
         .getOwnChunks()
         .forEach(
@@ -28,7 +33,7 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
                         ? 1
                         : 0);
     long[] candidates = exchange.allReduce(ownCandidates, Exchange.Reducer.SUM);
-    for (int fileIndex = 0; fileIndex < candidates.length; fileIndex++) {
+    for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
       if (candidates[fileIndex] > 0) {
         refuseTotalRow(fileIndex, fileIndex);
         // The last part of a file that was split has the total of all parts.
@@ -37,6 +42,8 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
         }
       }
     }
+    innerTotals.refuseTotalRows(
+        Arrays.stream(candidates).skip(fileCount).mapToDouble(Double::longBitsToDouble).toArray());
   }
 
   private void refuseTotalRow(int firstFileIndex, int fileIndex) {

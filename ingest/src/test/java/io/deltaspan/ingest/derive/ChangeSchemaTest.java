@@ -248,6 +248,32 @@ class ChangeSchemaTest {
   }
 
   @Test
+  void appliesAnUpdateThatIsPartitionedByAFlag() throws IOException {
+    StoredSnapshot base = new ChangeScript(directory).loadTable("u,v,cost 1,2,5 2,3,7");
+    List<InputFile> files = new ArrayList<>();
+    for (String partition : List.of("congested=true", "congested=false")) {
+      Path part = Files.createDirectory(directory.resolve(partition)).resolve("a");
+      Files.writeString(part, "edge_id,cost\n" + files.size() + ",60\n");
+      files.add(new InputFile(partition + "/a", null).withChange(Change.UPDATE_WEIGHTS));
+    }
+    assertThat(base.deriveFiles(files, Map.of(), 1 << 30).listVertices())
+        .containsExactlyInAnyOrder("1", "2", "3");
+  }
+
+  @Test
+  void refusesARemovalWithoutAHeaderThatIsPartitionedByEdgeId() throws IOException {
+    StoredSnapshot base =
+        new ChangeScript(directory).loadTable("edge_id,u,v,cost 0,1,2,5 1,2,3,7 2,3,4,1");
+    List<InputFile> files = new ArrayList<>();
+    for (String partition : List.of("edge_id=0", "edge_id=1")) {
+      Files.writeString(Files.createDirectory(directory.resolve(partition)).resolve("a"), "2\n");
+      files.add(new InputFile(partition + "/a", null).withChange(Change.REMOVE_EDGES));
+    }
+    assertThatThrownBy(() -> base.deriveFiles(files, Map.of(), 1 << 30))
+        .hasMessageContaining("the partition key 'edge_id'");
+  }
+
+  @Test
   void takesNoProofOfADecimalPointFromAnotherFile() throws IOException {
     StoredSnapshot base =
         new ChangeScript(directory).loadTable("u|v|cost 1|2|1,5 2|3|1 --decimal_separator=,");

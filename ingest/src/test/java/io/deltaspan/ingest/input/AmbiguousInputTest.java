@@ -234,6 +234,18 @@ class AmbiguousInputTest extends LoadFixture {
     "direction=B, direction=B, true, true",
     "symmetric=true, symmetric=true, true, true",
     "province=AB/province=M, province=BA, false, false",
+    "einbahn=yes, einbahn=__HIVE_DEFAULT_PARTITION__, true, true",
+    "flow=both/flow=closed, flow=forward, true, true",
+    "direction=NB, direction=__HIVE_DEFAULT_PARTITION__, true, false",
+    "cost=5, cost=10, true, true",
+    "cost=5, cost=5, true, false",
+    "km_retour=5, km_retour=10, true, true",
+    "edge_id=5, edge_id=10, true, true",
+    "source=osm, source=survey, true, false",
+    "roads/yes, roads/no, true, true",
+    "roads/both, roads/forward, false, true",
+    "roads/0, roads/1, true, false",
+    "roads/no, roads/si, true, false",
     "toll=true, toll=false, true, false",
     "bucket=0, bucket=1, true, false"
   })
@@ -245,6 +257,52 @@ class AmbiguousInputTest extends LoadFixture {
             .withField("directed", directed);
     assertThat(load(request).error()).matches(isRefused ? ".*the partition key.*" : "");
     assertThat(load(request.withField("all_partitions", true)).edges()).hasSize(2);
+  }
+
+  @Test
+  void refusesFilesWithoutAHeaderThatArePartitionedBySource() {
+    LoadRequest request =
+        createRequest(upload("source=1/a", "2,5,3\n"), upload("source=2/a", "3,7,4\n"));
+    assertThat(load(request).error()).contains("the partition key 'source' may give the source");
+    assertThat(load(request.withField("columns", List.of("source", "target", "weight"))).edges())
+        .hasSize(2);
+  }
+
+  @Test
+  void joinsPartitionsWhoseHeaderTheOptionOverrides() {
+    String text = "id,to,km\n1,2,5\n";
+    LoadRequest request = createRequest(upload("region=eu/a", text), upload("region=us/a", text));
+    assertThat(load(request.withField("columns", List.of("source", "target", "weight"))).edges())
+        .containsExactly("0:1>2:5", "1:1>2:5");
+  }
+
+  @Test
+  void findsAPartitionByDirectionBesideIgnoredColumns() {
+    String text = "id,u,v,km,direction\na,1,2,5,NB\n";
+    assertThat(load(upload("einbahn=ja/a", text), upload("einbahn=nein/a", text)).error())
+        .contains("the partition key 'einbahn'");
+    assertThat(load(upload("region=eu/a", text), upload("region=us/a", text)).edges()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'15,20,10.5', true", "'15,21,10.5', false", "'15,20,12', false"})
+  void refusesATotalBeforeOtherRowsOrParts(String row, boolean isTotal) {
+    String header = "u,v,km\n";
+    String first = "1,2,2.5\n2,3,2\n3,4,2\n";
+    String second = "4,5,2\n5,6,2\n";
+    String footer = row + "\n3,4,2.1\n";
+    String text = header + first + second + footer;
+    assertThat(
+            List.of(
+                load(upload("a", text)),
+                load(upload("a", text, 33)),
+                load(upload("b", header + "8,9,4\n"), upload("a", text, 33)),
+                load(upload("b", header + first), upload("a", header + second + footer)),
+                load(upload("a", header + row), upload("b", header + first + second))))
+        .allSatisfy(
+            result ->
+                assertThat(result.error())
+                    .matches(isTotal ? ".* a, line [247]: the row is a total.*" : ""));
   }
 
   @Test

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,7 @@ public record IdList(List<String> ids, @Nullable String note) {
     List<IdList> parts = new ArrayList<>();
     try {
       for (Path part : Files.isDirectory(path) ? listParts(path) : List.of(path)) {
-        parts.add(readPart(part, idColumn, hasTextIds));
+        parts.add(readPart(path, part, idColumn, hasTextIds));
       }
     } catch (NoSuchFileException e) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
@@ -84,13 +86,14 @@ public record IdList(List<String> ids, @Nullable String note) {
     }
   }
 
-  private static IdList readPart(Path path, @Nullable String idColumn, BooleanSupplier hasTextIds)
+  private static IdList readPart(
+      Path root, Path path, @Nullable String idColumn, BooleanSupplier hasTextIds)
       throws IOException {
     LocalFile file = new LocalFile(path.toString(), Files.readAllBytes(path));
     try {
       if (ParquetReader.isParquet(file.bytes())) {
         try (ParquetReader reader = new ParquetReader(file)) {
-          return readTable(path, reader.openTable(_ -> true), idColumn, hasTextIds);
+          return readTable(root, path, reader.openTable(_ -> true), idColumn, hasTextIds);
         }
       }
       byte[] text = file.bytes();
@@ -102,27 +105,32 @@ public record IdList(List<String> ids, @Nullable String note) {
       UnsupportedFormats.refuseSignature(file.getName(), text);
       FileHead head = new FileHead(file.getName(), text, true);
       return readTable(
-          path, new ListDetector(head, idColumn, hasTextIds).detectTable(), idColumn, hasTextIds);
+          root,
+          path,
+          new ListDetector(head, idColumn, hasTextIds).detectTable(),
+          idColumn,
+          hasTextIds);
     } catch (InvalidRowException e) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + ": " + e.getMessage());
     }
   }
 
   private static IdList readTable(
-      Path path, Table table, @Nullable String idColumn, BooleanSupplier hasTextIds) {
+      Path root, Path path, Table table, @Nullable String idColumn, BooleanSupplier hasTextIds) {
     List<String> header = table.getHeader();
     List<Integer> named =
         IntStream.range(0, header.size())
             .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
             .boxed()
             .toList();
-    refusePartitionedIds(path, header, idColumn, hasTextIds);
+    refusePartitionedIds(root, path, header, idColumn, hasTextIds);
     if (idColumn != null && header.size() == 1) {
       requireName(header.getFirst(), idColumn);
     }
     int index = header.size() > 1 ? selectColumn(table, named, idColumn) : 0;
     List<String> ids =
         table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
+    new ListTotal(table, index).refuseTotalRow(ids);
     return new IdList(
         ids,
         named.size() > 1
@@ -150,23 +158,34 @@ public record IdList(List<String> ids, @Nullable String note) {
         || (idColumn != null && !ColumnNames.findColumns(List.of(name), idColumn).isEmpty());
   }
 
-  /** Throws if the ids are in the directories of {@code path}, and not in {@code header}. */
+  /**
+   * Throws if a partition key of {@code path} would be selected as a column, or compete with one.
+   * The directories of {@code root}, which the user named, may be parameters such as depot=17.
+   */
   private static void refusePartitionedIds(
-      Path path, List<String> header, @Nullable String idColumn, BooleanSupplier hasTextIds) {
+      Path root,
+      Path path,
+      List<String> header,
+      @Nullable String idColumn,
+      BooleanSupplier hasTextIds) {
+    Set<String> ownKeys =
+        new PartitionColumns(List.of(root.relativize(path).toString())).getValuesByKey().keySet();
+    boolean lacksIdName =
+        !header.isEmpty() && header.stream().noneMatch(name -> isIdName(name, idColumn));
     for (var entry : new PartitionColumns(List.of(path.toString())).getValuesByKey().entrySet()) {
       String key = entry.getKey();
-      boolean isNumeric = entry.getValue().stream().allMatch(NumberParser::isNumeric);
-      boolean outranksColumns =
-          idColumn != null
-              ? !ColumnNames.findColumns(List.of(key), idColumn).isEmpty()
-                  && ColumnNames.findColumns(header, idColumn).isEmpty()
-              : ColumnNames.matchesName(ColumnNames.VERTEX, key)
-                  ? findIdColumns(header, ColumnNames.VERTEX).isEmpty()
-                      && (isNumeric || hasTextIds.getAsBoolean())
-                  : isNumeric
-                      && isIdName(key, null)
-                      && header.stream().noneMatch(name -> isIdName(name, null));
-      if (outranksColumns) {
+      List<String> names = Stream.concat(header.stream(), Stream.of(key)).toList();
+      List<Integer> candidates = findVertexColumns(names, idColumn);
+      if (candidates.isEmpty() && idColumn == null && ownKeys.contains(key)) {
+        candidates = findIdColumns(names, ColumnNames.LIST_KEY);
+      }
+      if (candidates.contains(header.size())
+          && ColumnNames.findColumns(header, key).isEmpty()
+          && (idColumn != null
+              ? ColumnNames.findColumns(header, idColumn).isEmpty()
+              : (ownKeys.contains(key) || lacksIdName)
+                  && (entry.getValue().stream().allMatch(NumberParser::isNumeric)
+                      || hasTextIds.getAsBoolean()))) {
         throw new InvalidRowException(
             "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column"
                 .formatted(InvalidRowException.quoteText(key)));
@@ -174,12 +193,15 @@ public record IdList(List<String> ids, @Nullable String note) {
     }
   }
 
+  private static List<Integer> findVertexColumns(List<String> header, @Nullable String idColumn) {
+    return idColumn != null
+        ? ColumnNames.findColumns(header, idColumn)
+        : findIdColumns(header, ColumnNames.VERTEX);
+  }
+
   private static int selectColumn(Table table, List<Integer> named, @Nullable String idColumn) {
     List<String> header = table.getHeader();
-    List<Integer> candidates =
-        idColumn != null
-            ? ColumnNames.findColumns(header, idColumn)
-            : findIdColumns(header, ColumnNames.VERTEX);
+    List<Integer> candidates = findVertexColumns(header, idColumn);
     if (idColumn != null && candidates.isEmpty() && header.contains(idColumn)) {
       // The name of an index may have no letter.
       candidates = List.of(header.indexOf(idColumn));

@@ -1,11 +1,12 @@
 package io.deltaspan.tables.edges;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -25,7 +26,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   private static final int ROW_COUNT_INDEX = 3;
 
   /** In a shorter file, an edge can equal the sum of the others by chance. */
-  private static final int MIN_UNLABELLED_ROW_COUNT = 6;
+  public static final int MIN_UNLABELLED_ROW_COUNT = 6;
 
   /** From here on the ids suffice, since options and missing arcs change the weights' sum. */
   private static final int MIN_UNWEIGHTED_ROW_COUNT = 9;
@@ -39,24 +40,64 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   static OptionalInt findLabel(Separator separator, String line) {
     List<String> fields = separator.splitLeniently(line);
     return IntStream.range(0, fields.size())
-        .filter(index -> LABEL.matcher(fields.get(index)).matches())
+        .filter(index -> isLabel(fields.get(index)))
         .findFirst();
+  }
+
+  static boolean isLabel(String field) {
+    return LABEL.matcher(field).matches();
   }
 
   /** Adds the chunk's integer ids and its row count to {@code sums}. */
   public void addIds(long[] sums) {
+    addIds(sums, chunk.getRowCount());
+  }
+
+  /** Adds only the first {@code rowCount} rows. */
+  public void addIds(long[] sums, int rowCount) {
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     List<LongArrayList> columns = listIdColumns(endpoints);
     for (int index = 0; index < columns.size(); index++) {
       sums[index] +=
-          columns.get(index).longStream().map(id -> findInteger(endpoints, id).orElse(0)).sum();
+          columns
+              .get(index)
+              .longStream()
+              .limit(rowCount)
+              .map(id -> findInteger(endpoints, id).orElse(0))
+              .sum();
     }
-    sums[EDGE_ID_INDEX] += chunk.getEdgeIds().longStream().sum();
-    sums[ROW_COUNT_INDEX] += chunk.getRowCount();
+    sums[EDGE_ID_INDEX] += chunk.getEdgeIds().longStream().limit(rowCount).sum();
+    sums[ROW_COUNT_INDEX] += rowCount;
   }
 
   public double sumWeights() {
-    return Arrays.stream(readWeights()).sum();
+    return getWeightColumn().streamDoubles().sum();
+  }
+
+  /**
+   * Returns the rows of an edge list's chunk whose weight is the sum of those before them.
+   *
+   * @param initialSum the sum of the weights before the chunk
+   */
+  public static List<TotalRow> listRunningTotals(
+      ParsedChunk chunk, FileLayout layout, double initialSum) {
+    WeightRange range = new WeightRange(chunk.getWeights().getMaxMantissas());
+    double limit =
+        (1 + WEIGHT_TOLERANCE)
+            * range.getMaxWeight(range.getDecimalCountOfLargestWeight()).doubleValue();
+    List<TotalRow> rows = new ArrayList<>();
+    if (initialSum < limit) {
+      PrimitiveIterator.OfDouble weights = chunk.getWeights().streamDoubles().iterator();
+      double sum = initialSum;
+      for (int row = 0; sum < limit && weights.hasNext(); row++) {
+        double weight = weights.nextDouble();
+        sum += weight;
+        if (isHalfOfSum(weight, sum)) {
+          rows.add(new TotalRow(chunk, layout, row));
+        }
+      }
+    }
+    return rows;
   }
 
   /** Returns the heaviest row of an edge list's chunk, if its ids may be sums. */
@@ -157,17 +198,22 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return (hasLabel(endpoints) && matchesEndpoints(endpoints, sums))
         || isMargin(endpoints)
-        || matchesWithoutLabel(endpoints, sums, weightSum);
+        || matchesWithoutLabel(endpoints, sums, matchesWeights(weightSum));
   }
 
   /** Like {@link #matchesSums} for a row that a sort has moved, whose label is unknown. */
   public boolean matchesAllSums(long[] sums, double weightSum) {
-    return matchesWeights(weightSum)
-        && matchesWithoutLabel(chunk.getEndpoints().readUnpacked(), sums, weightSum);
+    return matchesWeights(weightSum) && matchesIdSums(sums);
+  }
+
+  /** Like {@link #matchesAllSums} for a row whose weight is known to be the sum. */
+  public boolean matchesIdSums(long[] sums) {
+    return matchesWithoutLabel(chunk.getEndpoints().readUnpacked(), sums, true);
   }
 
   /** Each id is a sum, or one is a sum and the other is text, which may be a label. */
-  private boolean matchesWithoutLabel(EndpointColumns endpoints, long[] sums, double weightSum) {
+  private boolean matchesWithoutLabel(
+      EndpointColumns endpoints, long[] sums, boolean hasWeightSum) {
     List<LongArrayList> columns = listIdColumns(endpoints);
     int sumCount = 0;
     for (int index = 0; index < columns.size(); index++) {
@@ -181,7 +227,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     return (sumCount == columns.size() && rowCount >= MIN_UNWEIGHTED_ROW_COUNT)
         || ((sumCount > 0 || isTextLoop(endpoints))
             && rowCount >= MIN_UNLABELLED_ROW_COUNT
-            && matchesWeights(weightSum));
+            && hasWeightSum);
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */
@@ -207,9 +253,12 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
             || matchesWeights(weightSum));
   }
 
-  private boolean matchesWeights(double weightSum) {
-    double value = readWeights()[row];
-    return Math.abs(weightSum - 2 * value) < WEIGHT_TOLERANCE * value;
+  public boolean matchesWeights(double weightSum) {
+    return isHalfOfSum(readWeights()[row], weightSum);
+  }
+
+  static boolean isHalfOfSum(double value, double sum) {
+    return Math.abs(sum - 2 * value) < WEIGHT_TOLERANCE * value;
   }
 
   /** Returns whether the last id of a column is the sum or the count of the others. */
@@ -218,10 +267,13 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   }
 
   private double[] readWeights() {
+    return getWeightColumn().readDoubles();
+  }
+
+  private WeightColumn getWeightColumn() {
     List<WeightReader> readers = chunk.getWeightReaders();
     return (layout.hasColumn(ColumnRole.WEIGHT) ? readers.getFirst() : readers.getLast())
-        .getColumn()
-        .readDoubles();
+        .getColumn();
   }
 
   private static List<LongArrayList> listIdColumns(EndpointColumns endpoints) {

@@ -210,7 +210,7 @@ public final class WeightColumn {
     return sum < limit;
   }
 
-  private DoubleStream streamDoubles() {
+  DoubleStream streamDoubles() {
     LongArrayList values = mantissaColumn.getValues();
     IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::readBytes);
     return IntStream.range(0, values.size())

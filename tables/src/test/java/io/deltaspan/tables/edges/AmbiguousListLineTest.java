@@ -120,6 +120,39 @@ class AmbiguousListLineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAListThatIsPartitionedByDepot(boolean hasTextIds) throws IOException {
+    Path partition = directory.resolve(hasTextIds ? "depot=NLRTM" : "depot=11");
+    Files.writeString(
+        Files.createDirectory(partition).resolve("a"),
+        hasTextIds ? ",backup\n0,DEHAM\n" : "customer,trucks\n40,5\n");
+    assertThatThrownBy(() -> IdList.readFile(directory, null, () -> hasTextIds))
+        .hasMessageContaining("the partition key 'depot'");
+    assertThat(IdList.readFile(directory, "backup|customer", () -> hasTextIds).ids()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depots=500", "nodes=400", "depot=17", "node=3"})
+  void readsAListBelowADirectoryOfAParameter(String name) throws IOException {
+    Path file = Files.createDirectory(directory.resolve(name)).resolve("a");
+    for (String text : List.of("5\n", "depot\n5\n")) {
+      assertThat(IdList.readFile(Files.writeString(file, text), null, () -> false).ids())
+          .containsExactly("5");
+    }
+  }
+
+  @Test
+  void refusesATotalWithoutALabelOrAfterASort() throws IOException {
+    String rows = "node,demand\n3,1\n8,1\n20,1\n5,1\n7,1\n";
+    for (String text : List.of(rows + "43,5\n", ",node,demand\nTotal,11,9\na,3,4\nb,8,5\n")) {
+      assertThatThrownBy(() -> readIds(text, null, false))
+          .hasMessageContaining("the row is a total");
+    }
+    assertThat(readIds(rows + "43,1\n", null, false)).hasSize(6);
+    assertThat(readIds("node,brand\n1,a\n3,Total\n2,b\n", null, false)).hasSize(3);
+  }
+
   @Test
   void readsAListThatIsPartitionedByNames() throws IOException {
     Path part = Files.createDirectory(directory.resolve("depot=Leeds")).resolve("a");

@@ -1,0 +1,8 @@
+# Lists ran from another column than their partition key, or were refused below any key
+
+- **Found by** the independent tester of the input.
+- **Symptom.** A list that was partitioned by `depot` ran from its column `backup` or `customer`. The file `runs/depots=500/depots.txt` was refused.
+- **Cause.** The check had its own ranking of names, and took every directory of the path for a partition.
+- **Fix.** A key is ranked with the columns by the list's rules. In the path that the user named, only the key of `--id-column` counts, or `vertex` or `node` above a header without an id's name.
+- **Test.** `AmbiguousListLineTest.refusesAListThatIsPartitionedByDepot`, `readsAListBelowADirectoryOfAParameter`.
+- **Cost.** With text ids, a list that is partitioned by `depot=Leeds` needs `--id-column`.
