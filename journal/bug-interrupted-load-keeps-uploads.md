@@ -12,3 +12,4 @@
 
 **Cost and limits.** The exit takes up to 15 s longer if the cluster does not answer. The chunks of a process that cannot run its handlers, as after SIGKILL or Python's default SIGTERM, wait for the expiry.
 The nodes cannot tell them from those of an HTTP client, which has six hours to submit.
+That is the [documented](../docs/input.md) lifetime of a chunk that no job names, so it is not an open bug.

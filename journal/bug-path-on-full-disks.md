@@ -11,3 +11,6 @@
 **Test.** `ReadResourcesTest.spillsToTheMemoryForResponsesIfTheFileFails`.
 
 **Cost and limits.** Downloads on that node may wait for the route. A queue that fits neither that memory nor any node's disk still fails with `UNAVAILABLE`, and names the spill file.
+
+**Open.** That breaks the promise that a full cluster serves reads. `PathTracerTest.findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk` is expected to fail. A fix would keep only the search's frontier, and repeat the search to recover the route; it was not tried.
+It was not reproduced on a real node: in 96 MiB, the grid of 2.25 million vertices completed, and the command for one of 7.3 million had not ended after 300 s on a busy host.

@@ -32,6 +32,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A crash right after a rebuild needs a second one](bug-repeated-lossless-rebuild.md) | `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself` | |
 | [An abandoned rebuild blocks the former voters](bug-abandoned-rebuild-and-former-voters.md) | `LogRebuilderTest.formerVotersRecoverBesideAnAbandonedRebuild` | |
 | [Exact copies and an absent voter](bug-copied-logs-block-recovery.md) | `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent` | Breaks the promise that three intact logs recover without an operator |
+| [A route across a very large zero-weight region on full disks](bug-path-on-full-disks.md) | `PathTracerTest.findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk` | A store without a file or further heap |
 | [Full disks without a reserve](bug-full-disk-without-reserve.md) | `ExhaustedDiskTest.deletesWithoutAReserveOrPadding` | |
 | [A vote that moves within the last machine](bug-two-votes-on-one-machine.md) | `VoterManagerTest.movesAVoteWithinTheLastMachineWithoutGivingItTwo` | The two votes, not the faults |
 | [A vote that moves within a zone](bug-three-votes-in-one-zone.md) | `VoterManagerTest.movesAVoteWithinAZoneWithoutGivingItThree` | The three votes, not the fault |

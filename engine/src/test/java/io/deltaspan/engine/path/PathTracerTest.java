@@ -2,6 +2,7 @@ package io.deltaspan.engine.path;
 
 import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.SpillStore;
@@ -12,11 +13,13 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.WavePart;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.SequentialPaths.Step;
 import io.deltaspan.testing.TestGraph;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -263,6 +267,22 @@ class PathTracerTest {
     assertThat(cells.traceSteps(39_999, 500))
         .isEqualTo(new SequentialPaths(graph, 0).listSteps(39_999));
     assertThat(cells.spilledBytes).isPositive();
+  }
+
+  /** The store has no file and no further heap, like one that has a quarter of the budget. */
+  @Test
+  @ExpectedFailure("route without a spill file")
+  void findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk(@TempDir Path directory) {
+    OracleCells cells = createCells(createZeroWeightGrid(200), 40, NO_HUBS, 0, 0);
+    var addresses = cells.snapshot.addresses();
+    try (SpillStore store = new SpillStore(directory.resolve("missing"))) {
+      PathTracer tracer =
+          new PathTracer(cells.snapshot.layout(), cells, addresses.get(0L), 500, store);
+      assertThatCode(
+              () -> assertThat(tracer.traceRoute(addresses.get(39_999L)).arcs()).hasSize(398))
+          .as("route without a spill file")
+          .doesNotThrowAnyException();
+    }
   }
 
   /** The spokes spread the queue over all cells, and the region has many times the arc limit. */
