@@ -120,6 +120,10 @@ public final class SpillStore implements AutoCloseable {
     }
   }
 
+  public long getHeapLimit() {
+    return heapLimitBytes;
+  }
+
   /** Returns the bytes that have been written to the file. */
   public long getSpilledBytes() {
     return spilledBytes;

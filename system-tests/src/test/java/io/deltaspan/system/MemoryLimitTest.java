@@ -73,6 +73,16 @@ class MemoryLimitTest {
     }
   }
 
+  /** The rows fill the spill store, and each worker gathers a coarse graph for the bisection. */
+  @Test
+  void loadsOnFiveNodesWithSmallHeaps() {
+    try (TestCluster cluster =
+        new TestCluster(
+            "small-heaps", "--nodes=5", "--threads-per-node=2", "--memory-per-node=128m")) {
+      cluster.run("generate", "transport", "--scale=22", "--name=g").requireSuccess();
+    }
+  }
+
   /** The two vertices have the mean degree, and their edges exceed any one worker's memory. */
   @Test
   void loadsTwentyMillionCopiesOfOneEdge() {

@@ -7,6 +7,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -44,6 +45,9 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** The buffers of one chunk take about 150 bytes per edge, and a tenth of the budget at most. */
   private static final int BUDGET_PER_CHUNK_EDGE = 1500;
 
+  /** In a small heap, the node's own objects and the replicas in transit exceed a fifth. */
+  private static final long STORE_MARGIN_BYTES = 16 << 20;
+
   private static final int MIN_CHUNK_EDGES = 1 << 15;
   private static final int MAX_CHUNK_EDGES = 1 << 20;
 
@@ -53,8 +57,10 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   /** With many workers, chunks grow so that each pair still exchanges kilobytes per superstep. */
   private static final int CHUNK_EDGES_PER_WORKER = 256;
 
-  /** A bisection takes about 40 bytes per arc, and a third of the budget at most. */
-  private static final int BUDGET_PER_GATHERED_ARC = 120;
+  private static final int BYTES_PER_GATHERED_ARC = 40;
+
+  /** A bisection takes a third of the budget at most. */
+  private static final int BUDGET_PER_GATHERED_ARC = 3 * BYTES_PER_GATHERED_ARC;
 
   /** The index build takes about 120 bytes per edge of a cell, beside the cells' cores. */
   private static final int BUDGET_PER_CELL_EDGE = 200;
@@ -130,7 +136,7 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
     for (int other = 0; other < budgets.length; other++) {
       requireCapacity(slotBytes * shares.getWeight(other), budgets[other], vertexCount, edgeCount);
     }
-    store.setHeapLimit(budgets[rank] - slotBytes * shares.getWeight(rank));
+    store.setHeapLimit(budgets[rank] - slotBytes * shares.getWeight(rank) - STORE_MARGIN_BYTES);
   }
 
   /** Returns whether {@link #reserveCapacity} succeeds. */
@@ -213,6 +219,15 @@ public record LoadMemory(int rank, long[] budgets, SpillStore store) {
   int getMaxBorderArcs() {
     return Math.clamp(
         budgets[rank] / BUDGET_PER_BORDER_ARC, MIN_GATHERED_ARCS, Integer.MAX_VALUE / 2);
+  }
+
+  /** Runs {@code bisection}, which gathers {@code arcCount} arcs, in memory of the store. */
+  <T> T runBisection(long arcCount, Supplier<T> bisection) {
+    long limitBytes = store.getHeapLimit();
+    store.setHeapLimit(limitBytes - BYTES_PER_GATHERED_ARC * arcCount);
+    T result = bisection.get();
+    store.setHeapLimit(limitBytes);
+    return result;
   }
 
   /** Returns the arcs up to which a graph is bisected on one worker without further contraction. */

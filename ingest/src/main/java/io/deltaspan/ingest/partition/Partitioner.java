@@ -179,7 +179,9 @@ final class Partitioner {
     Level level;
     if (gatherable) {
       CellAssignment assignment =
-          RecursiveBisection.assignConnected(exchange, graph, loads, size.load(), plan);
+          memory.runBisection(
+              size.arcCount(),
+              () -> RecursiveBisection.assignConnected(exchange, graph, loads, size.load(), plan));
       assignment.packUnassigned(exchange, loads);
       level = new Level(assignment, selectAll(loads.length));
     } else {

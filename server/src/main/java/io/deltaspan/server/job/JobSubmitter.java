@@ -288,13 +288,13 @@ public record JobSubmitter(
         baseSchema);
   }
 
-  private static JobRequest prepareLoad(
+  private JobRequest prepareLoad(
       Submission submission, String name, long edgeCount, LoadSpec spec) {
     return prepareBuild(
         submission,
         name,
         0,
-        Footprint.estimateLoad(edgeCount),
+        Footprint.estimateLoad(edgeCount).addNodeOverhead(control.getClusterView().nodes()),
         Footprint.estimateIndex(edgeCount),
         spec);
   }
