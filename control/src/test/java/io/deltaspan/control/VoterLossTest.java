@@ -252,6 +252,12 @@ class VoterLossTest {
       rebuildFromOneOfThreeVoters(cluster);
       cluster.killNode(0);
       Files.delete(cluster.getDirectory(0).resolve("node.json"));
+      cluster.startNode(0, 0);
+      assertThat(findsLeaderBeforeRefusal(cluster, 0, "the first voter waits until"))
+          .as("the rebuilt voter leads alone")
+          .isFalse();
+      cluster.killNode(0);
+      Files.delete(cluster.getDirectory(0).resolve("node.json"));
       // With this seed, a majority of the join addresses responds.
       cluster.wipeNode(1);
       cluster.startNode(1);
