@@ -158,6 +158,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Commented headers were skipped as prose](bug-commented-names-skipped.md)
 - [Concurrent depot runs ended nodes](bug-concurrent-depot-runs.md)
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
+- [A resumed node and its copy at the same address displaced each other](bug-copy-at-same-address.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
 - [Currency symbols were not compared in Windows-1252](bug-currency-in-other-encodings.md)
 - [Weights in two currencies were added](bug-currency-symbols.md)
@@ -169,6 +170,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
 - [A dataset of a sorted Arrow table gave its `RangeIndex` to other rows](bug-dataset-range-index.md)
 - [A node could stay up without its timers or Raft threads](bug-dead-timer-thread.md)
+- [A passed deadline was accepted by the next leader](bug-deadline-reopens-after-failover.md)
 - [Changes to a base with decimal commas were off by 1000](bug-decimal-comma-changes.md)
 - [An added DIMACS file gave a zero-based graph a further vertex](bug-declared-phantom-vertex.md)
 - [One DIMACS arc could not be added to a large base](bug-declared-vertices-capacity.md)
@@ -177,19 +179,27 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A node whose `blobs/` was deleted reported a full disk for good](bug-deleted-blob-directory.md)
 - [A node served a deleted result without the leader](bug-deleted-result-served.md)
 - [A depot list was read from a value column](bug-depot-column.md)
+- [A derivation made no old vertex a hub](bug-derivation-makes-no-hub.md)
+- [The estimates of a derivation omitted added rows](bug-derivation-omits-added-rows.md)
 - [One new weight rounded the unchanged ones](bug-derivation-rounds-weights.md)
 - [A derived snapshot shared a part that had lost a copy](bug-derive-shares-lost-copy.md)
 - [An index shared parts that had two copies](bug-derived-index-shares-lost-copy.md)
+- [Rows exported to `/dev/fd/3` were overwritten by its next write](bug-descriptor-offset.md)
 - [A new leader accepted a drain that left four live machines](bug-drain-after-leader-change.md)
 - [A drained node had the only copy of a queued load's upload](bug-drain-loses-uploads.md)
+- [A drain was accepted although the other disks were full](bug-drain-without-room.md)
+- [A drained node rejoined after its address was reused](bug-drained-node-rejoins.md)
+- [Drained nodes hid a slow node](bug-drained-nodes-hide-slow-node.md)
 - [A change took effect after its call had ended with `UNAVAILABLE`](bug-effect-after-unavailable.md)
 - [An empty column was refused as a possible reverse weight](bug-empty-column-as-reverse-weight.md)
 - [A submission to a busy cluster never ended while a node was cut off](bug-endless-busy-retries.md)
 - [An excluded holder blocked a repair for five minutes](bug-excluded-holder-blocks-repair.md)
+- [A machine stayed excluded after its faulty node was removed](bug-exclusion-outlives-node.md)
 - [The command line exited with 4 while its attempt was still valid](bug-exit-before-attempt-expired.md)
 - [A download that spanned the upgrade had missing and repeated rows](bug-export-across-upgrade.md)
 - [An export failed beside a running job](bug-export-fails-beside-job.md)
 - [An export of short doubles loaded as decimals](bug-export-of-short-doubles.md)
+- [A resumed export failed with its old limit on other nodes](bug-export-old-limit-on-other-nodes.md)
 - [A loaded export behaved unlike its snapshot](bug-export-reload-semantics.md)
 - [An error suggested the internal fields of an export](bug-export-request-fields.md)
 - [An exported snapshot did not load as the same graph](bug-export-round-trip.md)
@@ -204,10 +214,14 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
+- [A follower with a wrong clock deleted running exports](bug-follower-clock-expires-exports-and-tokens.md)
+- [A voter of another cluster blocked a recovery](bug-foreign-voter-blocks-recovery.md)
 - [A worker of another cluster blocked a recovery](bug-foreign-worker-blocks-recovery.md)
+- [A process forked during the first download of another thread hung](bug-fork-during-import.md)
 - [Former voters form a second cluster with a recognized copy](bug-former-voters-with-copy.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A full export disk was reported as a defect](bug-full-export-disk.md)
+- [A gateway error removed the deadline of a change](bug-gateway-error-drops-deadline.md)
 - [A graph's attribute became the direction of an added edge](bug-graph-attribute-as-direction.md)
 - [Beside a table, a graph's attributes became its endpoints](bug-graph-attribute-as-endpoint.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
@@ -216,8 +230,10 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A backup of hard links passes as the original log](bug-hard-link-backup.md)
 - [A read discarded a healthy copy that had just been written](bug-healthy-copy-discarded.md)
 - [A hung export directory blocked downloads on every node](bug-hung-export-blocks-downloads.md)
+- [A hung export directory blocked the reads of other large jobs](bug-hung-export-pins-job.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
 - [A hung disk on the leader stopped the cluster](bug-hung-leader-disk.md)
+- [An id such as `-hub` printed the help with exit code 0](bug-id-read-as-help.md)
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
 - [`--if-absent` ignored the kind of change](bug-if-absent-change-kind.md)
 - [`--if-absent` ignored a replaced base](bug-if-absent-replaced-base.md)
@@ -230,27 +246,36 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
 - [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
 - [`install-node` accepted directories that the service would not find](bug-install-wrong-directory.md)
+- [An interrupted load kept its uploads for six hours](bug-interrupted-load-keeps-uploads.md)
 - [A crash right after a rebuild left a cluster that could neither recover nor be rebuilt](bug-interrupted-rebuild.md)
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
+- [A trailing `--json` printed no document after a bad value](bug-json-after-bad-value.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
+- [A node that knew a rebuild followed the leader of obsolete voters](bug-late-node-follows-obsolete-voters.md)
 - [The leader marked nodes down that answered its other calls](bug-late-probes.md)
 - [A test waited in vain for the deletion of a failed stage's parts](bug-late-write-outlives-collection.md)
+- [A leader with a wrong clock made `prune` delete new data](bug-leader-clock-prunes-new-data.md)
 - [A leader stayed among machines that could not run a stage](bug-leader-in-partition.md)
 - [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
 - [The first ids of a list were skipped as titles](bug-list-loses-first-ids.md)
+- [Lists ran from another column than their partition key, or were refused below any key](bug-list-partition-keys.md)
+- [An accepted load exhausted small heaps](bug-load-in-small-heaps.md)
 - [The loader guessed where a file had two readings](bug-loader-guesses.md)
 - [What the loader still guessed](bug-loader-remainders.md)
+- [A full export disk was `INTERNAL` in other languages](bug-localized-full-disk.md)
 - [Very small or large doubles exceeded an export's piece](bug-long-doubles-exceed-piece.md)
 - [Reads of jobs with long source lists exhaust the heap](bug-long-source-list-reads.md)
 - [Long source lists exhausted the heap of one leader after another](bug-long-source-lists.md)
 - [A lost response made one command submit two jobs](bug-lost-response-second-job.md)
 - [A valid LZ4 Parquet file loaded with wrong weights](bug-lz4-parquet.md)
+- [The metrics counted silent nodes as up](bug-metrics-miss-silent-nodes.md)
 - [One missing locale garbled arguments](bug-missing-locale.md)
 - [A rolling restart from fe5e171 failed accepted loads](bug-mixed-releases.md)
 - [The command line printed JVM warnings for a compressed Parquet list](bug-native-access-warning.md)
 - [A negative weight below an export's header was skipped](bug-negative-weight-in-added-export.md)
 - [Python ignored the direction of an added graph](bug-networkx-addition-direction.md)
 - [Python read the oneway attribute of an added graph](bug-networkx-addition-oneway.md)
+- [New clients misread input and responses on nodes of an earlier release](bug-new-client-on-old-nodes.md)
 - [A new cluster could stay without a leader](bug-new-members-stop-during-formation.md)
 - [A new cluster secret invalidated every token](bug-new-secret-invalidates-tokens.md)
 - [The nightly script accepted a blank `times.csv` and a cut UTF-16 list](bug-nightly-blank-or-utf16-file.md)
@@ -266,10 +291,13 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A base whose reverse weights were all -1 forgot that it had them](bug-one-way-base-loses-reverse-role.md)
 - [A run that fitted the disks failed after a leader restart](bug-open-stage-counted-twice.md)
 - [Ordinary files were refused as ambiguous](bug-ordinary-files-refused.md)
+- [A `ParquetDataset` raised a raw `ValueError`](bug-parquet-reader-as-stream.md)
 - [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
 - [Partitions by direction loaded without it](bug-partition-key-with-role.md)
+- [Partition keys were judged by a copy of the rules for columns](bug-partition-rules-differ-from-columns.md)
 - [The load of a skewed graph never finished](bug-partitioner-recursion.md)
 - [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
+- [`path` failed on full disks](bug-path-on-full-disks.md)
 - [`path` was refused in a large zero-weight region](bug-path-refused-in-zero-weight-region.md)
 - [Each leader could stop a stage twice more](bug-preemptions-under-new-leader.md)
 - [Leader changes let jobs of low priority starve](bug-priority-delay-under-new-leader.md)
@@ -279,6 +307,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Python rewrote the id 1.5 as `15e-1`](bug-python-mixed-ids-respelled.md)
 - [Python's output names differed from the command line's](bug-python-output-names.md)
 - [A set of text ids gave another request in every process](bug-python-set-order.md)
+- [Python could not submit over a slow link](bug-python-slow-submission.md)
 - [Python changed weights of mixed types](bug-python-weights.md)
 - [A queued load became another graph at an upgrade](bug-queued-load-across-upgrade.md)
 - [A quoted depot lost its padding](bug-quoted-depot.md)
@@ -286,6 +315,8 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Three failures that were each seen once](bug-rare-consensus-failures.md)
 - [Rare forms of input that were misread](bug-rare-input-forms.md)
 - [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
+- [A voter forgot its intact log after a read error](bug-read-error-forgets-log.md)
+- [One read error on `credentials.json` left a node stopped](bug-read-error-taken-for-missing-file.md)
 - [One unwritable node made a rebuild fail](bug-rebuild-beside-unwritable-node.md)
 - [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
 - [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
@@ -319,21 +350,26 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A table with long ids exceeded a worker's memory](bug-row-groups-of-long-ids.md)
 - [A voter's scrubber logged errors of Ratis](bug-scrubber-errors.md)
 - [Behind a sentinel weight, all distances were in one bucket](bug-search-behind-sentinel.md)
+- [A search in the least accepted heap ended a small node](bug-search-in-least-small-heap.md)
 - [A second rebuild lost the first one's commits, and called itself lossless](bug-second-rebuild-misses-first-source.md)
 - [Sentinel weights put all distances into one bucket](bug-sentinel-weights.md)
 - [A cancelled server-side export started again](bug-server-export-cancellation.md)
 - [Server-side exports shared a name, and passed to a new token](bug-server-export-name-and-owner.md)
+- [An added machine never got its share after a change of leader](bug-share-lost-at-leader-change.md)
 - [`redundancy full` held after a loss](bug-silent-node-counts-as-up.md)
 - [A voter acknowledged entries without its sync mark](bug-silent-sync-mark-failure.md)
 - [A submission whose body took over 60 s always expired](bug-slow-body-always-expires.md)
 - [Python downloaded pieces repeatedly on a slow link](bug-slow-link-duplicates-pieces.md)
 - [A damaged copy counted for hours](bug-slow-scrubber.md)
+- [A large upload over a slow link always failed](bug-slow-upload.md)
 - [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
 - [Leaving out a small node could put two copies in one zone](bug-small-node-zone.md)
 - [One small node failed jobs that the others could run](bug-small-node.md)
 - [A node's own option let an abandoned rebuild lead](bug-sole-voter-option.md)
 - [One node's failing spill file failed its job](bug-spill-fills-disk.md)
 - [A stage that was longer than the time between faults never ended](bug-stage-longer-than-faults.md)
+- [A new voter deleted the log that the cluster needed](bug-staged-member-deletes-log.md)
+- [A member that had only caught up recovered an abandoned rebuild](bug-staged-member-recovers-sole-voter.md)
 - [A poll of a healthy export got the error of a cancelled run](bug-stale-export-failure.md)
 - [A node kept an outdated list of nodes](bug-stale-node-list.md)
 - [A job that ran again after a rebuild was unreadable](bug-stale-result-after-rebuild.md)
@@ -342,13 +378,17 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Stale voters formed a second cluster](bug-stale-voters.md)
 - [A voter with the longest log that could not connect blocked the recovery](bug-stalled-best-log.md)
 - [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
+- [`cluster stop` missed nodes with a long command line](bug-stop-misses-long-command-line.md)
 - [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
 - [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
+- [Python transfers failed in a thread that the script did not join](bug-thread-outlives-main.md)
+- [A moving vote gave one zone three of six](bug-three-votes-in-one-zone.md)
 - [The Java client kept the socket of a timed-out probe](bug-tls-probe-leaks-socket.md)
 - [An error about `client.json` printed the token](bug-token-in-config-error.md)
 - [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
 - [A power loss during a log write left the cluster without a leader](bug-torn-log-write.md)
+- [A total loaded if rows or parts followed it, and in lists](bug-total-before-other-rows.md)
 - [The word total in a change file caused an internal error](bug-total-in-change-file.md)
 - [A total without a visible label became an edge](bug-total-without-label.md)
 - [Two hung disks in one zone were never excluded](bug-two-hung-disks-in-one-zone.md)
@@ -360,6 +400,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [A restarted node reported its own time as the leader's](bug-unprobed-node-clock.md)
+- [Elections ignored the scaled timeouts](bug-unscaled-leader-timeouts.md)
 - [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
 - [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
