@@ -23,7 +23,6 @@ import io.deltaspan.storage.BlobStore;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +73,7 @@ public final class ControlNode implements AutoCloseable {
     NodeEntry.Registration registration =
         new NodeEntry.Registration(
             identity.getDiskId(),
-            UUID.randomUUID().toString(),
+            endpoint.getIncarnation(),
             settings.machine(),
             settings.zone(),
             endpoint.getAddress(),
@@ -186,6 +185,11 @@ public final class ControlNode implements AutoCloseable {
   /** Fails with {@code UNAVAILABLE} unless the node is registered and a leader probes it. */
   public void checkReady() {
     agent.checkReady();
+  }
+
+  /** Runs {@code listener} once the leader reports that another disk has this node's address. */
+  public void addReplacementListener(Runnable listener) {
+    agent.addReplacementListener(listener);
   }
 
   /** Returns the nodes as of the leader's last probe; a remote call only if they have changed. */

@@ -156,6 +156,12 @@ public final class NodeServer implements AutoCloseable {
         createRoutes(config, node, endpoint, blobs, cache, executor, inputs, metrics);
     startApiServer(config, credentials, routes, metrics);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
+    // After an exit, a supervisor would restart the node, which would take the address back.
+    node.addReplacementListener(
+        () -> {
+          closeResources();
+          LOG.error("this node was replaced and serves no requests; stop this process");
+        });
   }
 
   private NettyEndpoint startEndpoint(NodeConfig config, ClusterCredentials credentials) {
@@ -258,7 +264,12 @@ public final class NodeServer implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
+    closeResources();
+    termination.countDown();
+  }
+
+  private synchronized void closeResources() {
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();
@@ -266,7 +277,6 @@ public final class NodeServer implements AutoCloseable {
         LOG.warn("shutdown failed", failure);
       }
     }
-    termination.countDown();
   }
 
   /** An operator copies this file, and after a power loss the node cannot start without it. */

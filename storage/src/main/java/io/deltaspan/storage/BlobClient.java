@@ -91,7 +91,11 @@ public final class BlobClient {
     int sizeBytes = content.length;
     CompletableFuture<int[]> copies =
         new ReplicatedWrite(endpoint, holders, spareNodes, sizeBytes)
-            .start(writes, address -> endpoint.call(address, WRITE, request, timeout));
+            .start(
+                writes,
+                node ->
+                    endpoint.callProcess(
+                        node.address(), node.incarnation(), WRITE, request, timeout));
     long digest = Manifest.computeDigest(content);
     CompletableFuture<PartPlacement> placement =
         copies.thenApply(nodeIds -> new PartPlacement(id.partIndex(), sizeBytes, digest, nodeIds));

@@ -57,7 +57,7 @@ final class ReplicatedWrite {
 
   /** Returns for each holder the id of the node that has its copy. */
   CompletableFuture<int[]> start(
-      HedgedCaller caller, Function<String, CompletableFuture<byte[]>> sender) {
+      HedgedCaller caller, Function<StorageNode, CompletableFuture<byte[]>> sender) {
     List<CompletableFuture<String>> copies =
         holders.stream()
             .map(
@@ -88,8 +88,9 @@ final class ReplicatedWrite {
   }
 
   private CompletableFuture<String> sendCopy(
-      String address, Function<String, CompletableFuture<byte[]>> sender) {
-    CompletableFuture<byte[]> response = sender.apply(address);
+      String address, Function<StorageNode, CompletableFuture<byte[]>> sender) {
+    CompletableFuture<byte[]> response =
+        sender.apply(Objects.requireNonNull(usedNodes.get(address)));
     CompletableFuture<String> copy =
         response.handle(
             (_, failure) -> {

@@ -36,7 +36,9 @@ class ArtifactWriterTest {
             throw new DeltaspanException(writeCode, "injected");
           });
       List<StorageNode> nodes =
-          List.of(new StorageNode(1, "machine", "zone", endpoint.getAddress(), 0));
+          List.of(
+              new StorageNode(
+                  1, "machine", "zone", endpoint.getAddress(), 0, endpoint.getIncarnation()));
       ArtifactWriter writer = new ArtifactWriter(client, 7, _ -> nodes, nodes, 1024);
       writer.writePart(0, new byte[10]);
       assertThatThrownBy(writer::awaitDurable)

@@ -44,7 +44,14 @@ class BlobClientTest {
       endpoints.add(NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1));
       stores.add(new BlobStore(directory.resolve("node-" + id)));
       clients.add(new BlobClient(endpoints.getLast(), stores.getLast()));
-      nodes.add(new StorageNode(id, machine, null, endpoints.getLast().getAddress(), 0));
+      nodes.add(
+          new StorageNode(
+              id,
+              machine,
+              null,
+              endpoints.getLast().getAddress(),
+              0,
+              endpoints.getLast().getIncarnation()));
     }
   }
 
@@ -70,6 +77,28 @@ class BlobClientTest {
     assertThat(stores.get(4).readRange(ID, 0, 3)).isEqualTo(CONTENT);
     assertThat(endpoints.getFirst().getPeerHealth().drainSuspects())
         .contains(nodes.get(2).address());
+  }
+
+  @Test
+  void countsNoCopyOnAnotherProcessAtTheAddressOfAHolder() {
+    nodes.set(2, new StorageNode(2, "c", null, nodes.get(2).address(), 0, "replacement"));
+
+    CompletableFuture<PartPlacement> write =
+        clients
+            .getFirst()
+            .writeReplicas(ID, CONTENT, nodes.subList(2, 3), nodes.subList(4, 5), TIMEOUT);
+    assertThat(Futures.awaitResult(write).nodeIds()).containsExactly(4);
+    assertThatThrownBy(() -> writeBlob(CONTENT, List.of())).hasMessageContaining("not replacement");
+    assertThat(stores.get(2).containsBlob(ID)).isFalse();
+  }
+
+  @Test
+  void retiresTheConnectionToAnotherProcess() {
+    StorageNode holder = new StorageNode(2, "c", null, nodes.get(2).address(), 0, "replacement");
+
+    assertThat(clients.getFirst().writeReplicas(ID, CONTENT, List.of(holder), List.of(), TIMEOUT))
+        .failsWithin(TIMEOUT);
+    assertThat(endpoints.getFirst().countConnections()).isZero();
   }
 
   @Test

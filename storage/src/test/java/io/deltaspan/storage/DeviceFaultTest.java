@@ -164,7 +164,8 @@ class DeviceFaultTest {
     BlobClient client = new BlobClient(network.openEndpoint("local"), store);
     List<StorageNode> holders =
         List.of(
-            new StorageNode(1, "a", null, "local", 0), new StorageNode(2, "b", null, "remote", 0));
+            new StorageNode(1, "a", null, "local", 0, ""),
+            new StorageNode(2, "b", null, "remote", 0, ""));
     try (var _ = TestDevice.hangFile(file)) {
       assertThat(client.readRange(ID, 0, Integer.MAX_VALUE, holders)).isEqualTo(content);
       assertThat(client.readRange(ID, 5, 1, holders)).containsExactly(content[5]);

@@ -77,7 +77,7 @@ class ReplicaSelectorTest {
   }
 
   private static StorageNode createNode(int id, int machine, int zone, long diskBytes) {
-    return new StorageNode(id, "m" + machine, "z" + zone, "a" + id, diskBytes);
+    return new StorageNode(id, "m" + machine, "z" + zone, "a" + id, diskBytes, "");
   }
 
   @Test

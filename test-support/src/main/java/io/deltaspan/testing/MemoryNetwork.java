@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,7 @@ public final class MemoryNetwork {
 
   private final class Endpoint implements RpcEndpoint {
     private final String address;
+    private final String incarnation = UUID.randomUUID().toString();
     private final Map<String, Function<byte[], byte[]>> handlers = new ConcurrentHashMap<>();
     private final PeerHealth peerHealth = new PeerHealth();
     private volatile boolean closed;
@@ -72,6 +74,11 @@ public final class MemoryNetwork {
     @Override
     public String getAddress() {
       return address;
+    }
+
+    @Override
+    public String getIncarnation() {
+      return incarnation;
     }
 
     @Override
@@ -109,14 +116,18 @@ public final class MemoryNetwork {
     }
 
     @Override
-    public <Q, R> CompletableFuture<R> call(
-        String destination, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    public <Q, R> CompletableFuture<R> callProcess(
+        String destination,
+        @Nullable String expectedIncarnation,
+        RpcMethod<Q, R> method,
+        Q request,
+        Duration timeout) {
       sendHook.accept(destination, method.name());
       byte[] bytes = method.requestCodec().encoder().apply(request);
       CompletableFuture<byte[]> response = new CompletableFuture<>();
       if (!cutLinks.contains(new Link(address, destination))) {
         Thread.startVirtualThread(
-            () -> deliverRequest(destination, method.name(), bytes, response));
+            () -> deliverRequest(destination, expectedIncarnation, method.name(), bytes, response));
       }
       return response
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
@@ -124,13 +135,21 @@ public final class MemoryNetwork {
     }
 
     private void deliverRequest(
-        String destination, String methodName, byte[] request, CompletableFuture<byte[]> response) {
+        String destination,
+        @Nullable String expectedIncarnation,
+        String methodName,
+        byte[] request,
+        CompletableFuture<byte[]> response) {
       try {
         if (failingCallers.contains(address) && !destination.equals(address)) {
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
         }
         deliveryHook.accept(destination, methodName);
         Endpoint target = checkConnection(endpoints.get(destination), methodName);
+        if (expectedIncarnation != null && !expectedIncarnation.equals(target.incarnation)) {
+          throw new DeltaspanException(
+              ErrorCode.UNAVAILABLE, "this process is not " + expectedIncarnation);
+        }
         byte[] result = Objects.requireNonNull(target.handlers.get(methodName)).apply(request);
         checkConnection(target, methodName);
         if (!cutLinks.contains(new Link(destination, address))) {

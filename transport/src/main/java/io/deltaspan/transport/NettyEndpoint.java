@@ -21,6 +21,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The endpoint of a node, over TCP. */
 public final class NettyEndpoint implements RpcEndpoint {
@@ -90,6 +91,11 @@ public final class NettyEndpoint implements RpcEndpoint {
   }
 
   @Override
+  public String getIncarnation() {
+    return server.getIncarnation();
+  }
+
+  @Override
   public int getTimeoutScale() {
     return network.getTimeoutScale();
   }
@@ -152,9 +158,13 @@ public final class NettyEndpoint implements RpcEndpoint {
   }
 
   @Override
-  public <Q, R> CompletableFuture<R> call(
-      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    return client.startCall(address, method, request, timeout);
+  public <Q, R> CompletableFuture<R> callProcess(
+      String address,
+      @Nullable String incarnation,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout) {
+    return client.startCall(address, incarnation, method, request, timeout);
   }
 
   /** Replaces the injected faults of everything this node sends, responses included. */

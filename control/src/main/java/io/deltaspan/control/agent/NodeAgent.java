@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +43,7 @@ public final class NodeAgent {
   private final HealthAgent health;
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
+  private final CompletableFuture<Boolean> replacement = new CompletableFuture<>();
   private volatile int nodeId;
   private volatile int clusterFaultTolerance;
   private volatile boolean registrationNeeded = true;
@@ -120,6 +122,10 @@ public final class NodeAgent {
           storeLeader();
           collectGarbage();
         });
+  }
+
+  public void addReplacementListener(Runnable listener) {
+    var _ = replacement.thenRunAsync(listener, Thread.ofPlatform().name("replacement")::start);
   }
 
   public int getNodeId() {
@@ -261,6 +267,9 @@ public final class NodeAgent {
               command);
     } catch (DeltaspanException failure) {
       LOG.warn("cannot register: {}", failure.getMessage());
+      if (failure.getMessage().startsWith(LeaderProtocol.REPLACED_REASON)) {
+        replacement.complete(true);
+      }
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
     }
     identity.updateCluster(enrollment.clusterId(), identity.getVoterAddresses());

@@ -66,7 +66,12 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
 
   public StorageNode toStorageNode() {
     return new StorageNode(
-        id, getMachine(), registration.zone(), getAddress(), registration.diskBytes());
+        id,
+        getMachine(),
+        registration.zone(),
+        getAddress(),
+        registration.diskBytes(),
+        registration.incarnation());
   }
 
   public NodeRecord toRecord(boolean live) {
@@ -83,7 +88,6 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
         registration.httpAddress(),
         registration.threadCount(),
         registration.memoryBytes(),
-        registration.incarnation(),
         registration.pid(),
         registration.dataDirectory());
   }

@@ -123,8 +123,8 @@ final class Leader implements AutoCloseable {
     if (catalog.isReplaced(registration.incarnation())) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "another node has replaced this one at %s; stop this process"
-              .formatted(registration.address()));
+          "%s at %s; stop this process"
+              .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
     }
     for (NodeEntry entry : catalog.listNodes()) {
       NodeEntry.Registration other = entry.registration();

@@ -32,6 +32,10 @@ record Member(
     return entry.id();
   }
 
+  String getIncarnation() {
+    return entry.registration().incarnation();
+  }
+
   String getAddress() {
     return entry.getAddress();
   }

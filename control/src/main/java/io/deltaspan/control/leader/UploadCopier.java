@@ -97,8 +97,9 @@ final class UploadCopier {
       var _ =
           context
               .endpoint()
-              .call(
+              .callProcess(
                   target.getAddress(),
+                  target.getIncarnation(),
                   UploadProtocol.COPY,
                   request,
                   request.computeTimeout(context.timings().probeTimeout()))

@@ -53,7 +53,12 @@ final class UploadInventory {
     UploadProtocol.Listing listing =
         context
             .endpoint()
-            .call(member.getAddress(), UploadProtocol.LIST, true, context.timings().probeTimeout())
+            .callProcess(
+                member.getAddress(),
+                member.getIncarnation(),
+                UploadProtocol.LIST,
+                true,
+                context.timings().probeTimeout())
             .exceptionally(_ -> UploadProtocol.Listing.EMPTY)
             .join();
     recordListing(member, requestNanos, listing);
@@ -64,7 +69,7 @@ final class UploadInventory {
     entries.put(
         member.getId(),
         new Entry(
-            member.entry().registration().incarnation(),
+            member.getIncarnation(),
             requestNanos,
             new HashSet<>(listing.chunks()),
             new HashSet<>(listing.expiredIds())));
@@ -124,9 +129,7 @@ final class UploadInventory {
 
   private @Nullable Entry findEntry(Member member) {
     Entry entry = entries.get(member.getId());
-    return member.live()
-            && entry != null
-            && entry.incarnation().equals(member.entry().registration().incarnation())
+    return member.live() && entry != null && entry.incarnation().equals(member.getIncarnation())
         ? entry
         : null;
   }

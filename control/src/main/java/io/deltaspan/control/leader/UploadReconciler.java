@@ -244,8 +244,9 @@ final class UploadReconciler {
         var _ =
             context
                 .endpoint()
-                .call(
+                .callProcess(
                     member.getAddress(),
+                    member.getIncarnation(),
                     UploadProtocol.DELETE,
                     ids.toArray(String[]::new),
                     context.timings().probeTimeout());

@@ -60,6 +60,9 @@ public final class LeaderProtocol {
 
   public static final int SNAPSHOT_PAGE_SIZE = 64;
 
+  /** Starts the message of a refused registration that the same process must not repeat. */
+  public static final String REPLACED_REASON = "another node has replaced this one";
+
   public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
   public static final RpcMethod<Command.RegisterNode, Enrollment> REPEAT_REGISTRATION =

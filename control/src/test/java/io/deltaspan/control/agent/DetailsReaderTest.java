@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DetailsReaderTest {
   private static final List<StorageNode> HOLDERS =
       IntStream.range(0, 3)
-          .mapToObj(id -> new StorageNode(id, "machine-" + id, null, "node-" + id, 0))
+          .mapToObj(id -> new StorageNode(id, "machine-" + id, null, "node-" + id, 0, ""))
           .toList();
 
   @ParameterizedTest

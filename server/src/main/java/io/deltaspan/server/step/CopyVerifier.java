@@ -42,7 +42,8 @@ final class CopyVerifier {
             .map(
                 holder ->
                     endpoint
-                        .call(holder.address(), VERIFY, request, timeout)
+                        .callProcess(
+                            holder.address(), holder.incarnation(), VERIFY, request, timeout)
                         .exceptionally(
                             failure -> {
                               LOG.info(

@@ -235,8 +235,8 @@ public final class NodeStepDriver implements StepDriver {
   private void retireStaleConnections(List<NodeRecord> participants) {
     for (NodeRecord record : participants) {
       String peerAddress = record.node().address();
-      String previous = incarnationsByAddress.put(peerAddress, record.incarnation());
-      if (previous != null && !previous.equals(record.incarnation())) {
+      String previous = incarnationsByAddress.put(peerAddress, record.node().incarnation());
+      if (previous != null && !previous.equals(record.node().incarnation())) {
         endpoint.retireConnections(peerAddress);
       }
     }

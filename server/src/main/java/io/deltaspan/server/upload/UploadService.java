@@ -154,8 +154,9 @@ public final class UploadService {
     UploadProtocol.CopyRequest request =
         new UploadProtocol.CopyRequest(identifyChunk(chunk), List.of(endpoint.getAddress()));
     return endpoint
-        .call(
+        .callProcess(
             holder.address(),
+            holder.incarnation(),
             UploadProtocol.COPY,
             request,
             request.computeTimeout(MIN_COPY_TIMEOUT))

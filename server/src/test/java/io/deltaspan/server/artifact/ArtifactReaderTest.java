@@ -34,7 +34,7 @@ class ArtifactReaderTest {
                 new PartCache(1 << 20),
                 (id, _) -> {
                   locatedIds.add(id);
-                  return List.of(new StorageNode(1, "machine", "zone", "remote", 0));
+                  return List.of(new StorageNode(1, "machine", "zone", "remote", 0, ""));
                 })
             .openArtifact(ARTIFACT_ID);
 

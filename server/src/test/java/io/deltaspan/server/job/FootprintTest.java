@@ -97,12 +97,11 @@ class FootprintTest {
   private static List<NodeRecord> createNodes(long memoryBytes) {
     return List.of(
         new NodeRecord(
-            new StorageNode(1, "machine", "zone", "node:1", 0),
+            new StorageNode(1, "machine", "zone", "node:1", 0, ""),
             NodeRecord.State.UP,
             "node:2",
             1,
             memoryBytes,
-            "",
             0,
             ""));
   }

@@ -82,7 +82,7 @@ class NodeStepDriverTest {
             Priority.NORMAL,
             null);
     LoadDetail load = new LoadDetail(LAYOUT, null, List.of(), null, Map.of(), null, null);
-    StorageNode node = new StorageNode(1, "machine", "zone", "node:1", 0);
+    StorageNode node = new StorageNode(1, "machine", "zone", "node:1", 0, "");
     PlacementTable table = new PlacementTable(1, 0, new int[] {3}, new int[][] {{node.id()}});
     return new StepAssignment(
         3,
@@ -92,7 +92,7 @@ class NodeStepDriverTest {
         null,
         List.of(new ArtifactRecord(INDEX_ID, 3, false, table, Map.of(), null)),
         Map.of(),
-        List.of(new NodeRecord(node, NodeRecord.State.UP, "node:2", 1, MEMORY_BYTES, "", 0, "")),
+        List.of(new NodeRecord(node, NodeRecord.State.UP, "node:2", 1, MEMORY_BYTES, 0, "")),
         List.of(node),
         1);
   }

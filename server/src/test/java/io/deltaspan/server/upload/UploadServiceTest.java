@@ -13,6 +13,7 @@ import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.testing.MemoryNetwork;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,6 +39,7 @@ class UploadServiceTest {
   @TempDir Path directory;
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<UploadService> services = new ArrayList<>();
+  private final List<String> incarnations = new ArrayList<>();
   private final byte[] content = new byte[5_000_000];
   private List<String> currentHolders = List.of();
 
@@ -45,17 +47,18 @@ class UploadServiceTest {
   void startServices() {
     new SplittableRandom(1).nextBytes(content);
     for (int id = 0; id < NODE_TOTAL; id++) {
+      RpcEndpoint endpoint = network.openEndpoint("node" + id);
+      incarnations.add(endpoint.getIncarnation());
       services.add(
           new UploadService(
-              new UploadStore(directory.resolve("" + id)),
-              network.openEndpoint("node" + id),
-              _ -> currentHolders));
+              new UploadStore(directory.resolve("" + id)), endpoint, _ -> currentHolders));
     }
   }
 
   /** Nodes 0 and 1 share a machine. */
-  private static StorageNode describeNode(int id) {
-    return new StorageNode(id, "machine" + Math.max(1, id), "zone", "node" + id, 0);
+  private StorageNode describeNode(int id) {
+    return new StorageNode(
+        id, "machine" + Math.max(1, id), "zone", "node" + id, 0, incarnations.get(id));
   }
 
   private UploadedChunk upload(
@@ -70,7 +73,6 @@ class UploadServiceTest {
                         "",
                         1,
                         1,
-                        "",
                         1,
                         ""))
             .toList();
@@ -84,7 +86,7 @@ class UploadServiceTest {
 
   private byte[] readOnNode1(UploadedChunk chunk, Integer... readableIds) {
     Map<Integer, StorageNode> nodes =
-        Stream.of(readableIds).collect(Collectors.toMap(id -> id, UploadServiceTest::describeNode));
+        Stream.of(readableIds).collect(Collectors.toMap(id -> id, this::describeNode));
     byte[] bytes = new byte[content.length];
     services
         .get(1)
@@ -129,6 +131,14 @@ class UploadServiceTest {
     assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0, 2);
     network.cutLink("node0", "node2");
     assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
+  }
+
+  @Test
+  void countsNoCopyOnAnotherProcessAtTheAddressOfAHolder() {
+    UploadStore otherStore = new UploadStore(directory.resolve("other"));
+    var _ = new UploadService(otherStore, network.openEndpoint("node2"), _ -> List.of());
+    assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
+    assertThat(otherStore.listChunks()).isEmpty();
   }
 
   @ParameterizedTest

@@ -42,7 +42,11 @@ public final class RpcClient {
   }
 
   public <Q, R> CompletableFuture<R> startCall(
-      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+      String address,
+      @Nullable String incarnation,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout) {
     CompletableFuture<R> result = new CompletableFuture<>();
     PendingCall call = new PendingCall(nextCallId.incrementAndGet(), address);
     var _ =
@@ -54,7 +58,7 @@ public final class RpcClient {
       byte[] payload = method.requestCodec().encoder().apply(request);
       Future<?> timer = network.scheduleOnce(() -> call.expire(method.name(), timeout), timeout);
       var _ = call.response.whenComplete((_, _) -> timer.cancel(false));
-      sendRequest(call, method, RpcServer.checkPayloadSize(method.name(), payload));
+      sendRequest(call, incarnation, method, RpcServer.checkPayloadSize(method.name(), payload));
     } catch (RuntimeException failure) {
       call.response.completeExceptionally(failure);
     }
@@ -78,18 +82,21 @@ public final class RpcClient {
     }
   }
 
-  private void sendRequest(PendingCall call, RpcMethod<?, ?> method, byte[] payload) {
+  private void sendRequest(
+      PendingCall call, @Nullable String incarnation, RpcMethod<?, ?> method, byte[] payload) {
     String methodName = method.name();
     if (call.address.equals(network.getAddress())) {
       // The copies isolate the caller's and the handler's arrays, as a socket does.
       localServer.invokeHandler(
           call.callId,
           methodName,
+          incarnation,
           payload.clone(),
           reply -> handleReply(new Message(reply.type(), reply.header(), reply.payload().clone())));
       return;
     }
-    byte[] header = new ByteWriter().putLong(call.callId).putString(methodName).toByteArray();
+    ByteWriter fields = new ByteWriter().putLong(call.callId).putString(methodName);
+    byte[] header = (incarnation == null ? fields : fields.putString(incarnation)).toByteArray();
     if (header.length > Message.MAX_HEADER_BYTES) {
       throw new IllegalArgumentException("the method name is too long: " + methodName);
     }
@@ -101,7 +108,8 @@ public final class RpcClient {
   }
 
   public void handleReply(Message reply) {
-    PendingCall call = pendingCalls.get(new ByteReader(reply.header()).getLong());
+    ByteReader header = new ByteReader(reply.header());
+    PendingCall call = pendingCalls.get(header.getLong());
     if (call == null) {
       return;
     }
@@ -109,6 +117,10 @@ public final class RpcClient {
       network.getPeerHealth().recordResponse(call.address);
       call.response.complete(reply.payload());
     } else {
+      if (header.hasRemaining()) {
+        // Another process has responded. A new connection resolves the host name again.
+        network.retireConnections(call.address);
+      }
       call.response.completeExceptionally(FailureCodec.decode(new ByteReader(reply.payload())));
     }
   }

@@ -4,11 +4,15 @@ import io.deltaspan.common.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One node's authenticated remote calls. An address is {@code HOST:PORT}. */
 public interface RpcEndpoint extends AutoCloseable {
   /** Returns the address at which other nodes reach this one. */
   String getAddress();
+
+  /** Returns the random id of this process, which no other process at its address has. */
+  String getIncarnation();
 
   /**
    * Returns the factor by which this node lengthens its failure timeouts and its probe intervals.
@@ -47,8 +51,22 @@ public interface RpcEndpoint extends AutoCloseable {
    * the handler's {@code DeltaspanException}, or with {@code UNAVAILABLE} after {@code timeout}, on
    * a broken connection, or when the method is not registered.
    */
-  <Q, R> CompletableFuture<R> call(
-      String address, RpcMethod<Q, R> method, Q request, Duration timeout);
+  default <Q, R> CompletableFuture<R> call(
+      String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return callProcess(address, null, method, request, timeout);
+  }
+
+  /**
+   * Like {@link #call}, but a process other than {@code incarnation} fails with {@code UNAVAILABLE}
+   * and runs no handler; null accepts any. A response may be credited to a node's disk only with
+   * this check, because an address can reach the node's predecessor or successor.
+   */
+  <Q, R> CompletableFuture<R> callProcess(
+      String address,
+      @Nullable String incarnation,
+      RpcMethod<Q, R> method,
+      Q request,
+      Duration timeout);
 
   @Override
   void close();

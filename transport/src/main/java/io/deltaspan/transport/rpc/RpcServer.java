@@ -1,6 +1,7 @@
 package io.deltaspan.transport.rpc;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.FailureCodec;
@@ -8,6 +9,7 @@ import io.deltaspan.transport.connection.Connection;
 import io.deltaspan.transport.connection.Message;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -35,12 +37,17 @@ public final class RpcServer {
 
   private record CallKey(String callerAddress, long callId) {}
 
+  private final String incarnation = UUID.randomUUID().toString();
   private final Executor executor;
   private final Map<String, Service> services = new ConcurrentHashMap<>();
   private final Map<CallKey, Message> readyResponses = new ConcurrentHashMap<>();
 
   public RpcServer(Executor executor) {
     this.executor = executor;
+  }
+
+  public String getIncarnation() {
+    return incarnation;
   }
 
   /** A handler that returns an incomplete future holds no thread until its response. */
@@ -50,7 +57,16 @@ public final class RpcServer {
   }
 
   /** Passes the {@code RESPONSE} or {@code FAILURE} message to {@code responder}. */
-  void invokeHandler(long callId, String methodName, byte[] request, Consumer<Message> responder) {
+  void invokeHandler(
+      long callId,
+      String methodName,
+      @Nullable String expectedIncarnation,
+      byte[] request,
+      Consumer<Message> responder) {
+    if (expectedIncarnation != null && !expectedIncarnation.equals(incarnation)) {
+      responder.accept(createMisdirectedFailure(callId, expectedIncarnation));
+      return;
+    }
     Service service = services.get(methodName);
     if (service == null) {
       responder.accept(createUnavailable(callId, "method " + methodName + " is not registered"));
@@ -95,6 +111,7 @@ public final class RpcServer {
     invokeHandler(
         callId,
         header.getString(),
+        header.hasRemaining() ? header.getString() : null,
         request.payload(),
         response -> {
           if (isBulk || response.length() <= MAX_CONTROL_PAYLOAD_BYTES) {
@@ -158,6 +175,15 @@ public final class RpcServer {
               .formatted(methodName, payload.length, MAX_PAYLOAD_BYTES));
     }
     return payload;
+  }
+
+  /** The byte after the call id makes the caller retire the connection. */
+  private Message createMisdirectedFailure(long callId, String expectedIncarnation) {
+    String reason = "this process is " + incarnation + ", not " + expectedIncarnation;
+    return new Message(
+        Message.Type.FAILURE,
+        new ByteWriter().putLong(callId).putByte(1).toByteArray(),
+        createUnavailable(callId, reason).payload());
   }
 
   private static Message createUnavailable(long callId, String reason) {
