@@ -49,3 +49,15 @@ The same after the [smaller index build](bug-accepted-job-exhausts-heap.md) and 
 | Tree | 0.34, 0.28, 0.30 | 0.33, 0.34, 0.31 |
 
 The medians of the index and of one source are 8% and 10% higher. The others lie within the range of fe5e171.
+
+The same graph as an uploaded text file, after the [gradual start of uploads](bug-slow-upload.md) and the [search for inner totals](bug-total-before-other-rows.md).
+
+| Step | fe5e171 | 016ed620 |
+|---|---|---|
+| Load with upload | 22.6, 16.3, 14.5 | 18.7, 18.8, 17.1 |
+| Index | 13.0, 12.3, 11.0 | 14.0, 13.2, 12.2 |
+| 500 depots | 1.22, 1.01, 0.86 | 1.16, 1.02, 0.96 |
+| One source | 0.22, 0.26, 0.22 | 0.26, 0.24, 0.19 |
+| Tree | 0.34, 0.32, 0.29 | 0.56, 0.29, 0.33 |
+
+The medians of the load, the index and one source are 15%, 7% and 8% higher. Only that of the index lies outside the range of fe5e171.
