@@ -324,6 +324,18 @@ def test_selected_edges_of_short_doubles_keep_their_arithmetic(client, snapshot_
     assert_selected_edges_load_alike(client, derived, tmp_path)
 
 
+def test_format_marker_does_not_apply_to_weights_of_another_type(client, snapshot_name):
+    base = client.load_snapshot(snapshot_name, create_frame([0.1, 0.1 + 0.2]), directed=True)
+    derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=[1])
+    frame = client.select_edges(derived).to_pandas()
+    marked = client.load_snapshot(snapshot_name + "-marked", frame, directed=True)
+    assert any("stored as float64" in note for note in marked.notes)
+    for index, weight in enumerate([Decimal("0.1"), 2**53 + 1]):
+        frame["weight"] = [weight]
+        snapshot = client.load_snapshot(f"{snapshot_name}-{index}", frame, directed=True)
+        assert read_column(client, snapshot, "weight") == [weight]
+
+
 def test_selected_decimals_without_headroom_keep_their_arithmetic(client, snapshot_name, tmp_path):
     edges = create_frame(["12345678.123456789"] * 1000)
     snapshot = client.load_snapshot(snapshot_name, edges, directed=True, weight_decimals=9)

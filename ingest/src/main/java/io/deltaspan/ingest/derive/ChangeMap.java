@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
  */
 final class ChangeMap {
   // The values other than weights. They are between ChangeTable.VERTEX_ROW and EdgeBatch.NO_ARC.
-  static final long UNCHANGED = -2;
-  static final long REMOVED = -3;
+  static final long UNCHANGED = ChangeTable.UNCHANGED;
+  static final long REMOVED = ChangeTable.REMOVED;
   static final long ADDED = -4;
 
   static final int NOT_FOUND = -1;

@@ -128,12 +128,18 @@ public final class SnapshotDeriver {
             base,
             join,
             updates.map(table -> table.format).orElse(oldFormat),
+            updates.map(table -> table.vertexRowWeight).orElse(EdgeBatch.NO_ARC),
             schema.hasWeightPerArc(base.layout().directed())
                 || updates
+                    .filter(_ -> base.layout().directed())
                     .filter(table -> table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT))
                     .isPresent());
     if (updates.filter(table -> table.hasUnconfirmedReverseWeight).isPresent()) {
       weights.refuseClosedArcs(exchange);
+    }
+    if (!weights.weightIsForward()
+        && updates.filter(table -> !table.skipsMissingWeights).isPresent()) {
+      weights.refuseMissingWeights(exchange);
     }
     WeightFormat format = weights.selectFormat(exchange, tables, isRounded);
     EdgeRouter router = new EdgeRouter(exchange, base);

@@ -21,9 +21,12 @@ import io.deltaspan.tables.edges.WeightRange;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,10 +37,20 @@ import java.util.stream.Stream;
  * format.
  *
  * @param updateFormat the format of the weights in {@code join}
+ * @param vertexRowWeight see {@link ChangeTable#vertexRowWeight}
  * @param weightIsForward whether an update's weight is that of the forward arc, and not of all arcs
  */
 record WeightEditor(
-    BaseSnapshot base, EdgeJoin join, WeightFormat updateFormat, boolean weightIsForward) {
+    BaseSnapshot base,
+    EdgeJoin join,
+    WeightFormat updateFormat,
+    long vertexRowWeight,
+    boolean weightIsForward) {
+
+  /** Tests the new weights of the edge at {@code row} of a lazily decoded cell. */
+  private interface UpdatePredicate {
+    boolean testUpdate(Supplier<Cell> cell, int row, long weight, long reverseWeight);
+  }
 
   /**
    * Collective: returns the base's format or, if that cannot hold the new weights exactly, the one
@@ -181,13 +194,10 @@ record WeightEditor(
     long[] forward = convertWeights(old.listWeights(false), base.layout().weightFormat(), format);
     long[] reverse = convertWeights(old.listWeights(true), base.layout().weightFormat(), format);
     boolean opensArcs = weightIsForward && !base.schema().columns().hasColumn(ColumnRole.DIRECTION);
-    join.visitMatches(
+    visitChanges(
         cell.layout().cellIndex(),
-        (row, value, reverseWeight) -> {
-          if (isIsolatedVertex(cell, row, value)) {
-            return;
-          }
-          long weight = value == ChangeTable.VERTEX_ROW ? NO_ARC : value;
+        () -> cell,
+        (row, weight, reverseWeight) -> {
           if (weight == ChangeMap.REMOVED) {
             forward[row] = NO_ARC;
             reverse[row] = NO_ARC;
@@ -201,9 +211,17 @@ record WeightEditor(
     return joinArcs(old, forward, reverse);
   }
 
-  /** An edge that was added after an export may have the id of an isolated vertex's row. */
-  private static boolean isIsolatedVertex(Cell cell, int row, long value) {
-    return value == ChangeTable.VERTEX_ROW && cell.edgeSources()[row] != cell.edgeTargets()[row];
+  /** Skips the rows of isolated vertices, whose ids an edge added after the export may have. */
+  private void visitChanges(int cellIndex, Supplier<Cell> cell, EdgeJoin.MatchConsumer consumer) {
+    join.visitMatches(
+        cellIndex,
+        (row, value, reverseWeight) -> {
+          if (value != ChangeTable.VERTEX_ROW) {
+            consumer.acceptMatch(row, value, reverseWeight);
+          } else if (cell.get().edgeSources()[row] == cell.get().edgeTargets()[row]) {
+            consumer.acceptMatch(row, vertexRowWeight, reverseWeight);
+          }
+        });
   }
 
   /**
@@ -211,29 +229,48 @@ record WeightEditor(
    * updated edge has a reverse arc or gets no weight.
    */
   void refuseClosedArcs(Exchange exchange) {
+    join.refuseId(
+        findUpdates(
+            exchange,
+            (cell, row, weight, reverseWeight) ->
+                reverseWeight == NO_ARC && (weight < 0 || hasReverseArc(cell.get(), row))),
+        "%2$s: the base snapshot has no reverse weights, and an empty value would close an arc of edge_id %1$d; confirm that with --columns reverse_weight=reverse_weight, or ignore the column with reverse_weight=-");
+  }
+
+  private static boolean hasReverseArc(Cell cell, int row) {
+    long code = cell.arcCodes() == null ? 0 : cell.arcCodes()[row];
+    return ArcCodes.decodeWeight(cell.weights()[row], code, true) != NO_ARC;
+  }
+
+  /** Collective: throws if an updated edge gets no weight. */
+  void refuseMissingWeights(Exchange exchange) {
+    join.refuseId(
+        findUpdates(exchange, (_, _, weight, _) -> weight == NO_ARC),
+        "%2$s: weight is empty; pass --skip-missing-weights to keep the old weight of edge_id %1$d, or remove the edge with --remove-edges");
+  }
+
+  /** Returns the smallest edge id in each own cell whose change satisfies {@code predicate}. */
+  private LongStream findUpdates(Exchange exchange, UpdatePredicate predicate) {
     LongStream.Builder edgeIds = LongStream.builder();
     for (int cellIndex : base.listCells(exchange.getRank())) {
       exchange.checkAborted();
-      if (join.hasMatches(cellIndex)) {
-        Cell cell = Cell.decodeRows(base.parts().readPart(cellIndex));
-        LongStream.Builder closedIds = LongStream.builder();
-        join.visitMatches(
-            cellIndex,
-            (row, value, reverseWeight) -> {
-              long code = cell.arcCodes() == null ? 0 : cell.arcCodes()[row];
-              if (reverseWeight == NO_ARC
-                  && !isIsolatedVertex(cell, row, value)
-                  && (value < 0
-                      || ArcCodes.decodeWeight(cell.weights()[row], code, true) != NO_ARC)) {
-                closedIds.add(cell.edgeIds()[row]);
-              }
-            });
-        closedIds.build().min().ifPresent(edgeIds);
-      }
+      Map<Integer, Cell> cache = new HashMap<>();
+      Supplier<Cell> cell =
+          () ->
+              cache.computeIfAbsent(
+                  cellIndex, part -> Cell.decodeRows(base.parts().readPart(part)));
+      LongStream.Builder cellEdgeIds = LongStream.builder();
+      visitChanges(
+          cellIndex,
+          cell,
+          (row, weight, reverseWeight) -> {
+            if (predicate.testUpdate(cell, row, weight, reverseWeight)) {
+              cellEdgeIds.add(cell.get().edgeIds()[row]);
+            }
+          });
+      cellEdgeIds.build().min().ifPresent(edgeIds);
     }
-    join.refuseId(
-        edgeIds.build(),
-        "%2$s: the base snapshot has no reverse weights, and an empty value would close an arc of edge_id %1$d; confirm that with --columns reverse_weight=reverse_weight, or ignore the column with reverse_weight=-");
+    return edgeIds.build();
   }
 
   private static long updateArc(

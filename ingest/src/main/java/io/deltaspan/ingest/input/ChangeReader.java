@@ -26,8 +26,8 @@ import io.deltaspan.tables.edges.ParsedRows;
 import io.deltaspan.tables.edges.ValueOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -184,23 +184,44 @@ public record ChangeReader(
               worker.getExchange().checkAborted();
               ParsedRows rows = parsed.takeBatch(table.format, 0);
               arcs.inspectRows(chunk, rows, table.format);
-              long[] reverse = Objects.requireNonNullElse(rows.reverseWeights(), rows.weights());
-              parsed.getVertexRows().stream()
-                  .filter(row -> Math.max(rows.weights()[row], reverse[row]) == EdgeBatch.NO_ARC)
-                  .forEach(row -> rows.weights()[row] = ChangeTable.VERTEX_ROW);
               table.addRows(
                   chunk,
                   parsed,
                   new ChangeTable.Rows(
                       store.storeLongs(rows.edgeIds()),
-                      table.columnNames.containsKey(ColumnRole.WEIGHT)
-                          ? store.storeLongs(rows.weights())
+                      table.change == Change.UPDATE_WEIGHTS
+                          ? store.storeLongs(encodeUpdates(parsed, rows, table))
                           : null,
                       rows.reverseWeights() == null || !directed
                           ? null
                           : store.storeLongs(rows.reverseWeights())));
             });
     arcs.validateRows();
+    table.skipsMissingWeights = Boolean.TRUE.equals(request.skipMissingWeights());
+    table.vertexRowWeight = Reductions.maxValue(worker.getExchange(), table.vertexRowWeight);
+  }
+
+  /** Returns the weights of {@code rows}, with the special values of {@link ChangeTable}. */
+  private long[] encodeUpdates(ParsedChunk parsed, ParsedRows rows, ChangeTable table) {
+    long[] weights = rows.weights();
+    long[] reverse = rows.reverseWeights();
+    if (!table.columnNames.containsKey(ColumnRole.WEIGHT)) {
+      Arrays.fill(weights, ChangeTable.UNCHANGED);
+    } else if (reverse != null && !base.layout().directed()) {
+      // Negative weights remove an undirected edge, but missing ones do not.
+      for (int row = 0; row < weights.length; row++) {
+        if (weights[row] == EdgeBatch.NO_ARC && !parsed.getMissingRows().get(row)) {
+          weights[row] = ChangeTable.REMOVED;
+        }
+      }
+    }
+    for (int row : parsed.getVertexRows().stream().toArray()) {
+      if (reverse == null || reverse[row] == EdgeBatch.NO_ARC) {
+        table.vertexRowWeight = Math.max(table.vertexRowWeight, weights[row]);
+        weights[row] = ChangeTable.VERTEX_ROW;
+      }
+    }
+    return weights;
   }
 
   private void collectEdges(LoadRequest request, ParsedInput input, ChangeTable table) {

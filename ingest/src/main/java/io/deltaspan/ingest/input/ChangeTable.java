@@ -21,12 +21,19 @@ public final class ChangeTable {
   /**
    * The edge ids of a chunk's rows, and their new weights.
    *
-   * @param weights null without such a column, as {@code reverseWeights}
+   * @param weights null unless the table is an update
+   * @param reverseWeights null without such a column, or if the base is undirected
    */
   public record Rows(
       SpillBuffer edgeIds, @Nullable SpillBuffer weights, @Nullable SpillBuffer reverseWeights) {}
 
   private record Source(InputPlan.Chunk chunk, ParsedChunk parsed) {}
+
+  /** Replaces the weight of an arc that keeps its old one. */
+  public static final long UNCHANGED = -2;
+
+  /** Replaces the weight of an edge that is removed. */
+  public static final long REMOVED = -3;
 
   /**
    * Replaces the weight of an export's self-loop without weights. It stands for an isolated vertex,
@@ -62,6 +69,12 @@ public final class ChangeTable {
 
   /** Whether this is an update whose reverse_weight column is empty, and not one of the base. */
   public boolean hasUnconfirmedReverseWeight;
+
+  /** Whether the request has {@code --skip-missing-weights}. */
+  public boolean skipsMissingWeights;
+
+  /** What a {@link #VERTEX_ROW} gives a self-loop of the base: the default weight, if any. */
+  public long vertexRowWeight = EdgeBatch.NO_ARC;
 
   private final Exchange exchange;
   private final ParsedInput input;

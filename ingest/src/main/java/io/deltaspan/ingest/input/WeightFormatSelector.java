@@ -26,10 +26,16 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
    * base.
    */
   WeightFormat selectLoadFormat(List<String> notes) {
-    return options.roundedDecimalCount() == null
-            && !input.getColumns().hasLayout(layout -> !ExportHeader.marksDoubles(layout))
-        ? WeightFormat.FLOAT64
-        : selectFormat(notes);
+    if (options.float64()
+        || options.roundedDecimalCount() != null
+        || input.getColumns().hasLayout(layout -> !ExportHeader.marksDoubles(layout))) {
+      return selectFormat(notes);
+    }
+    notes.add(
+        "the input is marked as an export of doubles, so weights are stored as float64."
+            + EXACT_SUM_NOTE
+            + " To read them as decimals, remove the column float64, or deltaspan.weight_format from the table's metadata or attrs.");
+    return WeightFormat.FLOAT64;
   }
 
   /**

@@ -2,6 +2,8 @@ package io.deltaspan.tables.edges;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +53,17 @@ public final class ExportHeader {
   static boolean isUpdate(FileLayout layout) {
     return isExport(layout)
         && !layout.hasColumn(ColumnRole.SOURCE)
-        && layout.hasColumn(ColumnRole.WEIGHT);
+        && (layout.hasColumn(ColumnRole.WEIGHT) || layout.hasColumn(ColumnRole.REVERSE_WEIGHT));
   }
 
-  /** Returns whether {@code name} is a format marker that can follow the columns {@code names}. */
-  static boolean acceptsMarker(List<String> names, String name) {
-    return List.of(FIXED_POINT, FLOAT64).contains(name)
-        && names.equals(listNames(names.contains(REVERSE_WEIGHT), null));
+  /**
+   * Returns whether {@code marker} can state the format of the columns {@code names}. Metadata
+   * outlives a replaced column, so each weight column must still have that kind of number.
+   */
+  static boolean acceptsMarker(List<String> names, String marker, IntPredicate isFloatingColumn) {
+    return names.equals(listNames(names.contains(REVERSE_WEIGHT), null))
+        && IntStream.range(TARGET_INDEX + 1, names.size())
+            .allMatch(index -> marker.equals(isFloatingColumn.test(index) ? FLOAT64 : FIXED_POINT));
   }
 
   public static boolean marksFixedPoint(FileLayout layout) {

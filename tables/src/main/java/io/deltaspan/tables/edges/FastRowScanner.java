@@ -34,7 +34,6 @@ final class FastRowScanner {
   private final boolean hasWeights;
   private final boolean hasReverseWeights;
   private final boolean hasDirections;
-  private final boolean declinesMissingWeights;
   private final byte decimalMark;
   private final ParsedChunk output;
 
@@ -88,7 +87,6 @@ final class FastRowScanner {
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
-    declinesMissingWeights = ExportHeader.isUpdate(layout);
     weight = new ScannedWeight(output.getWeightReader(ColumnRole.WEIGHT));
     reverseWeight = new ScannedWeight(output.getWeightReader(ColumnRole.REVERSE_WEIGHT));
     decimalMark = (byte) (weight.reader.hasDecimalComma() ? ',' : '.');
@@ -290,7 +288,7 @@ final class FastRowScanner {
     int integerDigitCount = end - digitStart;
     if (integerDigitCount == 0) {
       result.mantissa = EdgeBatch.NO_ARC;
-      return result.reader.skipsMissing() && !(declinesMissingWeights && result.equals(weight))
+      return result.reader.skipsMissing() && !result.reader.recordsMissingRows()
           ? scanNull(start, quoted)
           : DECLINED;
     }

@@ -80,6 +80,10 @@ final class ParquetColumnReader {
     }
   }
 
+  static boolean isFloating(ColumnSchema schema) {
+    return classifyType(schema) == Kind.FLOATING;
+  }
+
   static boolean isSupported(ColumnSchema schema) {
     return classifyType(schema) != Kind.UNSUPPORTED;
   }

@@ -103,7 +103,11 @@ public final class ParquetReader implements AutoCloseable {
           List<ColumnRole> roles = new ArrayList<>(columns.resolveRoles(table));
           List<String> header = new ArrayList<>(table.getHeader());
           String marker = metadata.findFormatMarker();
-          if (ExportHeader.acceptsMarker(header, marker)) {
+          if (ExportHeader.acceptsMarker(
+              header,
+              marker,
+              index ->
+                  index < schemas.size() && ParquetColumnReader.isFloating(schemas.get(index)))) {
             header.add(marker);
             roles.add(ColumnRole.IGNORED);
           }
@@ -169,8 +173,7 @@ public final class ParquetReader implements AutoCloseable {
             translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
       }
     }
-    if (ExportHeader.isUpdate(layout)
-        && output.getWeights().findRowsWithoutArc().findAny().isPresent()) {
+    if (ExportHeader.isUpdate(layout) && !output.getMissingRows().isEmpty()) {
       markVertexRows(slice, output);
     }
     return output.finishRows();
@@ -189,9 +192,7 @@ public final class ParquetReader implements AutoCloseable {
     EndpointColumns endpoints = ids.getEndpoints();
     LongArrayList sources = endpoints.getColumn(ColumnRole.SOURCE);
     LongArrayList targets = endpoints.getColumn(ColumnRole.TARGET);
-    output
-        .getWeights()
-        .findRowsWithoutArc()
+    output.getMissingRows().stream()
         .filter(row -> row < Math.min(sources.size(), targets.size()))
         .filter(
             row ->

@@ -143,6 +143,14 @@ public final class ParsedChunk {
         .anyMatch(row -> sourceIds.getLong(row) == targetIds.getLong(row));
   }
 
+  /**
+   * Returns the rows without a value in the first weight column, if the file is an update that has
+   * reverse weights or an export's header.
+   */
+  public BitSet getMissingRows() {
+    return (hasWeights ? weights : reverseWeights).getMissingRows();
+  }
+
   /** Returns the self-loops without a weight, if the file is an export that updates weights. */
   public BitSet getVertexRows() {
     return vertexRows;

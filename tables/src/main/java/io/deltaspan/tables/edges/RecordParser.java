@@ -81,7 +81,7 @@ final class RecordParser {
       }
     }
     if (marksVertexRows
-        && NullMarkers.isNull(fields.get(weightIndex))
+        && output.getMissingRows().get(output.getRowCount())
         && fields.size() > ExportHeader.TARGET_INDEX
         && fields.get(ExportHeader.SOURCE_INDEX).equals(fields.get(ExportHeader.TARGET_INDEX))) {
       output.getVertexRows().set(output.getRowCount());

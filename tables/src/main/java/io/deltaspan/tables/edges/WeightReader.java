@@ -1,6 +1,7 @@
 package io.deltaspan.tables.edges;
 
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -28,6 +29,9 @@ public final class WeightReader {
   private final ValueOptions options;
   private final boolean decimalComma;
   private final boolean hasReverseWeights;
+  private final boolean defersMissing;
+  private final boolean recordsMissingRows;
+  private final BitSet missingRows = new BitSet();
   private final WeightColumn column;
   private final EnumMap<Notation, Integer> firstRowOfNotation = new EnumMap<>(Notation.class);
   private boolean hasNegatives;
@@ -37,6 +41,12 @@ public final class WeightReader {
     this.options = options;
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT) || options.allowsAbsentArcs();
+    // Only the base snapshot tells an isolated vertex's row from a self-loop that lacks its weight.
+    defersMissing = ExportHeader.isUpdate(layout);
+    recordsMissingRows =
+        !layout.hasColumn(ColumnRole.SOURCE)
+            && (defersMissing || layout.hasColumn(ColumnRole.REVERSE_WEIGHT))
+            && (role == ColumnRole.WEIGHT || !layout.hasColumn(ColumnRole.WEIGHT));
     column = new WeightColumn(options.weights(), capacity);
   }
 
@@ -68,7 +78,17 @@ public final class WeightReader {
 
   /** Returns whether a missing weight means that the arc does not exist. */
   boolean skipsMissing() {
-    return (hasReverseWeights || options.skipsMissingWeights()) && options.defaultWeight() == null;
+    return (hasReverseWeights || defersMissing || options.skipsMissingWeights())
+        && options.defaultWeight() == null;
+  }
+
+  /** Returns whether each missing weight must be passed to {@link #addMissing}. */
+  boolean recordsMissingRows() {
+    return recordsMissingRows;
+  }
+
+  BitSet getMissingRows() {
+    return missingRows;
   }
 
   /** Records the form of the next weight. */
@@ -124,6 +144,7 @@ public final class WeightReader {
 
   /** Adds a row without a weight; {@code cause} completes the error after the column's role. */
   void addMissing(String cause) {
+    missingRows.set(column.getCount(), recordsMissingRows);
     if (hasReverseWeights && options.defaultWeight() != null) {
       throw new InvalidRowException(
           role.getName()
