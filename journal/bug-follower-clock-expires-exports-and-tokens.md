@@ -13,4 +13,5 @@ A shared file system dates files by its own clock, so a staging directory must a
 
 **Cost.** A node that no leader has probed since its start asks the leader for the time. Without a leader, it answers a dashboard token with `UNAVAILABLE`, and leaves staging directories until its next hourly pass.
 
-**Limits.** A file system whose clock is a minute behind still has running exports listed as interrupted.
+**Open.** A file system whose clock is a minute behind still has running exports listed as interrupted.
+`ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` is expected to fail.

@@ -6,4 +6,5 @@
 - **Fix.** It appends the key to the file's columns and calls the load's own `ColumnResolver`. A key that gets a role or a refusal is refused. It only decides which directories are no column: a constant parameter, a bucket number, `source=osm`.
 - **Test.** `AmbiguousInputTest.refusesPartitionsThatDecideTheArcs`, `refusesFilesWithoutAHeaderThatArePartitionedBySource`; `ChangeSchemaTest.appliesAnUpdateThatIsPartitionedByAFlag`.
 - **Cost.** Directories `true/` and `false/` of a harmless flag need `--all-partitions` or `--columns direction=-` in a directed load.
-- **Limits.** The nodes see only the paths as given, so not a key above the working directory, nor the keyless directories of a `pyarrow.dataset`.
+- **Open.** The nodes see only the paths as given, so not a key above the working directory, nor the keyless directories of a `pyarrow.dataset`. No fix was tried.
+  `test_checks_the_partition_key_of_the_working_directory` and `test_checks_the_keyless_directories_of_a_dataset` are expected to fail.

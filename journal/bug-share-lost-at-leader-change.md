@@ -5,4 +5,5 @@
 - **Cause.** Only a node without any part became a recipient, and unfinished recipients were in the leader's memory.
 - **Fix.** When a leader first sees a node, one with at most 75% of its share is a recipient too.
 - **Test.** `MovePlannerTest.completesTheShareOfANewNodeUnderTheNextLeader`.
-- **Cost.** A new leader may move parts of an uneven snapshot once. A node that had more than 75% stays there.
+- **Cost.** A new leader may move parts of an uneven snapshot once.
+- **Open.** A node that had more than 75% stays there. `MovePlannerTest.completesTheLastQuarterOfAShareUnderTheNextLeader` is expected to fail.

@@ -6,4 +6,5 @@
 - **Fix.** `InnerTotalValidator` also compares a row with those before it and with the whole load. `ListTotal` checks the values of a list in any format.
 - **Test.** `AmbiguousInputTest.refusesATotalBeforeOtherRowsOrParts`; `AmbiguousListLineTest.refusesATotalWithoutALabelOrAfterASort`.
 - **Cost.** Each load reads its weights once more.
-- **Limits.** A total after an `Average` row is not seen, nor one that sums several parts of a list.
+- **Open.** A total after an `Average` row is not seen, nor one that sums several parts of a list. No fix was tried.
+  `AmbiguousInputTest.refusesATotalAfterAnAverage` and `refusesATotalOfSeveralPartsOfAList` are expected to fail.

@@ -12,6 +12,10 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
 | [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
 | [A short table's total that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
+| [A total after an average](bug-total-before-other-rows.md) | `AmbiguousInputTest.refusesATotalAfterAnAverage` |
+| [A total of several parts of a list](bug-total-before-other-rows.md) | `AmbiguousInputTest.refusesATotalOfSeveralPartsOfAList` |
+| [The partition key of the working directory](bug-partition-rules-differ-from-columns.md) | `test_checks_the_partition_key_of_the_working_directory` |
+| [A dataset's directories without a key](bug-partition-rules-differ-from-columns.md) | `test_checks_the_keyless_directories_of_a_dataset` |
 | [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
@@ -44,6 +48,8 @@ In most of these, an ordinary file has the same form as the misread one.
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
 | [Slow exports outlast a job's attempts](bug-export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
 | [A cut-off worker after an undone restore](bug-undone-restore-workers-stay-down.md) | `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` | |
+| [A running export is listed as interrupted](bug-follower-clock-expires-exports-and-tokens.md) | `ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` | A planted cluster time |
+| [The last quarter of an added machine's share](bug-share-lost-at-leader-change.md) | `MovePlannerTest.completesTheLastQuarterOfAShareUnderTheNextLeader` | The planner on a model of the cluster |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
 | [Its Python client's Parquet download across the upgrade](bug-export-across-upgrade.md) | `ReleasedProgramTest.refusesOrContinuesAParquetDownloadAcrossTheUpgrade` | The two streams that the client would splice |

@@ -192,6 +192,28 @@ def test_checks_partition_keys_against_the_columns(client, snapshot_name, tmp_pa
     assert read_column(client, snapshot, "reverse_weight") == [1, None]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="The nodes see only the relative paths"
+)
+def test_checks_the_partition_key_of_the_working_directory(
+    client, snapshot_name, tmp_path, monkeypatch
+):
+    create_frame([1, 2]).assign(oneway="no").to_parquet(tmp_path, partition_cols=["oneway"])
+    monkeypatch.chdir(tmp_path / "oneway=no")
+    with pytest.raises(deltaspan.InvalidInputError, match="partition key 'oneway'"):
+        client.load_snapshot(snapshot_name, ".", directed=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="A dataset sends only key=value directories"
+)
+def test_checks_the_keyless_directories_of_a_dataset(client, snapshot_name, tmp_path):
+    table = pa.table({"u": [1, 2], "v": [2, 3], "km": [8, 9], "oneway": ["yes", "no"]})
+    ds.write_dataset(table, tmp_path, format="parquet", partitioning=["oneway"])
+    with pytest.raises(deltaspan.InvalidInputError, match="partition key"):
+        client.load_snapshot(snapshot_name, ds.dataset(tmp_path), directed=True)
+
+
 @pytest.mark.parametrize("reader_class", [pq.ParquetDataset, pq.ParquetFile])
 def test_refuses_a_parquet_reader_by_name(client, snapshot_name, tmp_path, reader_class):
     create_frame([1, 2]).to_parquet(tmp_path / "a")

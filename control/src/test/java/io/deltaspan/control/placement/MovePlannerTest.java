@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.model.ReplicaHealth;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -172,6 +173,21 @@ class MovePlannerTest {
     assertThat(node.blobs).hasSize(24);
     cluster.replaceLeader();
     assertThat(cluster.planMoves(Set.of())).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("copies of the new node")
+  void completesTheLastQuarterOfAShareUnderTheNextLeader() {
+    cluster = new ModelCluster(4);
+    loadWithResult(20, part -> rotateNodes(part, 4));
+    ModelCluster.Node node = cluster.registerNode(5, "machine5", null);
+    for (int moveCount = 0; moveCount < 10; moveCount++) {
+      cluster.commitMove(cluster.makeCopies(cluster.planMoves(Set.of()).getFirst()));
+    }
+    assertThat(node.blobs).hasSize(20);
+    cluster.replaceLeader();
+    cluster.reconcileGroups();
+    assertThat(node.blobs).as("copies of the new node").hasSize(24);
   }
 
   @Test

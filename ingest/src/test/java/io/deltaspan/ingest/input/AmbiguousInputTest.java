@@ -472,6 +472,36 @@ class AmbiguousInputTest extends LoadFixture {
         .contains("the row is a total");
   }
 
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesATotalAfterAnAverage() {
+    String rows = "name,u,v,km/a,1,2,2.5/b,2,3,2/c,3,4,2/d,4,5,2/e,5,6,2/";
+    String total = "Total,15,20,10.5/";
+    String average = "Average,3,4,2.1/";
+    assertThat(loadText(rows + total + average, null).error()).contains("the row is a total");
+    assertThat(loadText(rows + average + total, null).error())
+        .as("error of the load")
+        .contains("the row is a total");
+  }
+
+  @Test
+  @ExpectedFailure("error of the list")
+  void refusesATotalOfSeveralPartsOfAList() throws IOException {
+    String header = "name,node,demand\n";
+    String first = "a,3,1\nb,8,1\nc,20,1\n";
+    String second = "d,5,1\ne,7,1\nTotal,43,5\n";
+    Path file = Files.writeString(directory.resolve("depots.csv"), header + first + second);
+    assertThat(catchThrowable(() -> IdList.readFile(file, null, () -> false)))
+        .hasMessageContaining("the row is a total");
+    Path parts = Files.createDirectory(directory.resolve("depots"));
+    Files.writeString(parts.resolve("part-0.csv"), header + first);
+    Files.writeString(parts.resolve("part-1.csv"), header + second);
+    assertThat(catchThrowable(() -> IdList.readFile(parts, null, () -> false)))
+        .as("error of the list")
+        .isNotNull()
+        .hasMessageContaining("the row is a total");
+  }
+
   @ParameterizedTest
   @CsvSource({"'#¡REF!', windows-1252", "'#VÆRDI!', windows-1252", "'#Н/Д', windows-1251"})
   void skipsNoSpreadsheetErrorInACodePage(String marker, Charset charset) {

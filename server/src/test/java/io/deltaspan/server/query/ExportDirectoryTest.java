@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -78,6 +79,17 @@ class ExportDirectoryTest {
         .isEqualTo("interrupted");
     directory.markRunning();
     assertThat(directory.describeStaging(System.currentTimeMillis()).orElseThrow().state())
+        .isEqualTo("running");
+  }
+
+  @Test
+  @ExpectedFailure("state of the export")
+  void listsExportAsRunningOnAFileSystemWhoseClockIsBehind() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    writePart(directory, "part-0");
+    long clusterMillis = System.currentTimeMillis() + 120_000;
+    assertThat(directory.describeStaging(clusterMillis).orElseThrow().state())
+        .as("state of the export")
         .isEqualTo("running");
   }
 
