@@ -160,6 +160,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A resumed node and its copy at the same address displaced each other](bug-copy-at-same-address.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
+- [A copy on a replaced process counted for its replacement](bug-copy-written-to-replaced-process.md)
 - [Currency symbols were not compared in Windows-1252](bug-currency-in-other-encodings.md)
 - [Weights in two currencies were added](bug-currency-symbols.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
@@ -371,6 +372,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A new voter deleted the log that the cluster needed](bug-staged-member-deletes-log.md)
 - [A member that had only caught up recovered an abandoned rebuild](bug-staged-member-recovers-sole-voter.md)
 - [A poll of a healthy export got the error of a cancelled run](bug-stale-export-failure.md)
+- [The weight format in a frame's attrs rounded the weights that replaced the exported ones](bug-stale-format-marker.md)
 - [A node kept an outdated list of nodes](bug-stale-node-list.md)
 - [A job that ran again after a rebuild was unreadable](bug-stale-result-after-rebuild.md)
 - [A Python `Snapshot` acted on a later snapshot of its name](bug-stale-snapshot-object.md)
@@ -395,6 +397,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A moving vote gave one machine two](bug-two-votes-on-one-machine.md)
 - [Memory estimates ignored reverse weights](bug-two-way-rows-estimate.md)
 - [A job that failed before its stage opened was retried forever](bug-unbounded-retry.md)
+- [An update removed the undirected edges that had no new weight](bug-undirected-update-removes-edges.md)
 - [A rebuild preferred an undone restore to four original logs](bug-undone-restore-outranks-originals.md)
 - [Running workers refused the leader after a restore was undone](bug-undone-restore-workers-stay-down.md)
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)

@@ -6,3 +6,6 @@
 - **Fix.** A key is ranked with the columns by the list's rules. In the path that the user named, only the key of `--id-column` counts, or `vertex` or `node` above a header without an id's name.
 - **Test.** `AmbiguousListLineTest.refusesAListThatIsPartitionedByDepot`, `readsAListBelowADirectoryOfAParameter`.
 - **Cost.** With text ids, a list that is partitioned by `depot=Leeds` needs `--id-column`.
+
+An independent tester found that the first version read a column `trucks` below `depots=11`, or below a named `depot_id=11`. A numeric key with the name of ids counts
+again above any header without such a name: `refusesAValueColumnBelowAKeyOfIds`.

@@ -7,5 +7,5 @@
 - **Test.** `test_transfers_after_the_main_thread_has_ended`.
 - **Cost.** None.
 
-An independent tester found that daemon threads with endless downloads then kept the process from exiting. The pool refuses their tasks after the main thread has ended:
-`test_exits_while_daemon_threads_transfer`.
+An independent tester found that daemon threads with endless downloads then kept the process from exiting. The pool refuses their tasks once no other thread keeps the process alive:
+`test_exits_while_daemon_threads_transfer`. Refusing them from the end of the main thread on stopped the handlers of a service, as another tester found.

@@ -8,3 +8,6 @@
 - **Cost.** Each load reads its weights once more.
 - **Open.** A total after an `Average` row is not seen, nor one that sums several parts of a list. No fix was tried.
   `AmbiguousInputTest.refusesATotalAfterAnAverage` and `refusesATotalOfSeveralPartsOfAList` are expected to fail.
+
+An independent tester found two mistakes. The large diagonal of a cost matrix with text ids was refused; an id that is on another edge is no label now
+(`loadsACostMatrixWithALargeDiagonal`). A long Parquet list with fractional values kept its total; the exact sum of 100 ids needs no other sign now (`refusesTheSumOfManyIdsWithoutAnotherSign`).

@@ -73,3 +73,15 @@ started.wait()
 signal.alarm(30)
 atexit.register(print, "exited")""")
     assert output == ["exited"]
+
+
+def test_transfers_in_a_daemon_of_a_service_that_outlives_the_main_thread(run_script):
+    output = run_script("""
+def run_service():
+    threading.main_thread().join()
+    handler = threading.Thread(target=print_distances, daemon=True)
+    handler.start()
+    handler.join()
+
+threading.Thread(target=run_service).start()""")
+    assert output == ["[0, 5]"]

@@ -10,6 +10,8 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 R = TypeVar("R")
 
+_THREAD_NAME = "deltaspan-transfer"
+
 
 def complete_future(future: Future[R], function: Callable[[], R]) -> None:
     """Set the outcome of ``function`` as that of ``future``, unless it was cancelled."""
@@ -18,6 +20,13 @@ def complete_future(future: Future[R], function: Callable[[], R]) -> None:
             future.set_result(function())
         except BaseException as error:
             future.set_exception(error)
+
+
+def _is_exiting() -> bool:
+    return all(
+        thread.daemon or thread.name == _THREAD_NAME or not thread.is_alive()
+        for thread in threading.enumerate()
+    )
 
 
 class ThreadPool:
@@ -31,8 +40,8 @@ class ThreadPool:
 
     def submit_task(self, function: Callable[[T], R], item: T) -> Future[R]:
         # The threads of a daemon's tasks would keep the process from exiting.
-        if threading.current_thread().daemon and not threading.main_thread().is_alive():
-            raise RuntimeError("a daemon thread cannot transfer data after the main thread's end")
+        if threading.current_thread().daemon and _is_exiting():
+            raise RuntimeError("a daemon thread cannot transfer data while the process exits")
         future: Future[R] = Future()
         with self._lock:
             self._tasks.append((future, partial(function, item)))
@@ -52,9 +61,7 @@ class ThreadPool:
     def _start_threads(self, count: int) -> None:
         for _ in range(min(count, self._max_thread_count - self._thread_count)):
             # Not a daemon: Arrow aborts the process if the exit ends a thread within its code.
-            threading.Thread(
-                target=self._run_tasks, name="deltaspan-transfer", daemon=False
-            ).start()
+            threading.Thread(target=self._run_tasks, name=_THREAD_NAME, daemon=False).start()
             self._thread_count += 1
 
     def _run_tasks(self) -> None:

@@ -40,7 +40,10 @@ def upload_files(
         for file_index, file in enumerate(files)
         for start in range(0, file.status.st_size, chunk_bytes)
     ]
-    initial_count = min(_CONNECTION_COUNT, _INITIAL_WINDOW_BYTES // chunk_bytes)
+    # Bounds the mean size of the largest chunks, of which none is larger than its file.
+    largest_bytes = sum(sorted(file.status.st_size for file in files)[-_CONNECTION_COUNT:])
+    connection_bytes = max(1, min(chunk_bytes, largest_bytes // _CONNECTION_COUNT))
+    initial_count = min(_CONNECTION_COUNT, _INITIAL_WINDOW_BYTES // connection_bytes)
     pool = ThreadPool(initial_count)
 
     def upload_chunk(chunk_index: int) -> dict[str, Any]:
@@ -57,7 +60,7 @@ def upload_files(
         )
         rate = initial_count * chunk["size_bytes"] / max(0.001, time.monotonic() - start_time)
         pool.raise_thread_limit(
-            min(_CONNECTION_COUNT, int(rate * _TARGET_CHUNK_SECONDS / chunk_bytes))
+            min(_CONNECTION_COUNT, int(rate * _TARGET_CHUNK_SECONDS / connection_bytes))
         )
         return chunk
 

@@ -63,7 +63,8 @@ final class ChunkUploader {
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
     int chunkBytes =
         Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-    int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / chunkBytes);
+    int connectionBytes = estimateConnectionBytes(inputs, chunkBytes);
+    int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / connectionBytes);
     raiseConnectionCount(initialCount);
     updateExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
     try {
@@ -89,7 +90,7 @@ final class ChunkUploader {
                             * chunk.sizeBytes()
                             / (System.nanoTime() - startNanos);
                     raiseConnectionCount(
-                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / chunkBytes));
+                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / connectionBytes));
                     return chunk;
                   }));
           start = end;
@@ -121,6 +122,17 @@ final class ChunkUploader {
     } finally {
       executor.shutdownNow();
     }
+  }
+
+  /** Bounds the mean size of the largest chunks, of which none is larger than its file. */
+  private static int estimateConnectionBytes(List<InputSource> inputs, int chunkBytes) {
+    long largestBytes =
+        inputs.stream()
+            .mapToLong(InputSource::getSizeBytes)
+            .sorted()
+            .skip(Math.max(0, inputs.size() - CONNECTION_COUNT))
+            .sum();
+    return Math.clamp(largestBytes / CONNECTION_COUNT, 1, chunkBytes);
   }
 
   private synchronized void raiseConnectionCount(int count) {

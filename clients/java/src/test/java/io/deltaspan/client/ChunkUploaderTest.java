@@ -8,8 +8,10 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,20 +19,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ChunkUploaderTest {
   private static final int CHUNK_BYTES = 16 << 20;
-  private static final int CHUNK_COUNT = 8;
+  private static final int CHUNK_COUNT = 16;
   private static final int INITIAL_COUNT = 2;
+
+  @TempDir Path directory;
 
   @Test
   @Timeout(120)
-  void addsConnectionsOnlyAfterAChunkHasMeasuredTheLink(@TempDir Path directory)
-      throws IOException {
-    Path path = directory.resolve("edges");
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.setLength((long) CHUNK_COUNT * CHUNK_BYTES);
-    }
+  void addsConnectionsOnlyAfterAChunkHasMeasuredTheLink() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     AtomicInteger countAtFirstResponse = new AtomicInteger();
-    CountDownLatch laterRequests = new CountDownLatch(CHUNK_COUNT - INITIAL_COUNT);
+    CountDownLatch laterRequests = new CountDownLatch(2 * INITIAL_COUNT);
     StubNode.Handler handler =
         exchange -> {
           int count = requestCount.incrementAndGet();
@@ -42,6 +41,34 @@ class ChunkUploaderTest {
           countAtFirstResponse.compareAndSet(0, requestCount.get());
           StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), CHUNK_BYTES));
         };
+    uploadFiles(1, CHUNK_COUNT * CHUNK_BYTES, handler);
+    assertThat(countAtFirstResponse).hasValueBetween(1, INITIAL_COUNT);
+  }
+
+  @Test
+  void sendsSmallFilesOverAllConnectionsAtOnce() throws IOException {
+    CountDownLatch requests = new CountDownLatch(16);
+    AtomicInteger timeoutCount = new AtomicInteger();
+    uploadFiles(
+        128,
+        1 << 20,
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          requests.countDown();
+          if (timeoutCount.get() == 0 && !requests.await(30, TimeUnit.SECONDS)) {
+            timeoutCount.incrementAndGet();
+          }
+          StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 1 << 20));
+        });
+    assertThat(timeoutCount).hasValue(0);
+  }
+
+  private void uploadFiles(int fileCount, int fileBytes, StubNode.Handler handler)
+      throws IOException {
+    Path path = directory.resolve("edges");
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.setLength(fileBytes);
+    }
     try (StubNode node = new StubNode(handler);
         InputSource input = InputSource.open(path)) {
       List<String> addresses = List.of(node.getAddress());
@@ -49,9 +76,8 @@ class ChunkUploaderTest {
           new ChunkUploader(
               new FailoverTransport(
                   new ClientConfig(addresses, "token", null), Duration.ofMinutes(1), "user"));
-      uploader.uploadFiles(List.of(input), addresses, ProgressListener.NONE);
+      uploader.uploadFiles(Collections.nCopies(fileCount, input), addresses, ProgressListener.NONE);
       uploader.keepChunks();
     }
-    assertThat(countAtFirstResponse).hasValueBetween(1, INITIAL_COUNT);
   }
 }

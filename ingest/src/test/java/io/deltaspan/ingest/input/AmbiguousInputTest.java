@@ -306,6 +306,15 @@ class AmbiguousInputTest extends LoadFixture {
   }
 
   @Test
+  void loadsACostMatrixWithALargeDiagonal() {
+    StringBuilder text = new StringBuilder("u,v,km\n");
+    for (int cell = 0; cell < 25; cell++) {
+      text.append("P%d,P%d,%d\n".formatted(cell / 5, cell % 5, cell % 6 == 0 ? 999_999 : 3));
+    }
+    assertThat(load(upload("a", text.toString())).error()).isEmpty();
+  }
+
+  @Test
   void readsTheHeaderOfPig() throws IOException {
     Path parts = Files.createDirectory(importDirectory.resolve("pig"));
     Files.writeString(parts.resolve(".pig_header"), "weight\tsource\ttarget\n");

@@ -179,13 +179,13 @@ public record IdList(List<String> ids, @Nullable String note) {
       if (candidates.isEmpty() && idColumn == null && ownKeys.contains(key)) {
         candidates = findIdColumns(names, ColumnNames.LIST_KEY);
       }
-      if (candidates.contains(header.size())
+      boolean isNumeric = entry.getValue().stream().allMatch(NumberParser::isNumeric);
+      if ((candidates.contains(header.size()) || (lacksIdName && isNumeric && isIdName(key, null)))
           && ColumnNames.findColumns(header, key).isEmpty()
           && (idColumn != null
               ? ColumnNames.findColumns(header, idColumn).isEmpty()
               : (ownKeys.contains(key) || lacksIdName)
-                  && (entry.getValue().stream().allMatch(NumberParser::isNumeric)
-                      || hasTextIds.getAsBoolean()))) {
+                  && (isNumeric || hasTextIds.getAsBoolean()))) {
         throw new InvalidRowException(
             "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column"
                 .formatted(InvalidRowException.quoteText(key)));

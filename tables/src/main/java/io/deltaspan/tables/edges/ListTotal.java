@@ -12,13 +12,22 @@ record ListTotal(Table table, int idIndex) {
 
   /**
    * An id may be the sum of the others by chance. So its row must be the last and have a label, or
-   * show two of three signs: a label, a sum in another column, and five or more other rows.
+   * show two of three signs: a label, a sum in another column, and five or more other rows. The
+   * exact sum of more than a sample of positive ids needs no sign.
    */
   void refuseTotalRow(List<String> ids) {
     double[] numbers = parseNumbers(ids);
     double sum = Arrays.stream(numbers).sum();
+    boolean hasManyTerms =
+        sum + 1 > sum
+            && Arrays.stream(numbers).allMatch(number -> number >= 0)
+            && Arrays.stream(numbers).filter(number -> number > 0).count()
+                >= Table.SAMPLE_ROW_COUNT;
     for (int row = 0; row < numbers.length; row++) {
-      if (numbers.length > 2 && sum != 0 && 2 * numbers[row] == sum && isTotal(row, ids)) {
+      if (numbers.length > 2
+          && sum != 0
+          && 2 * numbers[row] == sum
+          && (hasManyTerms || isTotal(row, ids))) {
         throw new InvalidRowException(
             "vertex id %s: %s"
                 .formatted(InvalidRowException.quoteText(ids.get(row)), TotalRow.MESSAGE));

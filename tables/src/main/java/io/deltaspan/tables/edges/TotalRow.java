@@ -225,9 +225,22 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     }
     long rowCount = sums[ROW_COUNT_INDEX];
     return (sumCount == columns.size() && rowCount >= MIN_UNWEIGHTED_ROW_COUNT)
-        || ((sumCount > 0 || isTextLoop(endpoints))
-            && rowCount >= MIN_UNLABELLED_ROW_COUNT
-            && hasWeightSum);
+        || (rowCount >= MIN_UNLABELLED_ROW_COUNT
+            && hasWeightSum
+            && (sumCount > 0 || (isTextLoop(endpoints) && !isSourceOnAnEdge(endpoints))));
+  }
+
+  /** Unlike a label, a vertex is also an endpoint of a row that is no self-loop. */
+  private boolean isSourceOnAnEdge(EndpointColumns endpoints) {
+    List<LongArrayList> columns = listIdColumns(endpoints);
+    String source = endpoints.formatId(columns.getFirst().getLong(row));
+    return IntStream.range(0, chunk.getRowCount())
+        .anyMatch(
+            other ->
+                columns.stream()
+                        .filter(ids -> endpoints.formatId(ids.getLong(other)).equals(source))
+                        .count()
+                    == 1);
   }
 
   /** Each id is the label or the sum. In an export, two labels are vertices. */

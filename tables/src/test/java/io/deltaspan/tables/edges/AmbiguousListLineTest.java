@@ -154,6 +154,28 @@ class AmbiguousListLineTest {
   }
 
   @Test
+  void refusesTheSumOfManyIdsWithoutAnotherSign() throws IOException {
+    StringBuilder rows = new StringBuilder("node,demand\n");
+    for (int id = 1; id <= 200; id++) {
+      rows.append(id).append(",x\n");
+    }
+    assertThatThrownBy(() -> readIds(rows + "20100,x\n", null, false))
+        .hasMessageContaining("the row is a total");
+    assertThat(readIds(rows + "20101,x\n", null, false)).hasSize(201);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depots=11", "nodes=11", "depot=11", "depot_id=11"})
+  void refusesAValueColumnBelowAKeyOfIds(String name) throws IOException {
+    Path partition = Files.createDirectory(directory.resolve(name));
+    Path file = Files.writeString(partition.resolve("a"), ",trucks\n0,5\n");
+    for (Path path : List.of(directory, partition, file)) {
+      assertThatThrownBy(() -> IdList.readFile(path, null, () -> false))
+          .hasMessageContaining("the partition key");
+    }
+  }
+
+  @Test
   void readsAListThatIsPartitionedByNames() throws IOException {
     Path part = Files.createDirectory(directory.resolve("depot=Leeds")).resolve("a");
     Files.writeString(part, ",osmid\n0,5\n");
