@@ -152,6 +152,26 @@ class UploadDurabilityTest {
     assertCompletes(load);
   }
 
+  @Test
+  void refusesAnUnreadableChunkAsLostButKeepsIt() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Path file = getFile(listHolders(chunk).getFirst(), chunk).toPath();
+    Path original = Files.move(file, file.resolveSibling("original.bak"));
+    // Not even root can read a directory. It is listed with its size less one checksum.
+    Path entry = Files.createDirectories(file.resolve("nonempty"));
+    UploadedChunk unreadable =
+        new UploadedChunk(chunk.chunkId(), chunk.nodeIds(), (int) Files.size(file) - Integer.BYTES);
+    assertThatThrownBy(() -> submitLoad(unreadable))
+        .isInstanceOfSatisfying(
+            DeltaspanException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
+
+    Files.delete(entry);
+    Files.delete(file);
+    Files.move(original, file);
+    assertCompletes(submitQueuedLoad(chunk));
+  }
+
   /** Last, since the node does not return. */
   @Test
   @Order(Integer.MAX_VALUE)

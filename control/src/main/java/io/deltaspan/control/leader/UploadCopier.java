@@ -1,6 +1,7 @@
 package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.control.protocol.UploadProtocol.Chunk;
 import io.deltaspan.storage.ReplicaSelector;
@@ -30,6 +31,9 @@ final class UploadCopier {
   private final Map<Integer, Set<Chunk>> pendingByTarget = new HashMap<>();
   private final Map<Integer, Failure> failuresByTarget = new HashMap<>();
 
+  /** When a chunk's latest copy failed, if it did because no holder could read the chunk. */
+  private final Map<Chunk, Long> readFailureNanosByChunk = new HashMap<>();
+
   UploadCopier(LeaderContext context, UploadInventory inventory, Runnable changeListener) {
     this.context = context;
     this.inventory = inventory;
@@ -50,6 +54,7 @@ final class UploadCopier {
     int replicaCount = context.catalog().getSettings().countReplicas();
     long retryNanos = context.getNanos() - context.timings().probeTimeout().toNanos();
     failuresByTarget.values().removeIf(failure -> failure.timeNanos() - retryNanos < 0);
+    readFailureNanosByChunk.keySet().retainAll(new HashSet<>(chunks));
     Map<Integer, Member> usable = new HashMap<>();
     Exclusions.removeExcluded(members.values().stream().filter(Member::isUp).toList(), replicaCount)
         .forEach(member -> usable.put(member.getId(), member));
@@ -72,6 +77,12 @@ final class UploadCopier {
     return failuresByTarget.values().stream()
         .max(Comparator.comparingLong(Failure::timeNanos))
         .map(Failure::cause);
+  }
+
+  /** Returns whether the latest copy ended since {@code sinceNanos} without a readable source. */
+  synchronized boolean isUnreadable(Chunk chunk, long sinceNanos) {
+    Long failureNanos = readFailureNanosByChunk.get(chunk);
+    return failureNanos != null && failureNanos - sinceNanos >= 0;
   }
 
   private List<StorageNode> selectHolders(
@@ -113,12 +124,16 @@ final class UploadCopier {
       Chunk chunk, Member target, Set<Chunk> pending, @Nullable Throwable failure) {
     synchronized (this) {
       pending.remove(chunk);
+      readFailureNanosByChunk.remove(chunk);
       if (failure == null) {
         inventory.recordCopy(target, chunk);
       } else {
         DeltaspanException cause = DeltaspanException.from(failure);
         LOG.warn("cannot copy an upload to node {}: {}", target.getId(), cause.getMessage());
         failuresByTarget.put(target.getId(), new Failure(cause, context.getNanos()));
+        if (cause.getCode() == ErrorCode.INPUT_LOST) {
+          readFailureNanosByChunk.put(chunk, context.getNanos());
+        }
       }
     }
     changeListener.run();

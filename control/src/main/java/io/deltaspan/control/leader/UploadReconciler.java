@@ -72,8 +72,8 @@ final class UploadReconciler {
 
   /**
    * Runs {@code commit} once every chunk of {@code request} is on f + 1 machines. Fails with {@code
-   * INPUT_LOST} if no live node has one, and with {@code UNAVAILABLE} or {@code BUSY} if the copies
-   * are not made in time.
+   * INPUT_LOST} if no live node can read one, and with {@code UNAVAILABLE} or {@code BUSY} if the
+   * copies are not made in time.
    */
   JobStatus commitWithCopies(JobRequest request, Supplier<JobStatus> commit) {
     Input input = new Input(driver.listUploads(request), context.getNanos());
@@ -86,7 +86,7 @@ final class UploadReconciler {
     try {
       changes.notifyChange();
       if (!changes.waitUntil(() -> checkCopies(input), context.timings().probeTimeout())) {
-        throw describeMissingCopies();
+        throw describeMissingCopies(input);
       }
       JobStatus job = commit.get();
       synchronized (this) {
@@ -177,7 +177,16 @@ final class UploadReconciler {
     return input.chunks().stream().allMatch(chunk -> isReplicated(chunk, holders));
   }
 
-  private DeltaspanException describeMissingCopies() {
+  private DeltaspanException describeMissingCopies(Input input) {
+    // A read error may be transient, so it refuses only this submission and the copy is kept.
+    for (Chunk chunk : input.chunks()) {
+      if (copier.isUnreadable(chunk, input.sinceNanos())) {
+        return new DeltaspanException(
+            ErrorCode.INPUT_LOST,
+            "no live node can read the uploaded chunk %s; upload the file again"
+                .formatted(chunk.chunkId()));
+      }
+    }
     Optional<DeltaspanException> failure = copier.findLatestFailure();
     return new DeltaspanException(
         failure.filter(cause -> cause.getCode() == ErrorCode.BUSY).isPresent()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,18 @@ class UploadStoreTest {
     assertThat(store.listChunks()).isEmpty();
     store.deleteChunks(List.of(chunk.chunkId()));
     assertFailsWith(ErrorCode.INPUT_LOST, () -> readChunk(store, chunk));
+  }
+
+  @Test
+  @ExpectedFailure("the chunks that count")
+  void stopsListingAnUnreadableChunk() throws IOException {
+    UploadStore store = new UploadStore(directory);
+    UploadedChunk chunk = storeZeros(store, 100);
+    Path file = directory.resolve(chunk.chunkId());
+    Files.delete(file);
+    Files.createDirectory(file);
+    assertThatThrownBy(() -> readChunk(store, chunk)).hasMessageContaining("is unreadable");
+    assertThat(store.listChunks()).as("the chunks that count").isEmpty();
   }
 
   @Test
