@@ -57,6 +57,8 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | |
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
+| [A new leader follows a minority of wrong clocks](bug-minority-sets-cluster-time.md) | `ClusterClockTest.keepsTheInheritedTimeWhileCorrectClocksAreUnreachable` | The cluster time, not the deletion |
+| [The clocks of machines that have just stopped count](bug-minority-sets-cluster-time.md) | `ClusterClockTest.ignoresTheWrongClocksOfMachinesThatHaveJustStopped` | The cluster time, not the deletion |
 
 ## Without a test
 

@@ -4,6 +4,7 @@ import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -13,7 +14,11 @@ import java.util.stream.LongStream;
  */
 final class ClusterClock {
   /** The bounds of a machine's offset, which differ by the round trip of the call that read it. */
-  private record Sample(long minOffsetMillis, long maxOffsetMillis, long receivedAtMillis) {}
+  private record Sample(long minOffsetMillis, long maxOffsetMillis, long receivedAtMillis) {
+    long clampOffset(long offsetMillis) {
+      return Math.clamp(offsetMillis, minOffsetMillis, maxOffsetMillis);
+    }
+  }
 
   /** A clock that differs from the leader's by at most this much agrees with it. */
   static final long TOLERANCE_MILLIS = 100;
@@ -22,6 +27,9 @@ final class ClusterClock {
 
   /** The cluster time stops instead of decreasing by up to this much, as samples vary. */
   private static final long MAX_JITTER_MILLIS = 2000;
+
+  /** A sample supports a jump of the median only if it precedes that jump by at most this much. */
+  private static final long MAX_SUPPORTING_AGE_MILLIS = 1000;
 
   private final LongSupplier wallClock;
   private final LongSupplier monotonicClock;
@@ -32,6 +40,9 @@ final class ClusterClock {
 
   private long previousMillis;
   private long deadlineOffsetMillis = Long.MIN_VALUE;
+
+  /** The monotonic time of a jump that the cluster time has not followed, or the maximum. */
+  private long jumpDetectedAtMillis = Long.MAX_VALUE;
 
   /** Both clocks return milliseconds. */
   ClusterClock(LongSupplier wallClock, LongSupplier monotonicClock) {
@@ -69,7 +80,9 @@ final class ClusterClock {
   /** Counts the machines whose clocks agree with the leader's, including its own. */
   synchronized long countAgreeingMachines() {
     long ownOffsetMillis = wallClock.getAsLong() - getMonotonicMillis();
-    return streamOffsets(ownOffsetMillis).filter(offset -> offset == ownOffsetMillis).count();
+    return streamOffsets(ownOffsetMillis, _ -> true)
+        .filter(offset -> offset == ownOffsetMillis)
+        .count();
   }
 
   synchronized LeaderTimes readTimes() {
@@ -78,10 +91,7 @@ final class ClusterClock {
     samplesByMachine
         .values()
         .removeIf(sample -> nowMillis - sample.receivedAtMillis() > SAMPLE_LIFETIME_MILLIS);
-    long[] offsets = streamOffsets(wallMillis - nowMillis).sorted().toArray();
-    long lower = offsets[(offsets.length - 1) / 2];
-    long upper = offsets[offsets.length / 2];
-    long offsetMillis = previousOffsetMillis - lower < upper - previousOffsetMillis ? lower : upper;
+    long offsetMillis = selectOffset(wallMillis - nowMillis, nowMillis);
     previousOffsetMillis = offsetMillis;
     deadlineOffsetMillis = Math.max(deadlineOffsetMillis, offsetMillis);
     long clusterMillis = nowMillis + offsetMillis;
@@ -91,14 +101,43 @@ final class ClusterClock {
     return new LeaderTimes(previousMillis, nowMillis + deadlineOffsetMillis);
   }
 
+  /** The last sample of a silent machine can prevent a jump of the time, but cannot cause one. */
+  private long selectOffset(long ownOffsetMillis, long nowMillis) {
+    long medianMillis = computeMedian(ownOffsetMillis, _ -> true);
+    boolean isFirstReading = previousMillis == 0;
+    if (!isFirstReading && isJump(medianMillis)) {
+      jumpDetectedAtMillis = Math.min(jumpDetectedAtMillis, nowMillis);
+      medianMillis =
+          computeMedian(
+              ownOffsetMillis,
+              sample ->
+                  jumpDetectedAtMillis - sample.receivedAtMillis() <= MAX_SUPPORTING_AGE_MILLIS
+                      || !isJump(sample.clampOffset(previousOffsetMillis)));
+      if (!isJump(medianMillis)) {
+        return medianMillis;
+      }
+    }
+    jumpDetectedAtMillis = Long.MAX_VALUE;
+    return medianMillis;
+  }
+
+  private boolean isJump(long offsetMillis) {
+    return Math.abs(offsetMillis - previousOffsetMillis) > MAX_JITTER_MILLIS;
+  }
+
+  private long computeMedian(long ownOffsetMillis, Predicate<Sample> filter) {
+    long[] offsets = streamOffsets(ownOffsetMillis, filter).sorted().toArray();
+    long lower = offsets[(offsets.length - 1) / 2];
+    long upper = offsets[offsets.length / 2];
+    return previousOffsetMillis - lower < upper - previousOffsetMillis ? lower : upper;
+  }
+
   /** Returns, for each machine, its possible offset that is closest to the leader's own. */
-  private LongStream streamOffsets(long ownOffsetMillis) {
+  private LongStream streamOffsets(long ownOffsetMillis, Predicate<Sample> filter) {
     return LongStream.concat(
         LongStream.of(ownOffsetMillis),
         samplesByMachine.values().stream()
-            .mapToLong(
-                sample ->
-                    Math.clamp(
-                        ownOffsetMillis, sample.minOffsetMillis(), sample.maxOffsetMillis())));
+            .filter(filter)
+            .mapToLong(sample -> sample.clampOffset(ownOffsetMillis)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
+import io.deltaspan.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -69,6 +70,63 @@ class ClusterClockTest {
     recordSample("a", DAY_MILLIS);
     recordSample("b", DAY_MILLIS);
     monotonicMillis += ClusterClock.SAMPLE_LIFETIME_MILLIS + 1;
+    assertCorrectTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400 * DAY_MILLIS, 8 * DAY_MILLIS})
+  void ignoresTheWrongClocksOfStoppedMachines(long errorMillis) {
+    recordTwoWrongClocksOfFive(errorMillis);
+    for (int round = 0; round < 3; round++) {
+      monotonicMillis += 1500;
+      recordSample("c", errorMillis);
+      assertCorrectTime();
+    }
+    recordSample("c", 0);
+    ownErrorMillis = errorMillis;
+    assertCorrectTime();
+  }
+
+  @Test
+  void followsAMajorityWhoseSamplesArriveSlowly() {
+    recordTwoWrongClocksOfFive(DAY_MILLIS);
+    for (String machine : new String[] {"c", "a", "b"}) {
+      assertCorrectTime();
+      monotonicMillis += 5000;
+      recordSample(machine, DAY_MILLIS);
+    }
+    assertThat(clock.readTimes().clusterMillis())
+        .isCloseTo(getTrueMillis() + DAY_MILLIS, within(ClusterClock.TOLERANCE_MILLIS));
+  }
+
+  @Test
+  @ExpectedFailure("cluster time after the stops")
+  void ignoresTheWrongClocksOfMachinesThatHaveJustStopped() {
+    recordTwoWrongClocksOfFive(-400 * DAY_MILLIS);
+    monotonicMillis += 500;
+    recordSample("c", -400 * DAY_MILLIS);
+    assertThat(clock.readTimes().clusterMillis())
+        .as("cluster time after the stops")
+        .isCloseTo(getTrueMillis(), within(ClusterClock.TOLERANCE_MILLIS));
+  }
+
+  /** Two further machines with correct clocks, including the previous leader, are unreachable. */
+  @Test
+  @ExpectedFailure("cluster time of the new leader")
+  void keepsTheInheritedTimeWhileCorrectClocksAreUnreachable() {
+    clock.inheritTimes(new LeaderTimes(getTrueMillis(), getTrueMillis()));
+    recordSample("a", -400 * DAY_MILLIS);
+    recordSample("b", -400 * DAY_MILLIS);
+    assertThat(clock.readTimes().clusterMillis())
+        .as("cluster time of the new leader")
+        .isCloseTo(getTrueMillis(), within(ClusterClock.TOLERANCE_MILLIS));
+  }
+
+  private void recordTwoWrongClocksOfFive(long errorMillis) {
+    recordSample("a", errorMillis);
+    recordSample("b", errorMillis);
+    recordSample("c", 0);
+    recordSample("d", 0);
     assertCorrectTime();
   }
 
