@@ -18,6 +18,7 @@ final class ReleasedNodeMock implements AutoCloseable {
   private static final int MAX_HELLO_BYTES = 512;
 
   private final ServerSocket listener;
+  private final Thread acceptor;
   private final int protocolVersion;
   private final ClusterCredentials credentials;
 
@@ -35,7 +36,7 @@ final class ReleasedNodeMock implements AutoCloseable {
             ? credentials.createServerSslContext().getServerSocketFactory()
             : ServerSocketFactory.getDefault();
     listener = sockets.createServerSocket(port, 16, InetAddress.getLoopbackAddress());
-    Thread.ofPlatform().daemon().start(this::acceptConnections);
+    acceptor = Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
   private void acceptConnections() {
@@ -76,5 +77,11 @@ final class ReleasedNodeMock implements AutoCloseable {
   @Override
   public void close() throws IOException {
     listener.close();
+    try {
+      // The port stays bound until the blocked accept has returned.
+      acceptor.join(10_000);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }
