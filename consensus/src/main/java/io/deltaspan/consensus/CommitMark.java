@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  * invalid file counts as 0. Thread-safe.
  */
 final class CommitMark {
+  static final String COMMIT_MARK_FILE = "commit-mark";
   static final String SYNC_MARK_FILE = "sync-mark";
 
   private static final Logger LOG = LoggerFactory.getLogger(CommitMark.class);
@@ -29,7 +30,7 @@ final class CommitMark {
 
   /** The mark of a committed entry, which is overwritten without a sync. */
   CommitMark(MemberDirectory directory) {
-    this(directory.path().resolve("commit-mark"), StandardOpenOption.WRITE);
+    this(directory.path().resolve(COMMIT_MARK_FILE), StandardOpenOption.WRITE);
   }
 
   private CommitMark(Path file, OpenOption... writeOptions) {

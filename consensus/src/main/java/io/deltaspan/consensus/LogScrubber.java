@@ -100,6 +100,7 @@ final class LogScrubber {
       try (var _ = stalls.startOperation()) {
         if (rereadsAll) {
           directory.evictIdentity();
+          directory.checkMarksReadable();
           names.forEach(PageCache::evictFile);
         }
         verifyFiles(rereadsAll);

@@ -70,6 +70,17 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
     PageCache.evictFile(path.resolve(IDENTITY_FILE));
   }
 
+  /** Reads the files that a restart may lack, but must be able to read if they exist. */
+  void checkMarksReadable() throws IOException {
+    for (String name :
+        List.of(CREATION_TIME_FILE, CommitMark.COMMIT_MARK_FILE, CommitMark.SYNC_MARK_FILE)) {
+      PageCache.evictFile(path.resolve(name));
+    }
+    var _ = isCopy();
+    var _ = new CommitMark(this).readIndex();
+    var _ = CommitMark.createSyncMark(this).readIndex();
+  }
+
   /** Deletes the identity first, so that a crash cannot leave a readable part of a log. */
   static void deleteDirectory(Path path) throws IOException {
     Files.deleteIfExists(path.resolve(IDENTITY_FILE));

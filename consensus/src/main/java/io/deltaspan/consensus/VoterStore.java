@@ -36,6 +36,10 @@ final class VoterStore {
   private static final String MEMBER_PREFIX = "member-";
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
   private static final String RETAINED_PREFIX = "retained-";
+
+  /** With a member directory's name, the marker that retains it if it cannot be moved. */
+  private static final String UNUSED_PREFIX = "unused-";
+
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(30);
 
   /** A retry blocks surveys, so the next one waits this many times as long as it took. */
@@ -78,7 +82,7 @@ final class VoterStore {
       List<Path> files = MemberDirectory.listFiles(root);
       if (!listed) {
         hasBootstrapMarker = files.contains(root.resolve(BOOTSTRAP_FILE));
-        files.stream().filter(VoterStore::isMemberPath).forEach(this::loadLog);
+        selectMemberPaths(files).forEach(this::loadLog);
         listed = true;
       }
       try {
@@ -392,9 +396,16 @@ final class VoterStore {
   }
 
   private void retainMember(Path path) throws IOException {
-    Path target = Files.createTempDirectory(root, RETAINED_PREFIX).resolve(path.getFileName());
-    Files.move(path, target);
-    LOG.info("keeping the unused log in {}", target);
+    Path directory = Files.createTempDirectory(root, RETAINED_PREFIX);
+    Path target = directory.resolve(path.getFileName());
+    try {
+      Files.move(path, target);
+      LOG.info("keeping the unused log in {}", target);
+    } catch (IOException failure) {
+      Files.delete(directory);
+      DurableFiles.writeFile(getUnusedMarker(path));
+      LOG.warn("keeping the unused log in {}, which cannot be moved: {}", path, failure.toString());
+    }
   }
 
   private void forgetLog(Path path) {
@@ -404,7 +415,17 @@ final class VoterStore {
   }
 
   private static List<Path> listMemberPaths(Path root) throws IOException {
-    return MemberDirectory.listFiles(root).stream().filter(VoterStore::isMemberPath).toList();
+    return selectMemberPaths(MemberDirectory.listFiles(root));
+  }
+
+  private static List<Path> selectMemberPaths(List<Path> files) {
+    return files.stream()
+        .filter(path -> isMemberPath(path) && !files.contains(getUnusedMarker(path)))
+        .toList();
+  }
+
+  private static Path getUnusedMarker(Path path) {
+    return path.resolveSibling(UNUSED_PREFIX + path.getFileName());
   }
 
   private static boolean isMemberPath(Path path) {

@@ -98,6 +98,38 @@ final class ReadErrorTest {
   }
 
   @Test
+  void runningVoterReplacesALogWithAnUnreadableCreationTime() throws IOException {
+    cluster.formCluster(VOTERS.length);
+    cluster.commitCommands(5);
+    waitUntil("redundancy is full", cluster::hasFullRedundancy);
+    failReads(4, "creation-time");
+    waitUntil(
+        "the unreadable file is out of use",
+        () -> hiddenFilesByPath.keySet().stream().noneMatch(Files::isSymbolicLink));
+    waitUntil("redundancy is full", cluster::hasFullRedundancy);
+    cluster.killNodes(VOTERS);
+    cluster.startNodes(2, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void unreadableLogThatCannotBeMovedIsIgnoredOnceSuperseded() throws IOException {
+    // The move fails, since its target exceeds the 4,095 bytes of a path.
+    Path directory = root;
+    while (directory.toString().length() < 3900) {
+      directory = Files.createDirectory(directory.resolve("d".repeat(100)));
+    }
+    failReads(
+        Files.createFile(
+            directory.resolve("member-1-" + "m".repeat(4075 - directory.toString().length()))));
+    VoterStore store = new VoterStore(directory, getAddress(0));
+    assertThat(store.isLatestLogUnreadable()).isTrue();
+    store.removeMembers(null, Lineage.createCluster("cluster"));
+    assertThat(new VoterStore(directory, getAddress(0)).isLatestLogUnreadable()).isFalse();
+    assertThat(directory).isDirectoryNotContaining("glob:**/retained-*");
+  }
+
+  @Test
   void unreadablePromisesAreNeitherForgottenNorLowered() throws IOException {
     VoterStore previous = openStore();
     previous.promiseGeneration(7);
