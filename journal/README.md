@@ -161,6 +161,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A resumed node and its copy at the same address displaced each other](bug-copy-at-same-address.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)
 - [A copy on a replaced process counted for its replacement](bug-copy-written-to-replaced-process.md)
+- [A corrupt obsolete log directory kept a voter out of recoveries](bug-corrupt-member-directory.md)
 - [Currency symbols were not compared in Windows-1252](bug-currency-in-other-encodings.md)
 - [Weights in two currencies were added](bug-currency-symbols.md)
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
@@ -270,6 +271,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A lost response made one command submit two jobs](bug-lost-response-second-job.md)
 - [A valid LZ4 Parquet file loaded with wrong weights](bug-lz4-parquet.md)
 - [The metrics counted silent nodes as up](bug-metrics-miss-silent-nodes.md)
+- [A minority of the running machines could set the cluster time](bug-minority-sets-cluster-time.md)
 - [One missing locale garbled arguments](bug-missing-locale.md)
 - [A rolling restart from fe5e171 failed accepted loads](bug-mixed-releases.md)
 - [The command line printed JVM warnings for a compressed Parquet list](bug-native-access-warning.md)
@@ -403,7 +405,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [A restarted node reported its own time as the leader's](bug-unprobed-node-clock.md)
+- [An unreadable upload was never reported as lost](bug-unreadable-upload.md)
 - [Elections ignored the scaled timeouts](bug-unscaled-leader-timeouts.md)
+- [An unreadable mark of a running voter went unnoticed](bug-unscrubbed-marks.md)
 - [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
 - [The columns of one change altered the meaning of later updates](bug-update-rule-from-change-tables.md)
 - [The upgrade guard missed a running cluster with another TLS setting](bug-upgrade-guard-tls.md)
