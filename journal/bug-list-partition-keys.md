@@ -9,3 +9,6 @@
 
 An independent tester found that the first version read a column `trucks` below `depots=11`, or below a named `depot_id=11`. A numeric key with the name of ids counts
 again above any header without such a name: `refusesAValueColumnBelowAKeyOfIds`.
+
+**Open.** A key such as `warehouse_id` is not recognized; a list of `osmid` that is partitioned by `region_id` has the same form. No fix was tried.
+`AmbiguousInputTest.refusesAListThatIsPartitionedByIdsOfAnUnknownName` is expected to fail.

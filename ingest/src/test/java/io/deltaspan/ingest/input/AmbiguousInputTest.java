@@ -495,6 +495,21 @@ class AmbiguousInputTest extends LoadFixture {
 
   @Test
   @ExpectedFailure("error of the list")
+  void refusesAListThatIsPartitionedByIdsOfAnUnknownName() throws IOException {
+    Path parts = directory.resolve("depots");
+    for (int id : new int[] {11, 17}) {
+      Files.writeString(
+          Files.createDirectories(parts.resolve("warehouse_id=" + id)).resolve("part.csv"),
+          "trucks\n5\n");
+    }
+    assertThat(catchThrowable(() -> IdList.readFile(parts, null, () -> false)))
+        .as("error of the list")
+        .isNotNull()
+        .hasMessageContaining("the partition key 'warehouse_id'");
+  }
+
+  @Test
+  @ExpectedFailure("error of the list")
   void refusesATotalOfSeveralPartsOfAList() throws IOException {
     String header = "name,node,demand\n";
     String first = "a,3,1\nb,8,1\nc,20,1\n";
