@@ -157,6 +157,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An update below `# km,osmid` changed another edge](bug-commented-key-second.md)
 - [Commented headers were skipped as prose](bug-commented-names-skipped.md)
 - [Concurrent depot runs ended nodes](bug-concurrent-depot-runs.md)
+- [Concurrent launchers could choose the same ports](bug-concurrent-launchers-share-ports.md)
 - [Copied logs and one unwritable voter left the cluster without a leader](bug-copied-logs-block-recovery.md)
 - [A resumed node and its copy at the same address displaced each other](bug-copy-at-same-address.md)
 - [A copied data directory displaced its original after an election](bug-copy-displaces-original.md)

@@ -31,7 +31,8 @@ public final class LoopbackPorts {
     int length = portCount + SPARE_PORT_COUNT;
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT - length);
-      if (IntStream.range(basePort, basePort + length).allMatch(LoopbackPorts::isFree)) {
+      if (PortReservations.reserveRange(basePort, length)
+          && IntStream.range(basePort, basePort + length).allMatch(LoopbackPorts::isFree)) {
         return basePort;
       }
     }

@@ -59,6 +59,12 @@ class LocalClusterTest {
   }
 
   @Test
+  void reservesItsPortsBeforeTheyAreBound() {
+    int basePort = LoopbackPorts.findFreeRange(10);
+    assertThat(PortReservations.reserveRange(basePort + 9, 1)).isFalse();
+  }
+
+  @Test
   void neverSignalsReusedPid() throws Exception {
     LocalCluster cluster = LocalCluster.configure(directory, new ClusterOptions());
     Process unrelated = new ProcessBuilder("sleep", "600").start();
