@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -172,6 +173,49 @@ class UploadDurabilityTest {
     assertCompletes(submitQueuedLoad(chunk));
   }
 
+  @Test
+  void refusesAnUnreadableChunkAsLostWhileCopiesFailForAnotherReason() throws Exception {
+    UploadedChunk chunk = uploadCopyOfDirectorySize();
+    LocalNode holder = listHolders(chunk).getFirst();
+    makeUnreadable(holder, chunk);
+    List<Path> directories =
+        cluster.getLauncher().getNodes().stream()
+            .filter(node -> node.getIndex() != holder.getIndex())
+            .map(node -> node.getDataDirectory().resolve("uploads"))
+            .toList();
+    for (Path directory : directories) {
+      Files.move(directory, directory.resolveSibling("uploads.bak"));
+      Files.createFile(directory);
+    }
+    try {
+      assertThatThrownBy(() -> submitLoad(chunk))
+          .isInstanceOfSatisfying(
+              DeltaspanException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
+    } finally {
+      for (Path directory : directories) {
+        Files.delete(directory);
+        Files.move(directory.resolveSibling("uploads.bak"), directory);
+      }
+    }
+  }
+
+  @Test
+  void replacesTheUnreadableCopiesOfAQueuedLoad() throws Exception {
+    UploadedChunk chunk = uploadCopyOfDirectorySize();
+    Job load = submitQueuedLoad(chunk);
+    List<LocalNode> holders = listHolders(chunk);
+    for (LocalNode node : holders.subList(0, 2)) {
+      makeUnreadable(node, chunk);
+    }
+    TestCluster.waitUntil(
+        "the chunk has three readable copies",
+        () ->
+            listHolders(chunk).stream().filter(node -> getFile(node, chunk).isFile()).count() >= 3);
+    holders.get(2).kill();
+    assertCompletes(load);
+  }
+
   /** Last, since the node does not return. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -196,21 +240,50 @@ class UploadDurabilityTest {
         .state();
   }
 
-  /** Uploads to the first node. */
+  /** Uploads a chunk whose file, with its checksum, has the size of an unreadable copy. */
+  private UploadedChunk uploadCopyOfDirectorySize() throws IOException, InterruptedException {
+    Path directory = cluster.writeFile("");
+    replaceWithDirectory(directory);
+    return uploadOneCopy((int) Files.size(directory) - Integer.BYTES);
+  }
+
+  private static void makeUnreadable(LocalNode node, UploadedChunk chunk) throws IOException {
+    // The node must never list the chunk as missing, or as a file of another size.
+    Path file = getFile(node, chunk).toPath();
+    Path directory = Files.createFile(file.resolveSibling(chunk.chunkId() + ".bak"));
+    replaceWithDirectory(directory);
+    Path link = Files.createSymbolicLink(file.resolveSibling("link.bak"), directory);
+    Files.move(link, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Not even root can read a directory. Its entries make it larger than the graph's rows. */
+  private static void replaceWithDirectory(Path file) throws IOException {
+    Files.delete(file);
+    for (int index = 0; index < 10; index++) {
+      Files.createDirectories(file.resolve("subdirectory" + index));
+    }
+  }
+
   private UploadedChunk uploadOneCopy() throws IOException, InterruptedException {
+    return uploadOneCopy(0);
+  }
+
+  /** Uploads to the first node; empty lines extend the file to {@code minSizeBytes}. */
+  private UploadedChunk uploadOneCopy(int minSizeBytes) throws IOException, InterruptedException {
     TestCluster.waitUntil(
         "all nodes are up",
         () ->
             client.getClusterStatus().nodes().stream().allMatch(node -> node.state().equals("up")));
     Path file = cluster.writeFile("");
     GRAPH.writeCsv(file);
+    String content =
+        Files.readString(file) + "\n".repeat(Math.max(0, minSizeBytes - (int) Files.size(file)));
     String address = cluster.getLauncher().getNodes().getFirst().getHttpAddress();
     HttpResponse<byte[]> response;
     do {
       response =
           cluster.sendAsRoot(
-              TestCluster.createRequest(
-                  address, "POST", "/v1/uploads?copies=1", Files.readString(file)),
+              TestCluster.createRequest(address, "POST", "/v1/uploads?copies=1", content),
               HttpResponse.BodyHandlers.ofByteArray());
     } while (response.statusCode() == 503);
     return Json.decode(response.body(), UploadedChunk.class);

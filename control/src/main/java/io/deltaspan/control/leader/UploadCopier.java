@@ -25,13 +25,16 @@ final class UploadCopier {
   private static final Logger LOG = LoggerFactory.getLogger(UploadCopier.class);
   private static final int MAX_COPIES_PER_TARGET = 4;
 
+  /** After no holder could read a chunk, its next copy starts this many probe intervals later. */
+  private static final int PROBES_PER_READ_RETRY = 5;
+
   private final LeaderContext context;
   private final UploadInventory inventory;
   private final Runnable changeListener;
   private final Map<Integer, Set<Chunk>> pendingByTarget = new HashMap<>();
   private final Map<Integer, Failure> failuresByTarget = new HashMap<>();
 
-  /** When a chunk's latest copy failed, if it did because no holder could read the chunk. */
+  /** When a copy last failed because no holder could read the chunk. */
   private final Map<Chunk, Long> readFailureNanosByChunk = new HashMap<>();
 
   UploadCopier(LeaderContext context, UploadInventory inventory, Runnable changeListener) {
@@ -54,18 +57,25 @@ final class UploadCopier {
     int replicaCount = context.catalog().getSettings().countReplicas();
     long retryNanos = context.getNanos() - context.timings().probeTimeout().toNanos();
     failuresByTarget.values().removeIf(failure -> failure.timeNanos() - retryNanos < 0);
-    readFailureNanosByChunk.keySet().retainAll(new HashSet<>(chunks));
+    long readRetryNanos =
+        context.getNanos() - PROBES_PER_READ_RETRY * context.timings().probeInterval().toNanos();
+    readFailureNanosByChunk.values().removeIf(failureNanos -> failureNanos - readRetryNanos < 0);
     Map<Integer, Member> usable = new HashMap<>();
     Exclusions.removeExcluded(members.values().stream().filter(Member::isUp).toList(), replicaCount)
         .forEach(member -> usable.put(member.getId(), member));
     for (Chunk chunk : chunks) {
       List<Member> sources = holdersByChunk.getOrDefault(chunk, List.of());
       List<Member> holders =
-          sources.stream().filter(member -> usable.containsKey(member.getId())).toList();
-      if (!sources.isEmpty() && Member.countMachines(holders) < replicaCount) {
+          sources.stream()
+              .filter(member -> usable.containsKey(member.getId()))
+              .filter(member -> inventory.holdsReadableCopy(member, chunk))
+              .toList();
+      if (!sources.isEmpty()
+          && !readFailureNanosByChunk.containsKey(chunk)
+          && Member.countMachines(holders) < replicaCount) {
         for (StorageNode node : selectHolders(chunk, holders, usable.values(), replicaCount)) {
           Member target = usable.get(node.id());
-          if (target != null && !inventory.holdsChunk(target, chunk)) {
+          if (target != null && !inventory.holdsReadableCopy(target, chunk)) {
             startCopy(new UploadProtocol.CopyRequest(chunk, listSourceAddresses(sources)), target);
           }
         }
@@ -77,12 +87,6 @@ final class UploadCopier {
     return failuresByTarget.values().stream()
         .max(Comparator.comparingLong(Failure::timeNanos))
         .map(Failure::cause);
-  }
-
-  /** Returns whether the latest copy ended since {@code sinceNanos} without a readable source. */
-  synchronized boolean isUnreadable(Chunk chunk, long sinceNanos) {
-    Long failureNanos = readFailureNanosByChunk.get(chunk);
-    return failureNanos != null && failureNanos - sinceNanos >= 0;
   }
 
   private List<StorageNode> selectHolders(
@@ -124,15 +128,16 @@ final class UploadCopier {
       Chunk chunk, Member target, Set<Chunk> pending, @Nullable Throwable failure) {
     synchronized (this) {
       pending.remove(chunk);
-      readFailureNanosByChunk.remove(chunk);
       if (failure == null) {
         inventory.recordCopy(target, chunk);
       } else {
         DeltaspanException cause = DeltaspanException.from(failure);
         LOG.warn("cannot copy an upload to node {}: {}", target.getId(), cause.getMessage());
-        failuresByTarget.put(target.getId(), new Failure(cause, context.getNanos()));
+        // An unreadable source must not keep the copies of other chunks from the target.
         if (cause.getCode() == ErrorCode.INPUT_LOST) {
           readFailureNanosByChunk.put(chunk, context.getNanos());
+        } else {
+          failuresByTarget.put(target.getId(), new Failure(cause, context.getNanos()));
         }
       }
     }

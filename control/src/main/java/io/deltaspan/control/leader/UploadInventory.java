@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class UploadInventory {
   /** A listing of one process, with the time of its request. */
   private record Entry(
-      String incarnation, long requestNanos, Set<Chunk> chunks, Set<String> expiredIds) {}
+      String incarnation,
+      long requestNanos,
+      Set<Chunk> chunks,
+      Set<String> expiredIds,
+      Set<String> unreadableIds) {}
 
   private final LeaderContext context;
   private final Runnable changeListener;
@@ -72,13 +76,15 @@ final class UploadInventory {
             member.getIncarnation(),
             requestNanos,
             new HashSet<>(listing.chunks()),
-            new HashSet<>(listing.expiredIds())));
+            new HashSet<>(listing.expiredIds()),
+            new HashSet<>(listing.unreadableIds())));
   }
 
   synchronized void recordCopy(Member member, Chunk chunk) {
     Entry entry = findEntry(member);
     if (entry != null) {
       entry.chunks().add(chunk);
+      entry.unreadableIds().remove(chunk.chunkId());
     }
   }
 
@@ -90,6 +96,14 @@ final class UploadInventory {
   synchronized boolean holdsChunk(Member member, Chunk chunk) {
     Entry entry = findEntry(member);
     return entry != null && entry.chunks().contains(chunk);
+  }
+
+  /** Only such a copy counts. An unreadable one remains a source, since the error may pass. */
+  synchronized boolean holdsReadableCopy(Member member, Chunk chunk) {
+    Entry entry = findEntry(member);
+    return entry != null
+        && entry.chunks().contains(chunk)
+        && !entry.unreadableIds().contains(chunk.chunkId());
   }
 
   /** Returns the live holders of each chunk, among the nodes that have listed since then. */

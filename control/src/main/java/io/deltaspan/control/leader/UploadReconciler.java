@@ -178,9 +178,10 @@ final class UploadReconciler {
   }
 
   private DeltaspanException describeMissingCopies(Input input) {
+    Map<Chunk, List<Member>> holders = mapHolders(membership.getMembers(), input.sinceNanos());
     // A read error may be transient, so it refuses only this submission and the copy is kept.
     for (Chunk chunk : input.chunks()) {
-      if (copier.isUnreadable(chunk, input.sinceNanos())) {
+      if (holders.containsKey(chunk) && listReadableHolders(chunk, holders).isEmpty()) {
         return new DeltaspanException(
             ErrorCode.INPUT_LOST,
             "no live node can read the uploaded chunk %s; upload the file again"
@@ -297,8 +298,14 @@ final class UploadReconciler {
 
   private boolean isReplicated(Chunk chunk, Map<Chunk, List<Member>> holders) {
     return Member.countMachines(
-            holders.getOrDefault(chunk, List.of()).stream().filter(Member::isUp).toList())
+            listReadableHolders(chunk, holders).stream().filter(Member::isUp).toList())
         >= context.catalog().getSettings().countReplicas();
+  }
+
+  private List<Member> listReadableHolders(Chunk chunk, Map<Chunk, List<Member>> holders) {
+    return holders.getOrDefault(chunk, List.of()).stream()
+        .filter(member -> inventory.holdsReadableCopy(member, chunk))
+        .toList();
   }
 
   private static DeltaspanException createLostError(Chunk chunk) {

@@ -9,9 +9,12 @@ public final class UploadProtocol {
   /** An uploaded chunk. A file of another size is no copy of it. */
   public record Chunk(String chunkId, int sizeBytes) {}
 
-  /** A node's chunks; {@code expiredIds} are those that nothing has read for hours. */
-  public record Listing(List<Chunk> chunks, List<String> expiredIds) {
-    public static final Listing EMPTY = new Listing(List.of(), List.of());
+  /**
+   * A node's chunks; {@code expiredIds} are those that nothing has read for hours, and {@code
+   * unreadableIds} those that are to be replaced.
+   */
+  public record Listing(List<Chunk> chunks, List<String> expiredIds, List<String> unreadableIds) {
+    public static final Listing EMPTY = new Listing(List.of(), List.of(), List.of());
   }
 
   /** Has a node make a durable copy from any of {@code sourceAddresses}. */

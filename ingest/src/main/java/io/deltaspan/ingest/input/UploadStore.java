@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -51,6 +53,10 @@ public final class UploadStore {
 
   private final Duration expiry;
   private final AtomicLong usedBytes = new AtomicLong();
+
+  /** The chunks of which a read has failed since their file was written. */
+  private final Set<String> readFailureIds = ConcurrentHashMap.newKeySet();
+
   private volatile LongSupplier clock = System::currentTimeMillis;
 
   /** Opens a store that may fill half of the space that other files leave at each upload. */
@@ -148,6 +154,7 @@ public final class UploadStore {
       long replacedBytes = file.toFile().exists() ? getChargedBytes(file) : 0;
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       chargedBytes = replacedBytes;
+      readFailureIds.remove(chunkId);
       if (syncs) {
         DurableFiles.syncDirectory(directory);
       }
@@ -190,8 +197,21 @@ public final class UploadStore {
         position += count;
       }
     } catch (IOException _) {
-      throw createLostError(chunk, Files.exists(path) ? "is unreadable" : "is missing");
+      if (!Files.exists(path)) {
+        throw createLostError(chunk, "is missing");
+      }
+      readFailureIds.add(chunk.chunkId());
+      throw createLostError(chunk, "is unreadable");
     }
+  }
+
+  /**
+   * Returns false if the chunk's file cannot be opened, or if a read of it has failed. Such a file
+   * is kept and still served, since the error may be transient or affect a single block.
+   */
+  public boolean isReadable(String chunkId) {
+    Path file = directory.resolve(chunkId);
+    return !readFailureIds.contains(chunkId) && Files.isRegularFile(file) && Files.isReadable(file);
   }
 
   /** Deletes the chunks that this store holds out of {@code chunkIds}. */
@@ -276,6 +296,7 @@ public final class UploadStore {
     long chargedBytes = getChargedBytes(file);
     if (file.toFile().delete()) {
       usedBytes.addAndGet(-chargedBytes);
+      readFailureIds.remove(String.valueOf(file.getFileName()));
     }
   }
 

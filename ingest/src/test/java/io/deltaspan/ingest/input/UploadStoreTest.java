@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -51,15 +50,23 @@ class UploadStoreTest {
   }
 
   @Test
-  @ExpectedFailure("the chunks that count")
-  void stopsListingAnUnreadableChunk() throws IOException {
+  void reportsAChunkAsUnreadableUntilItIsRewritten() throws IOException {
     UploadStore store = new UploadStore(directory);
     UploadedChunk chunk = storeZeros(store, 100);
     Path file = directory.resolve(chunk.chunkId());
-    Files.delete(file);
+    assertThat(store.isReadable(chunk.chunkId())).isTrue();
+    Path original = Files.move(file, directory.resolve("original"));
     Files.createDirectory(file);
+    assertThat(store.isReadable(chunk.chunkId())).as("before any read").isFalse();
     assertThatThrownBy(() -> readChunk(store, chunk)).hasMessageContaining("is unreadable");
-    assertThat(store.listChunks()).as("the chunks that count").isEmpty();
+
+    Files.delete(file);
+    Files.move(original, file);
+    readChunk(store, chunk);
+    assertThat(store.isReadable(chunk.chunkId())).as("after a transient error").isFalse();
+    assertThat(store.listChunks()).hasSize(1);
+    var _ = store.storeChunk(new ByteArrayInputStream(new byte[100]), chunk.chunkId(), 4);
+    assertThat(store.isReadable(chunk.chunkId())).isTrue();
   }
 
   @Test

@@ -176,6 +176,10 @@ public final class UploadService {
         chunks.stream()
             .filter(UploadStore.StoredChunk::expired)
             .map(UploadStore.StoredChunk::chunkId)
+            .toList(),
+        chunks.stream()
+            .map(UploadStore.StoredChunk::chunkId)
+            .filter(chunkId -> !store.isReadable(chunkId))
             .toList());
   }
 
