@@ -10,22 +10,53 @@ import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplacedNodeTest {
   @Test
   void replacedProcessTakesItsAddressBackOnlyAfterARestart(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+      Command.RegisterNode first;
+      int nodeId;
+      try (RpcEndpoint process = startProcess(cluster)) {
+        first = createCommand(process, "old-disk");
+        nodeId = registerNode(process, first);
+      }
+      try (RpcEndpoint process = startProcess(cluster)) {
+        assertThat(registerNode(process, createCommand(process, "new-disk"))).isNotEqualTo(nodeId);
+        assertThatThrownBy(() -> registerNode(process, first))
+            .hasMessageContaining("another node has replaced this one");
+      }
+      try (RpcEndpoint process = startProcess(cluster)) {
+        assertThat(registerNode(process, createCommand(process, "old-disk"))).isEqualTo(nodeId);
+      }
+    }
+  }
+
+  /** The caller has a wrong --advertise, or is a replaced machine after a reboot, or has ended. */
+  @Test
+  void processThatTheAddressDoesNotReachReplacesNoNode(@TempDir Path directory) {
     try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
-        RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5))) {
-      int nodeId = registerNode(endpoint, "old-disk", "first");
-      assertThat(registerNode(endpoint, "new-disk", "second")).isNotEqualTo(nodeId);
-      assertThatThrownBy(() -> registerNode(endpoint, "old-disk", "first"))
-          .hasMessageContaining("another node has replaced this one");
-      assertThat(registerNode(endpoint, "old-disk", "third")).isEqualTo(nodeId);
+        RpcEndpoint caller = cluster.network.openEndpoint(getAddress(6))) {
+      Command.RegisterNode command = createCommand(getAddress(5), "other-disk", "other");
+      Command.RegisterNode owner;
+      int nodeId;
+      try (RpcEndpoint process = startProcess(cluster)) {
+        owner = createCommand(process, "disk");
+        nodeId = registerNode(process, owner);
+        assertThatThrownBy(() -> registerNode(caller, command))
+            .hasMessageContaining("is the address of node " + nodeId);
+      }
+      assertThatThrownBy(() -> registerNode(caller, command))
+          .as("while the owner does not respond")
+          .hasMessageContaining("is the address of node " + nodeId);
+      assertThat(registerNode(caller, owner)).isEqualTo(nodeId);
     }
   }
 
@@ -61,12 +92,22 @@ class ReplacedNodeTest {
         .asText();
   }
 
-  private static int registerNode(RpcEndpoint endpoint, String diskId, String incarnation) {
-    Command.RegisterNode command = createCommand(endpoint.getAddress(), diskId, incarnation);
+  private static RpcEndpoint startProcess(TestCluster cluster) {
+    RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5));
+    endpoint.register(
+        NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
+    return endpoint;
+  }
+
+  private static int registerNode(RpcEndpoint endpoint, Command.RegisterNode command) {
     return endpoint
         .call(getAddress(0), LeaderProtocol.REGISTER_NODE, command, TestCluster.TIMEOUT)
         .join()
         .nodeId();
+  }
+
+  private static Command.RegisterNode createCommand(RpcEndpoint process, String diskId) {
+    return createCommand(process.getAddress(), diskId, process.getIncarnation());
   }
 
   private static Command.RegisterNode createCommand(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -30,19 +31,42 @@ class NodeServerTest {
 
   @Test
   void replacedNodeStopsServingWithoutAnExit() throws Exception {
-    String address = "127.0.0.1:" + findPortPair();
-    try (NodeServer server = startServer(address);
+    int leaderPort = findPortPair(11_900);
+    String leader = "127.0.0.1:" + leaderPort;
+    String address = "127.0.0.1:" + findPortPair(leaderPort + 2);
+    NodeServer.formatCluster(directory.resolve("leader"));
+    // The worker's advertised address reaches its replacement, which forwards the probes.
+    try (NodeServer _ = startServer("leader", leader, leader, leader);
         NettyEndpoint peer =
-            NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1)) {
+            NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1);
+        NodeServer server = startServer("worker", address, peer.getAddress(), leader)) {
       waitUntil(
           () ->
-              peer.call(address, LeaderProtocol.LIST_NODES, true, TIMEOUT)
-                  .handle((nodes, _) -> nodes != null && nodes.length == 1));
+              peer.call(leader, LeaderProtocol.LIST_NODES, true, TIMEOUT)
+                  .handle((nodes, _) -> nodes != null && nodes.length == 2));
+      peer.register(
+          NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
+      peer.registerAsync(
+          NodeProtocol.PROBE, probe -> peer.call(address, NodeProtocol.PROBE, probe, TIMEOUT));
       NodeEntry.Registration replacement =
           new NodeEntry.Registration(
-              "disk", "process", "machine", null, address, address, 1, 1, 1 << 30, 0, 1, "data");
+              "disk",
+              peer.getIncarnation(),
+              "machine",
+              null,
+              peer.getAddress(),
+              address,
+              1,
+              1,
+              1 << 30,
+              0,
+              1,
+              "data");
       Command.RegisterNode command = new Command.RegisterNode(replacement, null, 0);
-      var _ = peer.call(address, LeaderProtocol.REGISTER_NODE, command, TIMEOUT);
+      waitUntil(
+          () ->
+              peer.call(leader, LeaderProtocol.REGISTER_NODE, command, TIMEOUT)
+                  .handle((_, failure) -> failure == null));
 
       waitUntil(
           () ->
@@ -59,18 +83,18 @@ class NodeServerTest {
     }
   }
 
-  private NodeServer startServer(String address) {
-    Path credentialsFile = directory.resolve("credentials.json");
+  private NodeServer startServer(
+      String name, String address, String advertisedAddress, String leader) {
+    Path credentialsFile = directory.resolve(name + ".json");
     credentials.write(credentialsFile);
-    NodeServer.formatCluster(directory);
     return NodeServer.start(
         new NodeConfig(
-            directory,
+            directory.resolve(name),
             address,
-            address,
-            "machine",
+            advertisedAddress,
+            name,
             null,
-            List.of(address),
+            List.of(leader),
             credentialsFile,
             1,
             1,
@@ -89,8 +113,8 @@ class NodeServerTest {
   }
 
   /** Searches below the ephemeral ports, which an outgoing connection could take meanwhile. */
-  private static int findPortPair() throws IOException {
-    for (int port = 11_900; ; port += 2) {
+  private static int findPortPair(int firstPort) throws IOException {
+    for (int port = firstPort; ; port += 2) {
       try (ServerSocket _ = new ServerSocket(port);
           ServerSocket _ = new ServerSocket(port + 1)) {
         return port;

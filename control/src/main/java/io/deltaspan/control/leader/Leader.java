@@ -3,6 +3,7 @@ package io.deltaspan.control.leader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Catalog;
@@ -16,6 +17,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -137,10 +139,40 @@ final class Leader implements AutoCloseable {
             "data directory %s is a copy of that of the live node at %s"
                 .formatted(registration.dataDirectory(), other.address()));
       }
+      if (!other.diskId().equals(registration.diskId())
+          && other.address().equals(registration.address())) {
+        checkAddressOwner(registration, entry.id());
+      }
     }
     int nodeId = context.commitCommand(command).asInt();
     return new LeaderProtocol.Enrollment(
         catalog.getSettings().clusterId(), nodeId, catalog.getSettings().faultTolerance());
+  }
+
+  /** A replaced process stops serving, so only a process that the address reaches replaces one. */
+  private void checkAddressOwner(NodeEntry.Registration registration, int replacedId) {
+    try {
+      Futures.awaitResult(
+          context
+              .endpoint()
+              .callProcess(
+                  registration.address(),
+                  registration.incarnation(),
+                  NodeProtocol.FIND_LEADER,
+                  true,
+                  context.timings().probeTimeout()));
+    } catch (DeltaspanException failure) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          ("%s is the address of node %d, and does not reach the process of data directory %s;"
+                  + " check --advertise, or stop that process (%s)")
+              .formatted(
+                  registration.address(),
+                  replacedId,
+                  registration.dataDirectory(),
+                  failure.getMessage()),
+          failure);
+    }
   }
 
   /** The repetition of a committed submission needs no memory. */
