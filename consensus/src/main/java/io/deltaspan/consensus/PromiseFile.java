@@ -9,7 +9,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A durably promised generation. A missing or damaged file counts as 0. */
+/** A durably promised generation. A missing or damaged file reads as 0. */
 final class PromiseFile extends FileScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(PromiseFile.class);
 
@@ -17,6 +17,7 @@ final class PromiseFile extends FileScrubber {
   private final Path file;
   private long generation;
   private boolean known;
+  private boolean damaged;
 
   PromiseFile(Path directory, String name) {
     super(directory.resolve(name));
@@ -33,7 +34,8 @@ final class PromiseFile extends FileScrubber {
         if (!CheckedFile.provesDamage(failure)) {
           throw new IOException("cannot read " + file + ": " + failure, failure);
         }
-        LOG.warn("ignoring a damaged promise: {}", failure.toString());
+        LOG.warn("a promise is damaged: {}", failure.toString());
+        damaged = true;
       }
     }
     known = true;
@@ -44,6 +46,15 @@ final class PromiseFile extends FileScrubber {
     return known;
   }
 
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  /** Raises the generation without a write, which {@link #scrubFile} makes later. */
+  void assumeGeneration(long upperBound) {
+    generation = upperBound;
+  }
+
   long getGeneration() {
     return generation;
   }
@@ -52,6 +63,7 @@ final class PromiseFile extends FileScrubber {
     DurableFiles.createDirectories(directory);
     CheckedFile.writeFile(file, newGeneration);
     generation = newGeneration;
+    damaged = false;
     known = true;
   }
 
@@ -60,6 +72,7 @@ final class PromiseFile extends FileScrubber {
       DurableFiles.syncDirectory(directory);
     }
     generation = 0;
+    damaged = false;
     known = true;
   }
 

@@ -87,11 +87,27 @@ final class VoterStore {
       }
       try {
         promise.loadGeneration(files);
+        replaceLostPromise(files);
       } finally {
         rebuildPromise.loadGeneration(files);
       }
     } catch (IOException failure) {
       LOG.atLevel(failureLevel).log("the read of {} will be retried: {}", root, failure.toString());
+    }
+  }
+
+  /**
+   * A promise precedes each log, so a lower one was damaged or deleted. It may have been for a
+   * recovery that installed its generation only elsewhere, and a higher promise is always safe.
+   */
+  private void replaceLostPromise(List<Path> files) {
+    long logGeneration =
+        selectMemberPaths(files).stream()
+            .mapToLong(path -> parseGeneration(path).orElse(0L))
+            .max()
+            .orElse(0);
+    if (promise.getGeneration() < logGeneration) {
+      promise.assumeGeneration(logGeneration + Lineage.REBUILD_GAP);
     }
   }
 
@@ -186,9 +202,9 @@ final class VoterStore {
     }
   }
 
-  /** Returns an upper bound if the file exists but is unreadable. */
+  /** Returns an upper bound if the file exists but is unreadable or damaged. */
   long getRebuildGeneration() {
-    if (rebuildPromise.isKnown() || !listed) {
+    if ((rebuildPromise.isKnown() && !rebuildPromise.isDamaged()) || !listed) {
       return rebuildPromise.getGeneration();
     }
     return promise.isKnown() ? promise.getGeneration() : Long.MAX_VALUE;
