@@ -5,20 +5,20 @@ import static io.deltaspan.control.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.agent.NodeIdentity;
-import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 is the only voter, and node 1 a worker. */
 class UndoneRestoreTest {
-  private static final Duration REJOIN_TIMEOUT = Duration.ofSeconds(5);
-
   @Test
-  @ExpectedFailure("the worker follows the leader without a restart")
   void workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
@@ -38,6 +38,7 @@ class UndoneRestoreTest {
       cluster.loadSnapshot("restored");
       waitUntil(
           "the worker follows the restored leader", () -> readTerm(cluster, 1) > originalTerm);
+      assertThat(requestDeletion(cluster)).isTrue();
 
       cluster.killNode(0);
       Files.move(data, directory.resolve("restored"));
@@ -47,14 +48,30 @@ class UndoneRestoreTest {
       cluster.startNode(0);
       waitUntil("the original log has a leader", () -> readTerm(cluster, 0) > originalTerm);
       cluster.network.healLinks();
-      long deadlineNanos = System.nanoTime() + REJOIN_TIMEOUT.toNanos();
-      waitUntil(
-          "the worker follows, or the timeout expires",
-          () -> followsLeader(cluster) || System.nanoTime() - deadlineNanos > 0);
-      assertThat(followsLeader(cluster))
-          .as("the worker follows the leader without a restart")
-          .isTrue();
+      waitUntil("the worker follows the leader without a restart", () -> followsLeader(cluster));
+
+      assertThat(requestDeletion(cluster)).as("a deletion in the lower term").isTrue();
+      cluster.waitUntilHealthy();
+      Set<Integer> ranks = ConcurrentHashMap.newKeySet();
+      cluster.setHook((_, rank, _) -> ranks.add(rank));
+      cluster.loadSnapshot("original");
+      assertThat(ranks).as("the ranks that ran a step").containsExactlyInAnyOrder(0, 1);
     }
+  }
+
+  /** Sends the worker an empty deletion in the term that it has stored. */
+  private static boolean requestDeletion(TestCluster cluster) {
+    RpcEndpoint worker = cluster.getNode(1).endpoint();
+    NodeProtocol.RepairFence fence =
+        new NodeProtocol.RepairFence(
+            worker.getIncarnation(), new NodeProtocol.Epoch(readTerm(cluster, 1), Long.MAX_VALUE));
+    return worker
+        .call(
+            worker.getAddress(),
+            NodeProtocol.DELETE_COPIES,
+            new NodeProtocol.DeleteRequest(fence, List.of()),
+            TestCluster.TIMEOUT)
+        .join();
   }
 
   private static boolean followsLeader(TestCluster cluster) {

@@ -41,6 +41,8 @@ public final class LeaderClient {
   private final LeaderVerifier verifier;
   private final Set<String> verifyingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal leaderChanges = new Signal();
+  private final Object discardLock = new Object();
+  private volatile Runnable discardListener = () -> {};
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
 
@@ -89,6 +91,11 @@ public final class LeaderClient {
 
   public Seeds getSeeds() {
     return seeds;
+  }
+
+  /** Runs {@code listener} before this process accepts a lower term than it has followed. */
+  void setDiscardListener(Runnable listener) {
+    discardListener = listener;
   }
 
   /** Returns addresses at which voters, or nodes that know them, may be found. */
@@ -205,7 +212,7 @@ public final class LeaderClient {
   }
 
   /** Asks other nodes for the leader, unless the leader's probes arrive here. Does not block. */
-  private void startDiscovery() {
+  void startDiscovery() {
     synchronized (this) {
       if (isProbed()
           || System.nanoTime() - discoveredAtNanos < getDiscoveryTimeout().toNanos() / 5) {
@@ -258,7 +265,11 @@ public final class LeaderClient {
 
   private void verifyLeader(String address) {
     try {
+      long knownTerm = verifier.getKnownTerm();
       long term = verifier.verifyLeader(address);
+      if (term < knownTerm) {
+        discardTerm(knownTerm, term);
+      }
       synchronized (this) {
         if (!isProbed()) {
           verifiedTerm = term;
@@ -271,6 +282,25 @@ public final class LeaderClient {
       }
       recordRefusal(failure.getMessage());
     }
+  }
+
+  /** Forgets what a restart would, if this process still follows {@code discardedTerm}. */
+  private void discardTerm(long discardedTerm, long term) {
+    // The listener takes the locks of steps, which may call the leader.
+    synchronized (discardLock) {
+      if (isLastUnprobedTerm(discardedTerm)) {
+        discardListener.run();
+        synchronized (this) {
+          if (isLastUnprobedTerm(discardedTerm)) {
+            leaderTerm = term;
+          }
+        }
+      }
+    }
+  }
+
+  private synchronized boolean isLastUnprobedTerm(long term) {
+    return leaderTerm == term && !isProbed();
   }
 
   private void recordRefusal(String reason) {

@@ -84,6 +84,12 @@ public final class NodeAgent {
   }
 
   public void start(ReplicatedLog log, TaskGroup tasks) {
+    leader.setDiscardListener(
+        () -> {
+          LOG.warn("the voters have discarded the history of the leader that this node followed");
+          steps.resetFence();
+          blobs.resetEpoch();
+        });
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
     endpoint.register(
@@ -177,6 +183,8 @@ public final class NodeAgent {
           "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
     }
     if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress(), probe.times())) {
+      // The later leader's history may have been discarded, which only a discovery verifies.
+      leader.startDiscovery();
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
     }
     probedAtNanos = System.nanoTime();

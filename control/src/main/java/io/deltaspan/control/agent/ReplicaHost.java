@@ -150,6 +150,11 @@ public final class ReplicaHost {
     } while (ranges.length == LeaderProtocol.TOMBSTONE_PAGE_SIZE);
   }
 
+  /** Accepts the next deletion whatever its epoch. */
+  synchronized void resetEpoch() {
+    latestEpoch = Epoch.ZERO;
+  }
+
   private synchronized void advanceEpoch(RepairFence fence) {
     checkIncarnation(fence.incarnation());
     if (latestEpoch.isBefore(fence.epoch())) {

@@ -126,16 +126,25 @@ public final class StepHost {
 
   public synchronized void updateFence(Fence received) {
     if (fence.epoch().isBefore(received.epoch())) {
-      fence = received;
-      tasks.updateFence(received);
-      abortContinuingSteps(received.artifactIds());
-      runningSteps.forEach(
-          (artifactId, step) -> {
-            if (!received.artifactIds().contains(artifactId)) {
-              step.abort();
-            }
-          });
+      applyFence(received);
     }
+  }
+
+  /** Aborts all steps, and accepts the next fence whatever its epoch. */
+  synchronized void resetFence() {
+    applyFence(new Fence(Epoch.ZERO, List.of()));
+  }
+
+  private void applyFence(Fence received) {
+    fence = received;
+    tasks.updateFence(received);
+    abortContinuingSteps(received.artifactIds());
+    runningSteps.forEach(
+        (artifactId, step) -> {
+          if (!received.artifactIds().contains(artifactId)) {
+            step.abort();
+          }
+        });
   }
 
   public synchronized void abortSteps() {
