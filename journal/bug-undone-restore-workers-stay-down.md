@@ -12,4 +12,6 @@
 
 **Cost.** A restart of all five voters waits 1.8 s more.
 
-**Open.** A worker that reaches no seed during that recovery must be restarted. `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` is expected to fail.
+**A worker that reached no seed** during that recovery still had to be restarted: it verified that the restore was discarded, but kept that term in memory, with its fences.
+A refused probe now starts the verification, and its success resets the term, the fence of steps and the epoch of deletions, as a restart does. The verification itself is unchanged.
+`UndoneRestoreTest` shows it. On real processes, a worker that was paused across the undo was still `down` after 40 s before, and `up` within 5 s after.

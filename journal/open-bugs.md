@@ -48,7 +48,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
 | [Slow exports outlast a job's attempts](bug-export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
-| [A cut-off worker after an undone restore](bug-undone-restore-workers-stay-down.md) | `UndoneRestoreTest.workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog` | |
 | [A running export is listed as interrupted](bug-follower-clock-expires-exports-and-tokens.md) | `ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` | A planted cluster time |
 | [The last quarter of an added machine's share](bug-share-lost-at-leader-change.md) | `MovePlannerTest.completesTheLastQuarterOfAShareUnderTheNextLeader` | The planner on a model of the cluster |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
