@@ -72,7 +72,7 @@ final class VoterMethods {
 
   /** The request is the caller's address. */
   static final RpcMethod<String, VoterReport> SURVEY =
-      RpcMethod.forJson("consensus.survey", String.class, VoterReport.class);
+      RpcMethod.forJson("consensus.survey", String.class, VoterReport.class).allowAliases();
 
   static final RpcMethod<SealRequest, Boolean> SEAL =
       RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);

@@ -251,7 +251,7 @@ class NettyEndpointTest {
   void urgentCallOvertakesQueuedCalls() {
     try (TestCluster cluster = startCluster(false)) {
       RpcMethod<byte[], byte[]> urgent =
-          new RpcMethod<>(ECHO.name(), ECHO.requestCodec(), ECHO.responseCodec(), true);
+          new RpcMethod<>(ECHO.name(), ECHO.requestCodec(), ECHO.responseCodec(), true, false);
       callEcho(cluster, 1).join();
       cluster.getEndpoint(0).setLinkFaults(new LinkFaults(Set.of(), Map.of(), 1_000_000, 0, 0));
       var calls = Stream.generate(() -> callEcho(cluster, 100_000)).limit(200).toList();
@@ -275,6 +275,8 @@ class NettyEndpointTest {
   void avoidsAConnectionThatDiedSilentlyOnceItIsRetired() throws IOException {
     try (TestCluster cluster = startCluster(true);
         PowerLossProxy proxy = new PowerLossProxy(cluster.getAddress(1))) {
+      // The callee must advertise the address that is called.
+      cluster.getEndpoint(1).getNetwork().listen("127.0.0.1:0", proxy.getAddress());
       NettyEndpoint caller = cluster.getEndpoint(0);
       Supplier<CompletableFuture<byte[]>> echo =
           () -> caller.call(proxy.getAddress(), ECHO, new byte[1], TIMEOUT);

@@ -8,6 +8,9 @@ public final class PeerUnreachableException extends DeltaspanException {
   /** Ends the message of a failure that a new connection to the same peer will not have. */
   public static final String DROPPED_REASON = "the connection was dropped silently";
 
+  /** Ends the message of a failure whose address led to a node that advertises another one. */
+  public static final String MISDIRECTED_REASON = " responds at that address";
+
   private final String peerAddress;
   private final boolean relayed;
 
@@ -33,6 +36,10 @@ public final class PeerUnreachableException extends DeltaspanException {
     return failure instanceof PeerUnreachableException link
         && !link.relayed
         && link.getMessage().endsWith(DROPPED_REASON);
+  }
+
+  public boolean isMisdirected() {
+    return getMessage().endsWith(MISDIRECTED_REASON);
   }
 
   public String getPeerAddress() {

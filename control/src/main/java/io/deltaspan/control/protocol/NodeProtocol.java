@@ -198,15 +198,16 @@ public final class NodeProtocol {
 
   /** Overtakes a probe that waits behind other calls. */
   public static final RpcMethod<Probe, Heartbeat> URGENT_PROBE =
-      new RpcMethod<>("control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true);
+      new RpcMethod<>(
+          "control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true, false);
 
   public static final RpcMethod<Boolean, ClockReading> READ_CLOCK =
       RpcMethod.forJson("control.read_clock", Boolean.class, ClockReading.class);
 
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
-      RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class);
+      RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class).allowAliases();
   public static final RpcMethod<LeaderHint, Boolean> ANNOUNCE_LEADER =
-      RpcMethod.forJson("control.announce_leader", LeaderHint.class, Boolean.class);
+      RpcMethod.forJson("control.announce_leader", LeaderHint.class, Boolean.class).allowAliases();
 
   public static final RpcMethod<StepRequest, StepOutcome> RUN_STEP =
       RpcMethod.forJson("control.run_step", StepRequest.class, StepOutcome.class);

@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.Mac;
@@ -30,6 +31,7 @@ public final class Handshake {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final AtomicLong WARNED_MINUTE = new AtomicLong();
   private static final int NONCE_BYTES = 32;
+  private static final int PROOF_BYTES = 32;
   private static final String ALGORITHM = "HmacSHA256";
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -78,15 +80,33 @@ public final class Handshake {
     return address;
   }
 
-  Message createChallenge() {
+  /** The advertised address follows the proof, which covers it. Versions 1 and 2 send none. */
+  Message createChallenge(String localAddress) {
     byte[] nonce = generateNonce();
-    transcript.putByteArray(nonce);
-    return new Message(Message.Type.CHALLENGE, nonce, computeProof("acceptor"));
+    byte[] address = localAddress.getBytes(StandardCharsets.UTF_8);
+    transcript.putByteArray(nonce).putBytes(address, 0, address.length);
+    byte[] payload =
+        new ByteWriter()
+            .putBytes(computeProof("acceptor"), 0, PROOF_BYTES)
+            .putBytes(address, 0, address.length)
+            .toByteArray();
+    return new Message(Message.Type.CHALLENGE, nonce, payload);
+  }
+
+  /** Returns the advertised address of the accepting side. */
+  static String readAddress(Message challenge) {
+    return new String(getAddressBytes(challenge), StandardCharsets.UTF_8);
+  }
+
+  private static byte[] getAddressBytes(Message challenge) {
+    byte[] payload = challenge.payload();
+    return Arrays.copyOfRange(payload, Math.min(PROOF_BYTES, payload.length), payload.length);
   }
 
   Message answerChallenge(Message challenge) {
     checkType(challenge, Message.Type.CHALLENGE);
-    transcript.putByteArray(challenge.header());
+    byte[] address = getAddressBytes(challenge);
+    transcript.putByteArray(challenge.header()).putBytes(address, 0, address.length);
     verifyProof(challenge, "acceptor");
     return new Message(Message.Type.PROOF, Message.EMPTY, computeProof("initiator"));
   }
@@ -97,7 +117,7 @@ public final class Handshake {
   }
 
   private void verifyProof(Message message, String role) {
-    if (!MessageDigest.isEqual(computeProof(role), message.payload())) {
+    if (!MessageDigest.isEqual(computeProof(role), Arrays.copyOf(message.payload(), PROOF_BYTES))) {
       throw new DeltaspanException(
           ErrorCode.UNAUTHORIZED, "the peer has different cluster credentials");
     }

@@ -25,7 +25,7 @@ final class InboundConnection extends Connection {
     receivedCount++;
     if (receivedCount == 1) {
       peerAddress = handshake.readHello(message);
-      sendLinkMessage(handshake.createChallenge());
+      sendLinkMessage(handshake.createChallenge(network.getAddress()));
     } else if (!isAuthenticated) {
       handshake.verifyAnswer(message);
       markAuthenticated();

@@ -47,7 +47,9 @@ public final class Network implements AutoCloseable {
     CONTROL,
     BULK,
     EXCHANGE,
-    URGENT
+    URGENT,
+    /** The only class whose peer may advertise another address than that of the route. */
+    ALIAS
   }
 
   public record Route(String address, TrafficClass trafficClass) {}
@@ -239,6 +241,10 @@ public final class Network implements AutoCloseable {
     for (TrafficClass trafficClass : TrafficClass.values()) {
       connections.remove(new Route(peerAddress, trafficClass));
     }
+  }
+
+  public boolean hasConnection(Route route) {
+    return connections.containsKey(route);
   }
 
   public int countConnections() {

@@ -21,6 +21,9 @@ public final class OutboundConnection extends Connection {
   private static final int TIMEOUT_TICK_COUNT = 16;
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
+  /** After this time, the host name of an alias is resolved again. */
+  private static final Duration ALIAS_LIFETIME = Duration.ofSeconds(10);
+
   private final Network.Route route;
   private final Set<User> users = new HashSet<>();
   private boolean isAcceptingUsers = true;
@@ -69,13 +72,26 @@ public final class OutboundConnection extends Connection {
   @Override
   void handleMessage(Message message) {
     if (!isAuthenticated) {
-      sendLinkMessage(handshake.answerChallenge(message));
-      markAuthenticated();
+      handleChallenge(message);
     } else if (message.type() == Message.Type.ACKNOWLEDGMENT) {
       acknowledgedCount = new ByteReader(message.header()).getLong();
     } else {
       network.getReceiver().receiveMessage(this, message);
     }
+  }
+
+  /** An outdated host name can lead to another node, which must receive no message of this one. */
+  private void handleChallenge(Message challenge) {
+    Message answer = handshake.answerChallenge(challenge);
+    String acceptorAddress = Handshake.readAddress(challenge);
+    if (route.trafficClass() == Network.TrafficClass.ALIAS) {
+      scheduleTask(this::retire, ALIAS_LIFETIME);
+    } else if (!acceptorAddress.equals(peerAddress)) {
+      close(acceptorAddress + PeerUnreachableException.MISDIRECTED_REASON);
+      return;
+    }
+    sendLinkMessage(answer);
+    markAuthenticated();
   }
 
   @Override

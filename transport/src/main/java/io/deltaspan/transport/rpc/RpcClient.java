@@ -5,7 +5,6 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.FailureCodec;
-import io.deltaspan.transport.PeerUnreachableException;
 import io.deltaspan.transport.connection.Connection;
 import io.deltaspan.transport.connection.Message;
 import io.deltaspan.transport.connection.Network;
@@ -48,7 +47,8 @@ public final class RpcClient {
       Q request,
       Duration timeout) {
     CompletableFuture<R> result = new CompletableFuture<>();
-    PendingCall call = new PendingCall(nextCallId.incrementAndGet(), address);
+    PendingCall call =
+        new PendingCall(nextCallId.incrementAndGet(), address, method.acceptsAlias());
     var _ =
         call.response.whenCompleteAsync(
             (payload, failure) -> completeResult(result, method, payload, failure), executor);
@@ -152,19 +152,32 @@ public final class RpcClient {
     pendingCalls.values().forEach(call -> call.response.completeExceptionally(failure));
   }
 
-  private final class PendingCall implements OutboundConnection.User {
+  private final class PendingCall {
     final long callId;
     final String address;
     final CompletableFuture<byte[]> response = new CompletableFuture<>();
+    final boolean acceptsAlias;
 
-    PendingCall(long callId, String address) {
+    PendingCall(long callId, String address, boolean acceptsAlias) {
       this.callId = callId;
       this.address = address;
+      this.acceptsAlias = acceptsAlias;
     }
 
     void sendMessage(TrafficClass trafficClass, Message message) {
+      Route aliasRoute = new Route(address, TrafficClass.ALIAS);
+      boolean isAlias = acceptsAlias && network.hasConnection(aliasRoute);
+      OutboundConnection.User user =
+          failure -> {
+            // A misdirected connection closes before it has sent a message.
+            if (acceptsAlias && failure.isMisdirected()) {
+              sendMessage(TrafficClass.ALIAS, message);
+            } else {
+              response.completeExceptionally(failure);
+            }
+          };
       OutboundConnection connection =
-          network.acquireConnection(new Route(address, trafficClass), this);
+          network.acquireConnection(isAlias ? aliasRoute : new Route(address, trafficClass), user);
       if (connection.sendQueue.getQueuedBytes() < MAX_QUEUED_BYTES) {
         connection.sendMessage(message);
       } else {
@@ -174,7 +187,7 @@ public final class RpcClient {
       var _ =
           response.whenComplete(
               (_, failure) -> {
-                connection.removeUser(this);
+                connection.removeUser(user);
                 if (failure != null) {
                   connection.abandonMessage(message);
                 }
@@ -186,11 +199,6 @@ public final class RpcClient {
           new DeltaspanException(
               ErrorCode.UNAVAILABLE,
               "%s at %s timed out after %d ms".formatted(methodName, address, timeout.toMillis())));
-    }
-
-    @Override
-    public void handleConnectionFailure(PeerUnreachableException failure) {
-      response.completeExceptionally(failure);
     }
   }
 }

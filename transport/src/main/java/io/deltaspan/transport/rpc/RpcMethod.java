@@ -7,9 +7,15 @@ import java.util.function.Function;
  * A named remote call with the encodings of its request and response.
  *
  * @param isUrgent whether it uses a connection that only such calls share
+ * @param acceptsAlias whether it also runs on a node that advertises another address than the
+ *     called one, which can be a second name of that node or the outdated name of another
  */
 public record RpcMethod<Q, R>(
-    String name, Codec<Q> requestCodec, Codec<R> responseCodec, boolean isUrgent) {
+    String name,
+    Codec<Q> requestCodec,
+    Codec<R> responseCodec,
+    boolean isUrgent,
+    boolean acceptsAlias) {
   /** Converts a value to and from bytes. */
   public record Codec<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
     public static final Codec<byte[]> BYTES = new Codec<>(bytes -> bytes, bytes -> bytes);
@@ -20,7 +26,12 @@ public record RpcMethod<Q, R>(
   }
 
   public RpcMethod(String name, Codec<Q> requestCodec, Codec<R> responseCodec) {
-    this(name, requestCodec, responseCodec, false);
+    this(name, requestCodec, responseCodec, false, false);
+  }
+
+  /** Returns this method for calls to seeds, whose addresses an operator has written. */
+  public RpcMethod<Q, R> allowAliases() {
+    return new RpcMethod<>(name, requestCodec, responseCodec, isUrgent, true);
   }
 
   public static <Q, R> RpcMethod<Q, R> forJson(
