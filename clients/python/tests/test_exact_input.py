@@ -263,6 +263,18 @@ def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_n
     assert read_column(client, derived, "source") == [2, 5, 2]
 
 
+@pytest.mark.parametrize("create_column", [pd.Series, pl.Series, pa.array, np.array, list])
+def test_refuses_removals_that_float32_has_rounded(client, snapshot_name, create_column):
+    frame = create_frame([7, 3, 4]).assign(edge_id=[2**24 - 1, 20_000_000, 20_000_001])
+    base = client.load_snapshot(snapshot_name, frame, directed=True)
+    name = snapshot_name + "-derived"
+    ids = frame["edge_id"].to_numpy(np.float32)
+    with pytest.raises(deltaspan.InvalidInputError, match="float32 id of 2"):
+        client.derive_snapshot(base, name, remove_edges=create_column(ids[2:]))
+    derived = client.derive_snapshot(base, name, remove_edges=create_column(ids[:1]))
+    assert read_column(client, derived, "weight") == [3, 4]
+
+
 @pytest.mark.parametrize("create_column", [pd.Series, pd.Index])
 def test_refuses_removals_under_the_name_of_an_ignored_key(client, snapshot_name, create_column):
     frame = create_frame([7, 3, 4]).assign(osmid=[1, 2, 3])

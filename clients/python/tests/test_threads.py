@@ -85,3 +85,19 @@ def run_service():
 
 threading.Thread(target=run_service).start()""")
     assert output == ["[0, 5]"]
+
+
+def test_transfers_in_a_process_that_a_daemon_thread_forked(run_script):
+    """This is how ``multiprocessing.Pool`` replaces a worker."""
+    output = run_script("""
+import multiprocessing
+
+def run_worker():
+    worker = multiprocessing.get_context("fork").Process(target=print_distances)
+    worker.start()
+    worker.join()
+
+thread = threading.Thread(target=run_worker, daemon=True)
+thread.start()
+thread.join()""")
+    assert output == ["[0, 5]"]

@@ -26,6 +26,7 @@ from deltaspan.session import Session
 from deltaspan.tables import RANGE_INDEX_CAUSE, is_graph
 from deltaspan.transport import create_post, format_path, logger
 from deltaspan.upload import upload_files
+from deltaspan.values import require_exact_floats
 
 if TYPE_CHECKING:
     from deltaspan.client import Client
@@ -53,6 +54,7 @@ def list_removals(data: Any) -> list[Any]:
     items = list(data) if is_column else list_inputs(data)
     if not is_column and not all(isinstance(item, numbers.Number) for item in items):
         return items
+    require_exact_floats("remove_edges", [data, *items] if is_column else items)
     name = getattr(data, "name", None)
     # As a comment, a name counts only if it means an id or the base's load ignored it.
     header = f"# {' '.join(name.split())}" if isinstance(name, str) and name else "edge_id"

@@ -23,7 +23,8 @@ def complete_future(future: Future[R], function: Callable[[], R]) -> None:
 
 
 def _is_exiting() -> bool:
-    return all(
+    """In a process that a daemon thread has forked, the main thread is marked as a daemon."""
+    return not threading.main_thread().is_alive() and all(
         thread.daemon or thread.name == _THREAD_NAME or not thread.is_alive()
         for thread in threading.enumerate()
     )

@@ -1,7 +1,4 @@
-"""Exact conversions between the API's strings, Python values, Arrow and pandas.
-
-pyarrow and pandas are imported on first use: they take most of a short script's run time.
-"""
+"""Exact conversions between the API's strings, Python values, Arrow and pandas."""
 
 from __future__ import annotations
 
@@ -13,6 +10,7 @@ from numbers import Integral
 from typing import TypeAlias
 from uuid import UUID
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 
@@ -52,6 +50,18 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
         vertex_ids = sorted(vertex_ids, key=_get_sort_key)
     values = vertex_ids.to_pylist() if hasattr(vertex_ids, "to_pylist") else vertex_ids
     return [format_id(parameter, value) for value in values]
+
+
+def require_exact_floats(parameter: str, ids: Iterable[object]) -> None:
+    """Refuses a narrow float, or a column of them, whose text would hide that it was rounded."""
+    for array in (np.asarray(item) for item in ids if hasattr(item, "__array__")):
+        if array.dtype in (np.float16, np.float32):
+            bit_count = np.finfo(array.dtype).nmant + 1
+            if (np.abs(array) >= 2**bit_count).any():
+                raise InvalidInputError(
+                    f"{parameter}: a {array.dtype} id of 2^{bit_count} or more may have been"
+                    " rounded; pass the ids as integers"
+                )
 
 
 def _get_sort_key(vertex_id: object) -> tuple[int, str]:
