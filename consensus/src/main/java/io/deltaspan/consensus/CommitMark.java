@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -59,8 +60,12 @@ final class CommitMark {
   }
 
   /** For a mark on which no acknowledgement depends; the next call repeats a failed write. */
-  void tryAdvanceIndex(long index) {
+  synchronized void tryAdvanceIndex(long index) {
     try {
+      if (index > writtenIndex && (int) Files.getAttribute(file, "unix:nlink") > 1) {
+        // A backup of hard links lacks the later segments, so it must keep its own mark.
+        DurableFiles.writeFile(file, Files.readAllBytes(file));
+      }
       advanceIndex(index);
     } catch (IOException failure) {
       LOG.debug("cannot write {}", file, failure);

@@ -14,6 +14,29 @@ final class HardLinkBackupTest extends FormedClusterTest {
   void recognizesABackupOfHardLinksAsACopy() throws IOException {
     cluster.close();
     Path original = findMemberDirectory();
+    Path backup = linkDirectory(original);
+    assertThat(MemberDirectory.openDirectory(original).isCopy()).isFalse();
+    assertThat(MemberDirectory.openDirectory(backup).isCopy())
+        .as("the linked log is a copy")
+        .isTrue();
+  }
+
+  @Test
+  void laterCommitsDoNotDamageABackupOfHardLinks() throws IOException {
+    cluster.close();
+    MemberDirectory original = MemberDirectory.openDirectory(findMemberDirectory());
+    MemberDirectory backup = MemberDirectory.openDirectory(linkDirectory(original.path()));
+    long laterIndex = StoredLog.readLog(backup, null).orElseThrow().last().index() + 1;
+    CommitMark mark = new CommitMark(original);
+    mark.tryAdvanceIndex(laterIndex);
+    assertThat(mark.readIndex()).isEqualTo(laterIndex);
+    assertThat(StoredLog.readLog(backup, null).orElseThrow().damaged())
+        .as("the linked log is damaged")
+        .isFalse();
+    assertThat(original.isCopy()).isFalse();
+  }
+
+  private Path linkDirectory(Path original) throws IOException {
     Path backup = cluster.getDirectory(10);
     try (Stream<Path> files = Files.walk(original)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
@@ -22,10 +45,7 @@ final class HardLinkBackupTest extends FormedClusterTest {
         Files.createLink(link, file);
       }
     }
-    assertThat(MemberDirectory.openDirectory(original).isCopy()).isFalse();
-    assertThat(MemberDirectory.openDirectory(backup).isCopy())
-        .as("the linked log is a copy")
-        .isTrue();
+    return backup;
   }
 
   private Path findMemberDirectory() throws IOException {
