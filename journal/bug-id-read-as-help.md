@@ -6,3 +6,6 @@
 - **Fix.** Short options are not clustered, so it is an unknown option. After `--`, it is an id.
 - **Test.** `HelpTest.refusesArgumentThatStartsLikeTheHelpOption`.
 - **Cost.** None; `-h` is the only short option.
+
+`--source=-hub` was still refused, since picocli takes any option's value that starts with `-h` for an option. `VertexIdConsumer` reads the value, and refuses only the exact name of an option
+(`HelpTest.acceptsSourceThatStartsLikeTheHelpOption`).

@@ -72,7 +72,11 @@ final class ExportCommand extends BaseCommand implements Runnable {
           "The format (default: by the extension .csv, .parquet or .pq; csv without one).")
   @Nullable String format;
 
-  @Option(names = "--source", paramLabel = "ID", description = "Only this source. Repeatable.")
+  @Option(
+      names = "--source",
+      parameterConsumer = VertexIdConsumer.class,
+      paramLabel = "ID",
+      description = "Only this source. Repeatable.")
   @Nullable List<String> sources;
 
   @Option(

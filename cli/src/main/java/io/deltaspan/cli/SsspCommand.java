@@ -22,7 +22,11 @@ final class SsspCommand extends BaseCommand implements Runnable {
   @Parameters(paramLabel = "SNAPSHOT", description = "The graph's name.")
   String snapshot;
 
-  @Option(names = "--source", paramLabel = "ID", description = "A source vertex. Repeatable.")
+  @Option(
+      names = "--source",
+      parameterConsumer = VertexIdConsumer.class,
+      paramLabel = "ID",
+      description = "A source vertex. Repeatable.")
   @Nullable List<String> sources;
 
   @Option(

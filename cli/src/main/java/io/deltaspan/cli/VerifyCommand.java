@@ -22,6 +22,7 @@ final class VerifyCommand extends BaseCommand implements Callable<Integer> {
 
   @Option(
       names = "--source",
+      parameterConsumer = VertexIdConsumer.class,
       paramLabel = "ID",
       description = "Check only this source. Repeatable.")
   @Nullable List<String> sources;

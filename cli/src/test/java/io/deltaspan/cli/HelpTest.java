@@ -94,6 +94,17 @@ class HelpTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"sssp roads", "verify job-1", "export job-1 --output a.csv"})
+  void acceptsSourceThatStartsLikeTheHelpOption(String command) {
+    String typed = command + " --source=-hub --source a=b --source -haven --source=-5";
+    CommandLine.ParseResult result = createModel().parseArgs(typed.split(" ")).subcommand();
+    assertThat(result.commandSpec().findOption("--source").<List<String>>getValue())
+        .containsExactly("-hub", "a=b", "-haven", "-5");
+    suggestsCorrection(command + " --source", "Missing required parameter");
+    suggestsCorrection(command + " --source --config=a", "Missing required parameter");
+  }
+
+  @ParameterizedTest
   @CsvSource({"job list --limit x --json", "mst roads --priority urgent --json"})
   void printsJsonErrorIfTheOptionFollowsABadValue(String typed) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
