@@ -9,5 +9,6 @@
 - **Columns of text.** `# Bridge` above removed edges, `# bridge repairs`, and `# Bridge repairs` above rows with spaces have the form of `# osmid` and `# osmid new`, and stayed refused.
   A load now records the ignored columns in which every value is empty or starts with an ASCII letter, since no list of integers comes from those. A sample would not do: a key after many rows of `none` would be read as edge ids.
   That costs one comparison per ignored field. The tests are `ChangeSchemaTest.skipsACommentThatOnlyResemblesTheNameOfAnIgnoredColumn` and `takesAnIgnoredColumnWithOneLateNumberForAKey`.
-- **Open.** An earlier release's snapshot lacks that record, the ignored columns of Parquet are not read, and other text may start like a number. Accepting the comment there could change other edges.
+- **Open.** An earlier release's snapshot lacks that record, the ignored columns of Parquet are not read, and other text may start like a number. Accepting the comment there could change other edges:
+  an earlier release stored the same note and no value for a column `name` of streets and for one of numeric keys, and `# Name` above `1` means the edge id 1 for the first and the key 1 for the second. For Parquet, reading the ignored columns was not tried.
   `UnrecordedSchemaTest.skipsACommentThatResemblesAnIgnoredColumnOfUnknownContent` is expected to fail.

@@ -10,5 +10,10 @@
 An independent tester found that the first version read a column `trucks` below `depots=11`, or below a named `depot_id=11`. A numeric key with the name of ids counts
 again above any header without such a name: `refusesAValueColumnBelowAKeyOfIds`.
 
-**Open.** A key such as `warehouse_id` is not recognized; a list of `osmid` that is partitioned by `region_id` has the same form. No fix was tried.
-`AmbiguousInputTest.refusesAListThatIsPartitionedByIdsOfAnUnknownName` is expected to fail.
+## Keys of unknown names
+
+- **Symptom.** A list that was partitioned by `warehouse_id` ran from its column `trucks`.
+- **Fix.** If no column is named as ids, a key below the named directory is refused if its value could be an id, unless it is a bucket number, a date or a version. `osmid` and `nearest_node` count as such names,
+  also as the word above a single column, so these lists load below `region_id=3`.
+- **Test.** `AmbiguousInputTest.refusesAListThatIsPartitionedByIdsOfAnUnknownName`, `readsAnOrdinaryPartitionedList`.
+- **Cost.** A list without a header, or with a name such as `store`, needs `--id-column` below `region=3`, and with text ids also below `region=eu`.

@@ -9,5 +9,5 @@
 - **Derived by fe5e171.** Such a snapshot records neither an ignored column with the name `edge_id` or `weight`, nor the ids of skipped rows, but the notes of its load do.
   The submission follows the bases' names to that load, stops at a snapshot that is newer than its derivative, and puts the result in the job's new field `base_schema`.
   The tests are `LoadDetailTest` and `UnrecordedSchemaTest.completesADerivedSnapshotFromItsLoad`.
-- **Open.** Once a base is deleted, the snapshots that remain are the same whether or not the load ignored such a column or skipped its last rows. Only refusing every ordinary change would be safe.
+- **Open.** Once a base is deleted, the snapshots that remain are the same whether or not the load ignored such a column or skipped its last rows. The tables `edge_id,u,v,km` with `edge_id=-` and `u,v,km` then leave the same edges and recorded names, and `edge_id` above `1` is wrong for one and right for the other. Only refusing every ordinary change would be safe.
   `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` is expected to fail.

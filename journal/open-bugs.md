@@ -11,12 +11,7 @@ In most of these, an ordinary file has the same form as the misread one.
 |---|---|
 | [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
 | [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
-| [A short table's total that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
-| [A total after an average](bug-total-before-other-rows.md) | `AmbiguousInputTest.refusesATotalAfterAnAverage` |
-| [A list partitioned by ids of an unknown name](bug-list-partition-keys.md) | `AmbiguousInputTest.refusesAListThatIsPartitionedByIdsOfAnUnknownName` |
-| [A total of several parts of a list](bug-total-before-other-rows.md) | `AmbiguousInputTest.refusesATotalOfSeveralPartsOfAList` |
-| [The partition key of the working directory](bug-partition-rules-differ-from-columns.md) | `test_checks_the_partition_key_of_the_working_directory` |
-| [A dataset's directories without a key](bug-partition-rules-differ-from-columns.md) | `test_checks_the_keyless_directories_of_a_dataset` |
+| [A short table's total without a label that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
 | [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |

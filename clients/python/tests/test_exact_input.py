@@ -3,6 +3,7 @@
 import os
 from datetime import timedelta
 from decimal import Decimal
+from pathlib import Path
 
 import duckdb
 import networkx as nx
@@ -192,26 +193,36 @@ def test_checks_partition_keys_against_the_columns(client, snapshot_name, tmp_pa
     assert read_column(client, snapshot, "reverse_weight") == [1, None]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="The nodes see only the relative paths"
-)
 def test_checks_the_partition_key_of_the_working_directory(
     client, snapshot_name, tmp_path, monkeypatch
 ):
     create_frame([1, 2]).assign(oneway="no").to_parquet(tmp_path, partition_cols=["oneway"])
     monkeypatch.chdir(tmp_path / "oneway=no")
-    with pytest.raises(deltaspan.InvalidInputError, match="partition key 'oneway'"):
-        client.load_snapshot(snapshot_name, ".", directed=True)
+    for data in (".", next(Path().iterdir()), ds.dataset(".")):
+        with pytest.raises(deltaspan.InvalidInputError, match="partition key 'oneway'"):
+            client.load_snapshot(snapshot_name, data, directed=True)
+    assert client.load_snapshot(snapshot_name, ".", directed=False).edge_count == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="A dataset sends only key=value directories"
-)
 def test_checks_the_keyless_directories_of_a_dataset(client, snapshot_name, tmp_path):
     table = pa.table({"u": [1, 2], "v": [2, 3], "km": [8, 9], "oneway": ["yes", "no"]})
     ds.write_dataset(table, tmp_path, format="parquet", partitioning=["oneway"])
-    with pytest.raises(deltaspan.InvalidInputError, match="partition key"):
+    with pytest.raises(deltaspan.InvalidInputError, match=r"partition key.*\[no, yes]"):
         client.load_snapshot(snapshot_name, ds.dataset(tmp_path), directed=True)
+    dataset = ds.dataset(tmp_path, partitioning=["oneway"])
+    snapshot = client.load_snapshot(snapshot_name, dataset, directed=True)
+    assert read_column(client, snapshot, "reverse_weight") == [9, None]
+
+
+@pytest.mark.parametrize(
+    ("values", "partitioning"),
+    [(["yes", "no"], ["toll"]), (["no", "se"], None), (["0", "1"], None), (["no", "no"], None)],
+)
+def test_loads_ordinary_keyless_directories(client, snapshot_name, tmp_path, values, partitioning):
+    table = pa.table({"u": [1, 2], "v": [2, 3], "km": [8, 9], "key": values})
+    ds.write_dataset(table, tmp_path, format="parquet", partitioning=["key"])
+    dataset = ds.dataset(tmp_path, partitioning=partitioning)
+    assert client.load_snapshot(snapshot_name, dataset, directed=True).edge_count == 2
 
 
 @pytest.mark.parametrize("reader_class", [pq.ParquetDataset, pq.ParquetFile])

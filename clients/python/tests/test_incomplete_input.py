@@ -101,6 +101,33 @@ def test_accepts_directory(load_paths, case):
     assert load_paths(files, names) == edge_count
 
 
+@pytest.mark.parametrize(
+    ("link", "target", "is_refused"),
+    [
+        ("current", "oneway=no", True),
+        ("oneway=no", "region=eu", True),
+        ("current", "oneway=yes", False),
+        ("current", "weight=2/source=osm", False),
+    ],
+)
+def test_checks_partition_keys_behind_a_link(
+    load_paths, cluster, snapshot_name, link, target, is_refused
+):
+    directory = cluster.import_directory / snapshot_name
+    directory.mkdir()
+    (directory / link).symlink_to(target)
+    outcome = load_paths([f"{target}/a"], [link])
+    assert "partition key 'oneway'" in str(outcome) if is_refused else outcome == 1
+
+
+def test_command_line_checks_the_key_of_the_working_directory(cluster, snapshot_name, tmp_path):
+    directory = tmp_path / "oneway=no"
+    directory.mkdir()
+    (directory / "a").write_text("1,2,3")
+    process = run_load(cluster, snapshot_name, ".", cwd=directory)
+    assert (process.returncode, b"partition key 'oneway'" in process.stderr) == (2, True)
+
+
 def test_command_line_requires_final_newline_only_of_pipes(cluster, snapshot_name, tmp_path):
     process = run_load(cluster, snapshot_name, "-", input=b"1,2,3\n2,3,4")
     assert (process.returncode, b"--allow-missing-newline" in process.stderr) == (2, True)

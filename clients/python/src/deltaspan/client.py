@@ -122,7 +122,7 @@ class Client(ExportMethods, TokenMethods):
             normalize_ids: Read the spellings of an id, such as 2 and 2.0, as one vertex.
             ignore_first_thru_node: Let paths pass through the zones of a TNTP network.
             expected_edge_count: Fail unless ``data`` has exactly this many data rows.
-            allow_missing_newline: Accept text from a pipe without a final newline.
+            allow_missing_newline: Accept piped text, or a short last row, without a final newline.
             allow_uncommitted_files: Accept Spark's parts without their ``_SUCCESS`` marker, and
                 named files of a table format.
             all_partitions: Load the union of a directory's dated partitions.

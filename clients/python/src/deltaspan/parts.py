@@ -8,7 +8,7 @@ import json
 import os
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from importlib import resources
 from itertools import groupby, islice
@@ -27,6 +27,13 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
     return Path(name).expanduser()
 
 
+def qualify_path(file: Path) -> Path:
+    """Return ``file`` in its real directory if that has further ``key=value`` directories."""
+    directory = file.parent.resolve()
+    hides_partitions = _list_partitions(file.parent) < _list_partitions(directory)
+    return directory / file.name if hides_partitions else file
+
+
 def require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:
     """A copy can keep the size and the modification time, but not the inode and the ctime."""
     keys = ("st_size", "st_mtime_ns", "st_ctime_ns", "st_ino")
@@ -41,6 +48,7 @@ class PartFiles:
     _entries_by_directory: dict[Path, set[str]] = field(default_factory=dict)
     _parts_by_directory: dict[Path, list[Path]] = field(default_factory=dict)
     _partitions: set[str] = field(default_factory=set, init=False)
+    _names_by_level: dict[int, set[str]] = field(default_factory=dict, init=False)
 
     def list_parts(self, directory: Path) -> list[Path]:
         files = list(_walk_parts(directory))
@@ -73,17 +81,32 @@ class PartFiles:
             root = Path(os.path.commonpath([path.parent for path in paths]))
             self._validate_partitions(root, paths)
 
-    def record_partitions(self, files: Iterable[Path]) -> None:
-        """Remember the ``key=value`` directories of a dataset's files."""
-        self._partitions.update(name for file in files for name in file.parent.parts if "=" in name)
+    def record_partitions(self, values_by_file: Mapping[Path, Collection[str]]) -> None:
+        """Remember the directories of a dataset's files.
+
+        ``values_by_file`` has the lowercase names that the dataset has made values of a column.
+        """
+        for file, values in values_by_file.items():
+            directory = qualify_path(file).parent if file.is_file() else file.parent
+            self._partitions.update(_list_partitions(directory))
+            for level, name in enumerate(reversed(directory.parts)):
+                if "=" not in name and name.lower() not in values:
+                    self._names_by_level.setdefault(level, set()).add(name)
 
     def take_partitions(self) -> str:
-        """Return the recorded directories as one path, with the first values of each key."""
+        """Return the recorded directories as one path, with the first values of each key.
+
+        Different directories without a key are listed in braces, as in ``{no,yes}/``.
+        """
         groups = groupby(sorted(self._partitions), lambda name: name.partition("=")[0])
         path = "".join(
             f"{name}/" for _, names in groups for name in islice(names, _MAX_LISTED_VALUE_COUNT)
         )
+        for _, names in sorted(self._names_by_level.items(), reverse=True):
+            if len(names) > 1:
+                path += "{" + ",".join(sorted(names)[:_MAX_LISTED_VALUE_COUNT]) + "}/"
         self._partitions.clear()
+        self._names_by_level.clear()
         return path
 
     def _validate_partitions(self, directory: Path, files: Sequence[Path]) -> None:
@@ -134,6 +157,10 @@ class PartFiles:
             except OSError:
                 self._entries_by_directory[directory] = set()
         return self._entries_by_directory[directory]
+
+
+def _list_partitions(directory: Path) -> set[str]:
+    return {name for name in directory.parts if "=" in name}
 
 
 def _walk_parts(directory: Path) -> Iterator[Path]:

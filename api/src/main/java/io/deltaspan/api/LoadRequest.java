@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param normalizeIds whether to read the spellings of an id, such as 2 and 2.0, as one vertex
  * @param ignoreFirstThruNode whether paths may pass through the zones of a TNTP network
  * @param expectedEdgeCount the load fails unless the files have this many data rows
- * @param allowMissingNewline whether piped text may lack its final newline
+ * @param allowMissingNewline whether text that may be truncated may lack its final newline
  * @param allowUncommittedFiles whether to import parts that their writer has not marked as whole
  * @param allPartitions whether to import the union of a directory's dated partitions
  * @param base the snapshot to derive from. Each file then has a {@code change}, and the direction

@@ -67,7 +67,7 @@ final class InputOptions {
 
   @Option(
       names = "--allow-missing-newline",
-      description = "Accept piped text without a final newline.")
+      description = "Accept piped text, or a short last row, without a final newline.")
   boolean allowMissingNewline;
 
   @Option(

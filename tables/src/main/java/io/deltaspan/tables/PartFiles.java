@@ -149,6 +149,36 @@ public final class PartFiles {
         });
   }
 
+  /**
+   * Returns {@code name}, or the path of {@code file} in its real directory if that has further
+   * {@code key=value} directories, which the working directory or a link hides from the name.
+   */
+  public static String qualifyName(String name, Path file) {
+    try {
+      Path parent = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+      Path directory = parent.toRealPath();
+      String realName = directory.resolve(getName(file)).toString();
+      Set<String> named = listPartitions(name);
+      Set<String> real = listPartitions(realName);
+      return real.size() > named.size() && real.containsAll(named) ? realName : name;
+    } catch (IOException _) {
+      // Opening the file reports the cause.
+      return name;
+    }
+  }
+
+  private static Set<String> listPartitions(String fileName) {
+    return Stream.of(fileName.substring(0, fileName.lastIndexOf('/') + 1).split("/"))
+        .filter(name -> name.contains("="))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a directory's name, such as {@code year=2026}, is a date or a version. */
+  public static boolean isVersionName(String directoryName) {
+    return Rules.INSTANCE.versions().stream()
+        .anyMatch(pattern -> pattern.matcher(directoryName + "/").find());
+  }
+
   public static boolean isHeaderFile(Path path) {
     return isHeaderName(getName(path));
   }

@@ -95,7 +95,8 @@ final class InputSource implements FileContent, AutoCloseable {
   }
 
   static String formatName(Path path) {
-    return path.toString().equals("-") ? "standard input" : path.toString();
+    String name = path.toString();
+    return name.equals("-") ? "standard input" : PartFiles.qualifyName(name, path);
   }
 
   /** Unlike a channel's stream, a {@code FileInputStream} also reads named pipes. */

@@ -38,7 +38,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
 
   @Override
   public String getName() {
-    return file.name();
+    return file.qualifiedName();
   }
 
   @Override

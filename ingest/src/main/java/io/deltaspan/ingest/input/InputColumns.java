@@ -206,7 +206,11 @@ final class InputColumns {
       if (part.layout().isGraphFormat() && header.isEmpty()) {
         continue;
       }
-      for (int index = 0; index < roles.size(); index++) {
+      // The last column of an export may state the weights' format, and is not ignored.
+      boolean hasMarker =
+          ExportHeader.marksDoubles(part.layout()) || ExportHeader.marksFixedPoint(part.layout());
+      int columnCount = roles.size() - (hasMarker && roles.getLast() == ColumnRole.IGNORED ? 1 : 0);
+      for (int index = 0; index < columnCount; index++) {
         String name = header.isEmpty() ? "" : header.get(index);
         namesByRole
             .computeIfAbsent(roles.get(index), _ -> new LinkedHashSet<>())

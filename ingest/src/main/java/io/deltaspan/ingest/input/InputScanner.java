@@ -102,7 +102,8 @@ public final class InputScanner {
 
   /**
    * The same holds for text that a pipe has compressed, since the compressor ends normally, and for
-   * pzstd, which cuts its frames anywhere. Called after parsing, which decodes the text.
+   * pzstd, which cuts its frames anywhere. Any other file is cut if its last row also lacks fields.
+   * Called after parsing, which decodes the text.
    */
   static void requireDecodedNewlines(LoadRequest request, ParsedInput input) {
     if (Boolean.TRUE.equals(request.allowMissingNewline())) {
@@ -117,7 +118,8 @@ public final class InputScanner {
         input.locateFirstRow(
             (chunk, parsed) ->
                 parsed.lacksFinalNewline()
-                        && (pipeNames.contains(input.getFile(chunk).getName())
+                        && (parsed.endsInsideRow()
+                            || pipeNames.contains(input.getFile(chunk).getName())
                             || TextDecoder.isParallelZstd(input.getFile(chunk)))
                     ? OptionalInt.of(parsed.getRowCount() - 1)
                     : OptionalInt.empty());
@@ -125,7 +127,7 @@ public final class InputScanner {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           row.get()
-              + ": the decompressed text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
+              + ": the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
     }
   }
 }

@@ -45,10 +45,12 @@ class AmbiguousInputTest extends LoadFixture {
           u,v,km,sens_unique/1,2,5,0/2,3,7,1 ! 'sens_unique' may say ! direction=- ! 0:1>2:5
           u,v,km,Richtung/1,2,5,both/2,3,7,forward ! 'Richtung' may say ! direction=Richtung ! 0:1>2:5/5
           u,v,cost,b_cost/1,2,5,6/2,3,7,8 ! 'b_cost' may hold ! reverse_weight=b_cost ! 0:1>2:5/6
-          u,v,km,retour/1,2,5,-1/2,3,7,7 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/-
-          u,v,km,retour/1,2,5,/2,3,7,7 ! 'retour' may hold ! reverse_weight=- ! 0:1>2:5
-          u,v,km,retour/1,2,5,5/2,3,7,7/3,4,2,3 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/5
-          u,v,km,retour/1,2,5,-1/2,3,7,8 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/-
+          u,v,km,second/1,2,5,-1/2,3,7,7 ! 'second' may hold ! reverse_weight=second ! 0:1>2:5/-
+          u,v,km,second/1,2,5,/2,3,7,7 ! 'second' may hold ! reverse_weight=- ! 0:1>2:5
+          u,v,km,second/1,2,5,5/2,3,7,7/3,4,2,3 ! 'second' may hold ! reverse_weight=second ! 0:1>2:5/5
+          u,v,km,second/1,2,5,-1/2,3,7,8 ! 'second' may hold ! reverse_weight=second ! 0:1>2:5/-
+          u,v,km,retour/1,2,5,6/2,3,7,9 ! 'retour' may hold ! reverse_weight=retour ! 0:1>2:5/6
+          u,v,km,Rückweg/1,2,5,5/2,3,7,7 ! 'Rückweg' may hold ! reverse_weight=Rückweg ! 0:1>2:5/5
           to from travel time/2 1 50/3 2 70 ! line 1: 'to from travel time' may be a header ! target,source,weight ! 0:1>2:50
           length (km)  source  target/50 1 2/70 2 3 ! may be a header ! weight,source,target ! 0:1>2:50
           Roads/from node  km  to node/1 50 2/2 70 3 ! line 2: ! source,weight,target ! 0:1>2:50
@@ -125,6 +127,8 @@ class AmbiguousInputTest extends LoadFixture {
         "u,v,km,climb,toll/1,2,5,-3,5/2,3,7,-1,7",
         "u,v,km,elevation/1,2,5,300/2,3,7,-1",
         "u,v,length,Shape_Leng/1,2,5,5/2,3,7,7",
+        "u,v,km,fare,return_date,returns/1,2,5,6,20260101,3/2,3,7,9,20260102,4",
+        "u,v,km,return/1,2,5,empty/2,3,7,loaded",
         "Road network 2026/u v km/1 2 5/2 3 7",
         "id,u,v,km/e1,1,2,5/e2,2,3,7",
       })
@@ -244,6 +248,8 @@ class AmbiguousInputTest extends LoadFixture {
     "source=osm, source=survey, true, false",
     "roads/yes, roads/no, true, true",
     "roads/both, roads/forward, false, true",
+    "'{no,yes}', '{no,yes}', true, true",
+    "'{eu,no,us}', '{eu,no,us}', true, false",
     "roads/0, roads/1, true, false",
     "roads/no, roads/si, true, false",
     "toll=true, toll=false, true, false",
@@ -356,7 +362,7 @@ class AmbiguousInputTest extends LoadFixture {
   @Test
   @ExpectedFailure("error of the load")
   void refusesAReverseWeightWithAnUnrelatedNameAndOtherValues() {
-    assertThat(loadText("u,v,km,retour/1,2,5,6/2,3,7,9", null).error())
+    assertThat(loadText("u,v,km,b/1,2,5,6/2,3,7,9", null).error())
         .as("error of the load")
         .contains("reverse_weight=NAME");
   }
@@ -364,7 +370,7 @@ class AmbiguousInputTest extends LoadFixture {
   @Test
   @ExpectedFailure("error of the load")
   void refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight() {
-    assertThat(loadText("u,v,km,retour/1,2,5,5/2,3,7,7", null).error())
+    assertThat(loadText("u,v,km,b/1,2,5,5/2,3,7,7", null).error())
         .as("error of the load")
         .contains("reverse_weight=NAME");
   }
@@ -426,7 +432,9 @@ class AmbiguousInputTest extends LoadFixture {
   @Test
   void loadsAnExportOfDoublesThatMostlyEqualItsMarker() {
     String text = "edge_id,source,target,weight,float64/0,1,2,1,1/1,2,3,1,1/2,3,4,2.5,1";
-    assertThat(loadText(text, null).edges()).hasSize(3);
+    Outcome outcome = loadText(text, null);
+    assertThat(outcome.edges()).hasSize(3);
+    assertThat(outcome.notes()).isNotEmpty().noneMatch(note -> note.contains("ignored"));
   }
 
   @Test
@@ -473,57 +481,151 @@ class AmbiguousInputTest extends LoadFixture {
         .allMatch(error -> error.matches(isTotal ? ".*line 3: the row is a total.*" : ""));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "Total,6,9,12/a,1,2,5/b,2,3,4/c,3,4,3 ! 2",
+        "a,1,2,5/b,2,3,4/Total,3,5,9/Max,2,3,5 ! 4",
+        "a,1,2,5/b,3,4,3/Average,2,3,4/Total,4,6,8 ! 5",
+        // Total is also the name of a filling station.
+        "Total,6,9,11/a,1,2,5/b,2,3,4/c,3,4,3 ! 0",
+        "Total,6,8,12/a,1,2,5/b,2,3,4/c,3,4,3 ! 0",
+        "a,1,2,5/b,2,3,4/Total,3,4,9/c,4,5,1 ! 0",
+        "a,1,2,5/b,2,3,4/c,3,5,9/Total,4,5,1 ! 0"
+      })
+  void refusesTheLabelledTotalOfAShortTable(String rows, int line) {
+    assertThat(loadText("name,u,v,km/" + rows, null).error())
+        .matches(line > 0 ? ".*line " + line + ": the row is a total.*" : "");
+  }
+
+  /** The bytes are also those of four edges; see journal/bug-total-without-label.md. */
   @Test
   @ExpectedFailure("error of the load")
   void refusesATotalThatIsNotTheLastRow() {
-    assertThat(loadText("name,u,v,km/Total,6,9,12/a,1,2,5/b,2,3,4/c,3,4,3", null).error())
+    assertThat(loadText("u,v,km/6,9,12/1,2,5/2,3,4/3,4,3", null).error())
         .as("error of the load")
         .contains("the row is a total");
   }
 
-  @Test
-  @ExpectedFailure("error of the load")
-  void refusesATotalAfterAnAverage() {
-    String rows = "name,u,v,km/a,1,2,2.5/b,2,3,2/c,3,4,2/d,4,5,2/e,5,6,2/";
-    String total = "Total,15,20,10.5/";
-    String average = "Average,3,4,2.1/";
-    assertThat(loadText(rows + total + average, null).error()).contains("the row is a total");
-    assertThat(loadText(rows + average + total, null).error())
-        .as("error of the load")
-        .contains("the row is a total");
-  }
-
-  @Test
-  @ExpectedFailure("error of the list")
-  void refusesAListThatIsPartitionedByIdsOfAnUnknownName() throws IOException {
-    Path parts = directory.resolve("depots");
-    for (int id : new int[] {11, 17}) {
-      Files.writeString(
-          Files.createDirectories(parts.resolve("warehouse_id=" + id)).resolve("part.csv"),
-          "trucks\n5\n");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "Total,15,20,10.5/Average,3,4,2.1 ! 7",
+        "Average,3,4,2.1/Total,15,20,10.5 ! 8",
+        ",3,4,2.1/,15,20,10.5/,5,6,2.5 ! 8",
+        "Count,5,5,5/Min,1,2,2/Max,5,6,2.5/Average,3,4,2.1/Total,15,20,10.5 ! 11",
+        "f,3,4,2.1/Total,15,21,10.5 ! 0",
+        "f,3,4,2.1/Total,15,20,11.5 ! 0"
+      })
+  void refusesATotalAfterAnAverage(String lastRows, int line) {
+    String rows = "name,u,v,km/a,1,2,2.5/b,2,3,2/c,3,4,2/d,4,5,2/e,5,6,2/" + lastRows;
+    String text = rows.replace('/', '\n');
+    // Each of the summary rows starts a chunk at one of these sizes.
+    for (int chunkSizeBytes = 30; chunkSizeBytes <= text.length(); chunkSizeBytes += 7) {
+      assertThat(load(upload("a", text, chunkSizeBytes)).error())
+          .matches(line > 0 ? ".*line " + line + ": the row is a total.*" : "");
     }
-    assertThat(catchThrowable(() -> IdList.readFile(parts, null, () -> false)))
-        .as("error of the list")
-        .isNotNull()
-        .hasMessageContaining("the partition key 'warehouse_id'");
   }
 
   @Test
-  @ExpectedFailure("error of the list")
-  void refusesATotalOfSeveralPartsOfAList() throws IOException {
-    String header = "name,node,demand\n";
-    String first = "a,3,1\nb,8,1\nc,20,1\n";
-    String second = "d,5,1\ne,7,1\nTotal,43,5\n";
-    Path file = Files.writeString(directory.resolve("depots.csv"), header + first + second);
-    assertThat(catchThrowable(() -> IdList.readFile(file, null, () -> false)))
-        .hasMessageContaining("the row is a total");
-    Path parts = Files.createDirectory(directory.resolve("depots"));
-    Files.writeString(parts.resolve("part-0.csv"), header + first);
-    Files.writeString(parts.resolve("part-1.csv"), header + second);
+  void refusesATotalAfterAnAverageInAnotherPart() {
+    String rows = "u,v,km\n1,2,2.5\n2,3,2\n3,4,2\n4,5,2\n5,6,2\n3,4,2.1\n";
+    assertThat(load(upload("a", rows), upload("b", "15,20,10.5\n")).error())
+        .contains("b, line 1: the row is a total");
+    assertThat(load(upload("a", rows), upload("b", "15,21,10.5\n")).edges()).hasSize(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "1, 1, 1", "0, 2, 0", "1, 2, 0"})
+  void loadsARegularGraphWithGrowingWeights(int firstId, int factor, int offset) {
+    String text =
+        IntStream.range(firstId, 40)
+            .mapToObj(id -> "%d,%d,%d/".formatted(id, factor * id + offset, id))
+            .collect(Collectors.joining());
+    assertThat(loadText("u,v,km/" + text, null).edges()).hasSize(40 - firstId);
+  }
+
+  /** Writes a directory with one file per partition. */
+  private Path writeList(List<String> partitions, String... texts) throws IOException {
+    Path parts = Files.createTempDirectory(directory, "depots");
+    for (int index = 0; index < partitions.size(); index++) {
+      Path partition = Files.createDirectories(parts.resolve(partitions.get(index)));
+      Files.writeString(
+          partition.resolve("part.csv"), texts[index % texts.length].replace('/', '\n'));
+    }
+    return parts;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "warehouse_id ! trucks/5 ! trucks",
+        "warehouse ! ,trucks/0,5 ! trucks",
+        "cell_id ! customers/5 ! customers",
+        "hub ! 5 ! vertex"
+      })
+  void refusesAListThatIsPartitionedByIdsOfAnUnknownName(String key, String text, String idColumn)
+      throws IOException {
+    Path parts = writeList(List.of(key + "=11", key + "=17"), text);
     assertThat(catchThrowable(() -> IdList.readFile(parts, null, () -> false)))
-        .as("error of the list")
-        .isNotNull()
-        .hasMessageContaining("the row is a total");
+        .hasMessageContainingAll("the partition key '" + key + "'", "--id-column");
+    assertThat(IdList.readFile(parts, idColumn, () -> false).ids()).containsExactly("5", "5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "region_id=3 ! osmid/5",
+        "region_id=3 ! ,nearest_node/0,5",
+        "region_id=3 ! Depots of the north/depot/5",
+        "region_id=3 ! node,trucks/5,2",
+        "region=north ! 5",
+        "region=north ! store/5",
+        "bucket=3 ! 5",
+        "year=2026/month=1 ! store/5",
+        "run_id=7 ! 5",
+        "store=5 ! ,store/0,5"
+      })
+  void readsAnOrdinaryPartitionedList(String partition, String text) throws IOException {
+    Path parts = writeList(List.of(partition, "hub=0"), text, "");
+    assertThat(IdList.readFile(parts, null, () -> false).ids()).containsExactly("5");
+  }
+
+  @Test
+  void checksThePartitionKeyBehindALinkToAList() throws IOException {
+    Path partition = writeList(List.of("depot=11"), ",trucks/0,5").resolve("depot=11");
+    Path link = Files.createSymbolicLink(directory.resolve("current"), partition);
+    assertThat(catchThrowable(() -> IdList.readFile(link, null, () -> false)))
+        .hasMessageContaining("the partition key 'depot'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "d,5,1/e,7,1/Total,43,5 ! true",
+        "d,5,1/e,7,1/,43,5 ! true",
+        "Total,31,3 ! true",
+        "d,5,1/e,9,1/Average,9,1/Total,45,5 ! true",
+        "d,5,1/e,9,1/Total,45,5/Average,9,1 ! true",
+        "d,5,1/e,7,1/f,43,1 ! false",
+        "d,5,1/e,7,1/Total,44,5 ! false",
+        "Total,11,1/e,7,1 ! false"
+      })
+  void refusesATotalOfSeveralPartsOfAList(String rows, boolean isTotal) throws IOException {
+    String header = "name,node,demand/";
+    String first = header + "a,3,1/b,8,1/c,20,1/";
+    for (Path path :
+        List.of(
+            writeList(List.of("a"), first + rows),
+            writeList(List.of("a", "b"), first, header + rows))) {
+      Throwable error = catchThrowable(() -> IdList.readFile(path, null, () -> false));
+      assertThat(String.valueOf(error)).matches(isTotal ? ".*the row is a total.*" : "null");
+    }
   }
 
   @ParameterizedTest

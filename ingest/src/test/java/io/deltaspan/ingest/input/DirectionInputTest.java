@@ -96,7 +96,7 @@ class DirectionInputTest extends LoadFixture {
     assertThat(load(createRequest(header + "1;2;1;#DIV/0!\n")).error())
         .contains("line 2: reverse_weight '#DIV/0!' is not a number");
     assertThat(load(createRequest(header + "1;2;1;\n").withField("default_weight", "1")).error())
-        .contains("omit --default-weight");
+        .contains("a default weight does not apply", "omit --default-weight");
     assertThat(load(createRequest("u,v,w\n1,2,-1\n")).error()).contains("reverse_weight=NAME");
   }
 

@@ -175,8 +175,7 @@ class EncodedInputTest extends LoadFixture {
       Outcome outcome = load(new LoadRequest.InputFile("pipe", file.chunks(), true));
       if (ending.isEmpty()) {
         assertThat(outcome.error())
-            .containsPattern(
-                "pipe(: the piped|, line 2: the decompressed) text does not end with a newline");
+            .containsPattern("pipe(: the piped|, line 2: the) text does not end with a newline");
       } else {
         assertThat(outcome.edges()).hasSize(2);
       }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,32 @@ class TruncatedInputTest extends LoadFixture {
   void refusesPipeThatIsCutAtTheEndOfARow() {
     byte[] prefix = "1,2,3\n2,3,4\n".substring(0, 6).getBytes(UTF_8);
     assertThat(load(createPipeRequest(prefix)).error()).as("the error of a cut pipe").isNotEmpty();
+  }
+
+  @Test
+  void refusesFileThatIsCutBeforeItsLastColumn() {
+    String text = "u,v,km,name\n" + "1,2,35,road\n".repeat(100) + "2,3,4";
+    assertThat(load(upload("a", text)).error()).contains("a, line 102: ", "may be truncated");
+    assertThat(
+            load(createRequest(upload("a", text)).withField("allow_missing_newline", true)).edges())
+        .hasSize(101);
+  }
+
+  @Test
+  void loadsCompleteFilesWithoutAFinalNewline() {
+    String rows = "u,v,km,name\n" + "1,2,3.5,road\n".repeat(100);
+    assertThat(
+            List.of(
+                rows + "2,3,4,road",
+                rows + "2,3,4,",
+                rows + "2,3,4\n",
+                rows + "2,3,4\n# end",
+                rows + "2,3,4\n3,4,5",
+                "u,v,km,name\n1,2,3,bridge\n2,3,4",
+                "u,v,km,\n" + "1,2,3,\n".repeat(100) + "2,3,4",
+                "u,v,km\n" + "1,2,3.5\n".repeat(100) + "2,3,4",
+                "name,u,v,km\n" + "road,1,2,3\n".repeat(100) + "\"a\nb\",2,3,4"))
+        .allSatisfy(text -> assertThat(load(upload("a", text)).error()).isEmpty());
   }
 
   /** A complete file may lack its final newline too. */

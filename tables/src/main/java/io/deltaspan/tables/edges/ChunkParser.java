@@ -1,6 +1,8 @@
 package io.deltaspan.tables.edges;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
@@ -41,9 +43,9 @@ public final class ChunkParser {
       while (offset < bytes.length) {
         offset = scanner.scanRows(parseRecord(offset));
       }
-      inspectLastRow();
+      inspectLastRows();
       if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
-        output.markMissingNewline();
+        output.markMissingNewline(lacksLastColumn());
       }
     } catch (InvalidRowException e) {
       boolean hasEscape =
@@ -54,17 +56,55 @@ public final class ChunkParser {
     return output.finishRows();
   }
 
-  private void inspectLastRow() {
-    if (output.getRowCount() == 0) {
-      return;
+  /**
+   * Marks the labels of the last rows, which include all rows of a table too short for its sums.
+   */
+  private void inspectLastRows() {
+    int row = output.getRowCount();
+    for (int start : findLastRowStarts(TotalRow.MIN_UNLABELLED_ROW_COUNT)) {
+      row--;
+      String line = Lines.decodeText(bytes, start, Lines.findTerminator(bytes, start));
+      OptionalInt fieldIndex = TotalRow.findLabel(layout.separator(), line);
+      if (fieldIndex.isPresent()) {
+        output.markTotalLabel(row, fieldIndex.getAsInt());
+      }
     }
-    int skippedCount = output.getLineCount() - output.getLineIndex(output.getRowCount() - 1);
+  }
+
+  /**
+   * Returns whether the bytes end in a row without a column that a sample of rows before it fills.
+   */
+  private boolean lacksLastColumn() {
+    int index = layout.roles().size() - 1;
+    int[] starts = findLastRowStarts(1 + Table.SAMPLE_ROW_COUNT);
+    if (starts.length <= Table.SAMPLE_ROW_COUNT
+        || Lines.findRecordEnd(bytes, starts[0], layout.separator()) < bytes.length) {
+      return false;
+    }
+    List<List<String>> rows =
+        Arrays.stream(starts)
+            .mapToObj(
+                start ->
+                    Lines.decodeText(
+                        bytes, start, Lines.findRecordEnd(bytes, start, layout.separator())))
+            .map(layout.separator()::splitLeniently)
+            .toList();
+    return rows.getFirst().size() <= index
+        && rows.stream().skip(1).allMatch(row -> row.size() > index && !row.get(index).isEmpty());
+  }
+
+  /** Returns the offsets of up to {@code rowCount} rows, from the last one backwards. */
+  private int[] findLastRowStarts(int rowCount) {
+    int[] starts = new int[Math.min(rowCount, output.getRowCount())];
+    int lineIndex = output.getLineCount();
     int start = bytes.length - output.getRemainder().length;
-    for (int count = 0; count < skippedCount; count++) {
-      start = Lines.findLineStart(bytes, start);
+    for (int index = 0; index < starts.length; index++) {
+      for (; lineIndex > output.getLineIndex(output.getRowCount() - 1 - index); lineIndex--) {
+        start = Lines.findLineStart(bytes, start);
+      }
+      starts[index] = start;
     }
-    String line = Lines.decodeText(bytes, start, Lines.findTerminator(bytes, start));
-    TotalRow.findLabel(layout.separator(), line).ifPresent(output::markTotalLabel);
+    return starts;
   }
 
   /**

@@ -128,6 +128,9 @@ final class ColumnNames {
   /** In a list, a column that may hold the vertex instead of a {@link #LIST_KEY}. */
   static final Pattern POSSIBLE_VERTEX = Pattern.compile(".*(node|vertex|junction|osm|nearest).*");
 
+  /** In a list, a column of vertices by another name, such as osmid or nearest_node. */
+  static final Pattern QUALIFIED_VERTEX = Pattern.compile(".*((node|vertex|junction)(id)?|osmid)");
+
   /** The index of pandas and the row names of R, which have no name of their own. */
   static final Pattern ROW_INDEX = Pattern.compile("((indexlevel|unnamed)[0-9]+|rownames)?");
 

@@ -11,11 +11,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param note which column was read, if the table has several
  */
 public record IdList(List<String> ids, @Nullable String note) {
+  private record Part(Path path, int idIndex, List<String> ids, @Nullable String note) {}
+
   private record LocalFile(String getName, byte[] bytes) implements FileContent {
     @Override
     public long getSizeBytes() {
@@ -53,10 +57,18 @@ public record IdList(List<String> ids, @Nullable String note) {
         () ->
             Boolean.TRUE.equals(
                 answer.updateAndGet(known -> known != null ? known : idTypeQuery.getAsBoolean()));
-    List<IdList> parts = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     try {
       for (Path part : Files.isDirectory(path) ? listParts(path) : List.of(path)) {
-        parts.add(readPart(path, part, idColumn, hasTextIds));
+        parts.add(
+            openTable(
+                part,
+                idColumn,
+                hasTextIds,
+                table -> readTable(path, part, table, idColumn, hasTextIds)));
+      }
+      if (parts.size() > 1) {
+        refuseTotalOfParts(path, parts, idColumn, hasTextIds);
       }
     } catch (NoSuchFileException e) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
@@ -64,11 +76,48 @@ public record IdList(List<String> ids, @Nullable String note) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "cannot read " + path + ": " + e.getMessage(), e);
     }
-    List<String> ids = parts.stream().flatMap(part -> part.ids().stream()).toList();
+    List<String> ids = joinIds(parts);
     if (ids.isEmpty()) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " contains no vertex ids");
     }
     return new IdList(ids, parts.getFirst().note());
+  }
+
+  private static List<String> joinIds(List<Part> parts) {
+    return parts.stream().flatMap(part -> part.ids().stream()).toList();
+  }
+
+  /** Reads the parts again only if an id may be a total. Columns are joined by their position. */
+  private static void refuseTotalOfParts(
+      Path root, List<Part> parts, @Nullable String idColumn, BooleanSupplier hasTextIds)
+      throws IOException {
+    List<String> ids = joinIds(parts);
+    ListTotal total = new ListTotal(ids);
+    if (!total.hasCandidates()) {
+      return;
+    }
+    List<List<String>> columns = new ArrayList<>();
+    int offset = 0;
+    for (Part part : parts) {
+      List<List<String>> own =
+          openTable(
+              part.path(),
+              idColumn,
+              hasTextIds,
+              table -> ListTotal.readOtherColumns(table, part.idIndex(), part.ids().size()));
+      for (int index = 0; index < own.size(); index++) {
+        if (index == columns.size()) {
+          columns.add(new ArrayList<>(Collections.nCopies(ids.size(), "")));
+        }
+        Collections.copy(columns.get(index).subList(offset, ids.size()), own.get(index));
+      }
+      offset += part.ids().size();
+    }
+    try {
+      total.refuseTotalRow(columns);
+    } catch (InvalidRowException e) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, root + ": " + e.getMessage());
+    }
   }
 
   private static List<Path> listParts(Path directory) throws IOException {
@@ -86,14 +135,14 @@ public record IdList(List<String> ids, @Nullable String note) {
     }
   }
 
-  private static IdList readPart(
-      Path root, Path path, @Nullable String idColumn, BooleanSupplier hasTextIds)
+  private static <T> T openTable(
+      Path path, @Nullable String idColumn, BooleanSupplier hasTextIds, Function<Table, T> action)
       throws IOException {
     LocalFile file = new LocalFile(path.toString(), Files.readAllBytes(path));
     try {
       if (ParquetReader.isParquet(file.bytes())) {
         try (ParquetReader reader = new ParquetReader(file)) {
-          return readTable(root, path, reader.openTable(_ -> true), idColumn, hasTextIds);
+          return action.apply(reader.openTable(_ -> true));
         }
       }
       byte[] text = file.bytes();
@@ -104,18 +153,13 @@ public record IdList(List<String> ids, @Nullable String note) {
       }
       UnsupportedFormats.refuseSignature(file.getName(), text);
       FileHead head = new FileHead(file.getName(), text, true);
-      return readTable(
-          root,
-          path,
-          new ListDetector(head, idColumn, hasTextIds).detectTable(),
-          idColumn,
-          hasTextIds);
+      return action.apply(new ListDetector(head, idColumn, hasTextIds).detectTable());
     } catch (InvalidRowException e) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + ": " + e.getMessage());
     }
   }
 
-  private static IdList readTable(
+  private static Part readTable(
       Path root, Path path, Table table, @Nullable String idColumn, BooleanSupplier hasTextIds) {
     List<String> header = table.getHeader();
     List<Integer> named =
@@ -130,8 +174,16 @@ public record IdList(List<String> ids, @Nullable String note) {
     int index = header.size() > 1 ? selectColumn(table, named, idColumn) : 0;
     List<String> ids =
         table.readIds(index).stream().map(id -> normalizeId(id, hasTextIds)).toList();
-    new ListTotal(table, index).refuseTotalRow(ids);
-    return new IdList(
+    if (idColumn == null && !ids.isEmpty()) {
+      refuseUnknownKeys(root.relativize(path), table.listPossibleNames(), hasTextIds);
+    }
+    ListTotal total = new ListTotal(ids);
+    if (total.hasCandidates()) {
+      total.refuseTotalRow(ListTotal.readOtherColumns(table, index, ids.size()));
+    }
+    return new Part(
+        path,
+        index,
         ids,
         named.size() > 1
             ? "%s: read the vertex ids from the column %s; ignored %s"
@@ -172,7 +224,8 @@ public record IdList(List<String> ids, @Nullable String note) {
         new PartitionColumns(List.of(root.relativize(path).toString())).getValuesByKey().keySet();
     boolean lacksIdName =
         !header.isEmpty() && header.stream().noneMatch(name -> isIdName(name, idColumn));
-    for (var entry : new PartitionColumns(List.of(path.toString())).getValuesByKey().entrySet()) {
+    String fileName = PartFiles.qualifyName(path.toString(), path);
+    for (var entry : new PartitionColumns(List.of(fileName)).getValuesByKey().entrySet()) {
       String key = entry.getKey();
       List<String> names = Stream.concat(header.stream(), Stream.of(key)).toList();
       List<Integer> candidates = findVertexColumns(names, idColumn);
@@ -186,11 +239,40 @@ public record IdList(List<String> ids, @Nullable String note) {
               ? ColumnNames.findColumns(header, idColumn).isEmpty()
               : (ownKeys.contains(key) || lacksIdName)
                   && (isNumeric || hasTextIds.getAsBoolean()))) {
-        throw new InvalidRowException(
-            "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column"
-                .formatted(InvalidRowException.quoteText(key)));
+        throw createPartitionError(key);
       }
     }
+  }
+
+  /**
+   * Throws if no column of a part is named as ids, and a partition key in {@code relativePath} may
+   * hold them: it is no bucket number or version, and its value has the snapshot's id type.
+   */
+  private static void refuseUnknownKeys(
+      Path relativePath, List<String> header, BooleanSupplier hasTextIds) {
+    if (Stream.of(ColumnNames.VERTEX, ColumnNames.LIST_KEY, ColumnNames.QUALIFIED_VERTEX)
+        .anyMatch(name -> !findIdColumns(header, name).isEmpty())) {
+      return;
+    }
+    for (var entry :
+        new PartitionColumns(List.of(relativePath.toString())).getValuesByKey().entrySet()) {
+      String key = entry.getKey();
+      String value = entry.getValue().iterator().next();
+      boolean isBucket =
+          PartitionColumns.isBucketKey(key) && !ColumnRole.normalizeName(key).matches("[uv]|.*id");
+      if (!isBucket
+          && !PartFiles.isVersionName(key + "=" + value)
+          && ColumnNames.findColumns(header, key).isEmpty()
+          && (NumberParser.isNumeric(value) || hasTextIds.getAsBoolean())) {
+        throw createPartitionError(key);
+      }
+    }
+  }
+
+  private static InvalidRowException createPartitionError(String key) {
+    return new InvalidRowException(
+        "the partition key %s may hold the vertex ids, but is in no file; write the list without partitioning it by that column, or name another with --id-column ('vertex' if the files have no header)"
+            .formatted(InvalidRowException.quoteText(key)));
   }
 
   private static List<Integer> findVertexColumns(List<String> header, @Nullable String idColumn) {

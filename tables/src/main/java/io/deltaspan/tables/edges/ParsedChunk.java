@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +39,9 @@ public final class ParsedChunk {
   private final boolean[] mayHaveNumbers;
   private int lineCount;
   private int storedRowCount;
-  private OptionalInt totalLabelIndex = OptionalInt.empty();
+  private final Map<Integer, Integer> totalLabelIndexByRow = new HashMap<>();
   private boolean lacksFinalNewline;
+  private boolean endsInsideRow;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
   private byte[] remainder = new byte[0];
   private @Nullable String error;
@@ -93,13 +96,14 @@ public final class ParsedChunk {
     return firstCommentedRow;
   }
 
-  /** Returns the index of a field of the last row that is a word such as Total. */
-  public OptionalInt findTotalLabel() {
-    return totalLabelIndex;
+  /** Returns the index of a field that is a word such as Total; known only of the last rows. */
+  public OptionalInt findTotalLabel(int row) {
+    Integer index = totalLabelIndexByRow.get(row);
+    return index == null ? OptionalInt.empty() : OptionalInt.of(index);
   }
 
-  void markTotalLabel(int fieldIndex) {
-    totalLabelIndex = OptionalInt.of(fieldIndex);
+  void markTotalLabel(int row, int fieldIndex) {
+    totalLabelIndexByRow.put(row, fieldIndex);
   }
 
   /** Returns whether the chunk ends its file with a row that has no line ending. */
@@ -107,7 +111,13 @@ public final class ParsedChunk {
     return lacksFinalNewline;
   }
 
-  void markMissingNewline() {
+  /** Returns whether that row also lacks fields that the rows before it have. */
+  public boolean endsInsideRow() {
+    return endsInsideRow;
+  }
+
+  void markMissingNewline(boolean lacksFields) {
+    endsInsideRow = lacksFields;
     lacksFinalNewline = true;
   }
 

@@ -49,9 +49,23 @@ public final class PartitionColumns {
                       .add(decodeValue(match.group(2))));
       List<String> names = List.of(fileName.split("/", -1)).reversed();
       for (int level = 1; level < names.size(); level++) {
-        namesByLevel.computeIfAbsent(level, _ -> new TreeSet<>()).add(names.get(level));
+        namesByLevel
+            .computeIfAbsent(level, _ -> new TreeSet<>())
+            .addAll(expandBraces(names.get(level)));
       }
     }
+  }
+
+  /** A client that joins several files into one names their directories as in {no,yes}. */
+  private static List<String> expandBraces(String name) {
+    return name.startsWith("{") && name.endsWith("}")
+        ? List.of(name.substring(1, name.length() - 1).split(","))
+        : List.of(name);
+  }
+
+  /** Returns whether {@code key} only numbers the parts. */
+  static boolean isBucketKey(String key) {
+    return ColumnNames.matchesName(BUCKET, key);
   }
 
   /** A null is the empty value. */
@@ -114,7 +128,7 @@ public final class PartitionColumns {
         case IGNORED ->
             ColumnNames.matchesName(ColumnNames.POSSIBLE_DIRECTION, name)
                 || DirectionReader.areMixedDirections(values)
-                || (varies && !ColumnNames.matchesName(BUCKET, name));
+                || (varies && !isBucketKey(name));
       };
     }
 

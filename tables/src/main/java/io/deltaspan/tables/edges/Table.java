@@ -9,6 +9,11 @@ interface Table {
   /** Returns the column names, or an empty list. */
   List<String> getHeader();
 
+  /** Returns the header, or else the title directly above the rows, which may name a column. */
+  default List<String> listPossibleNames() {
+    return getHeader();
+  }
+
   int getColumnCount();
 
   /** Returns the column count without the empty fields after a trailing separator. */

@@ -71,6 +71,13 @@ final class TextTable implements Table {
   }
 
   @Override
+  public List<String> listPossibleNames() {
+    return header.isEmpty() && firstLineIndex > 0
+        ? List.of(head.getLines().get(firstLineIndex - 1).text())
+        : header;
+  }
+
+  @Override
   public int getColumnCount() {
     return header.isEmpty() && !sample.isEmpty()
         ? Math.max(sample.getFirst().fields().size(), Math.min(3, getUsedColumnCount()))

@@ -2,6 +2,7 @@ package io.deltaspan.tables.edges;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -27,6 +28,9 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
 
   /** In a shorter file, an edge can equal the sum of the others by chance. */
   public static final int MIN_UNLABELLED_ROW_COUNT = 6;
+
+  /** The most rows, such as Average, Min, Max and Count, between a table and its total. */
+  public static final int MAX_SUMMARY_ROW_COUNT = 4;
 
   /** From here on the ids suffice, since options and missing arcs change the weights' sum. */
   private static final int MIN_UNWEIGHTED_ROW_COUNT = 9;
@@ -74,27 +78,76 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     return getWeightColumn().streamDoubles().sum();
   }
 
+  /** The integer endpoints and the weight of a row. */
+  public record Terms(long source, long target, double weight) {
+    /** Removes this row from the {@code sums} of {@link #addIds}. */
+    public void subtractIds(long[] sums) {
+      sums[0] -= source;
+      sums[1] -= target;
+      sums[ROW_COUNT_INDEX]--;
+    }
+  }
+
+  /** Returns up to {@link #MAX_SUMMARY_ROW_COUNT} rows before this one, the nearest first. */
+  public List<Terms> listPrecedingRows() {
+    EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
+    List<LongArrayList> columns = listIdColumns(endpoints);
+    double[] weights = getWeightColumn().streamDoubles().limit(row).toArray();
+    return IntStream.range(Math.max(0, row - MAX_SUMMARY_ROW_COUNT), row)
+        .mapToObj(
+            index ->
+                new Terms(
+                    findInteger(endpoints, columns.getFirst().getLong(index)).orElse(0),
+                    findInteger(endpoints, columns.getLast().getLong(index)).orElse(0),
+                    weights[index]))
+        .toList()
+        .reversed();
+  }
+
+  /** Returns the sum of the chunk's weights up to this row, which is included. */
+  public double sumWeightsThroughRow() {
+    return getWeightColumn().streamDoubles().limit(row + 1).sum();
+  }
+
   /**
-   * Returns the rows of an edge list's chunk whose weight is the sum of those before them.
+   * Returns the rows of an edge list's chunk whose weight may be the sum of those before them,
+   * without the last {@link #MAX_SUMMARY_ROW_COUNT} or fewer.
    *
    * @param initialSum the sum of the weights before the chunk
+   * @param initialRowCount the number of these weights
    */
   public static List<TotalRow> listRunningTotals(
-      ParsedChunk chunk, FileLayout layout, double initialSum) {
+      ParsedChunk chunk, FileLayout layout, double initialSum, long initialRowCount) {
     WeightRange range = new WeightRange(chunk.getWeights().getMaxMantissas());
     double limit =
         (1 + WEIGHT_TOLERANCE)
             * range.getMaxWeight(range.getDecimalCountOfLargestWeight()).doubleValue();
+    // The summary rows of an earlier chunk are unknown, but taken to be no heavier than the total.
+    double maxRatio = (1 + WEIGHT_TOLERANCE) * (1 + MAX_SUMMARY_ROW_COUNT);
     List<TotalRow> rows = new ArrayList<>();
-    if (initialSum < limit) {
+    if (initialSum < maxRatio * limit) {
       PrimitiveIterator.OfDouble weights = chunk.getWeights().streamDoubles().iterator();
-      double sum = initialSum;
-      for (int row = 0; sum < limit && weights.hasNext(); row++) {
+      // The element at an index is the sum before that many preceding rows.
+      double[] sums = new double[1 + MAX_SUMMARY_ROW_COUNT];
+      Arrays.fill(sums, initialSum);
+      for (int row = 0;
+          weights.hasNext() && (row < MAX_SUMMARY_ROW_COUNT || sums[MAX_SUMMARY_ROW_COUNT] < limit);
+          row++) {
         double weight = weights.nextDouble();
-        sum += weight;
-        if (isHalfOfSum(weight, sum)) {
-          rows.add(new TotalRow(chunk, layout, row));
+        TotalRow total = new TotalRow(chunk, layout, row);
+        int minTermCount = total.findLabel().isPresent() ? 2 : MIN_UNLABELLED_ROW_COUNT - 1;
+        long maxSummaryCount =
+            Math.min(MAX_SUMMARY_ROW_COUNT, initialRowCount + row - minTermCount);
+        boolean mayBeSum =
+            row < maxSummaryCount && weight < initialSum && initialSum < maxRatio * weight;
+        for (int index = 0; index <= maxSummaryCount; index++) {
+          mayBeSum |= isHalfOfSum(weight, sums[index] + weight);
         }
+        if (mayBeSum) {
+          rows.add(total);
+        }
+        System.arraycopy(sums, 0, sums, 1, MAX_SUMMARY_ROW_COUNT);
+        sums[0] += weight;
       }
     }
     return rows;
@@ -104,7 +157,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   public static Optional<TotalRow> findHeaviestRow(
       ParsedChunk chunk, FileLayout layout, long fileRowCount) {
     if (chunk.getRowCount() == 0
-        || fileRowCount < MIN_UNLABELLED_ROW_COUNT
+        || fileRowCount <= 2
         || !layout.hasColumn(ColumnRole.SOURCE)
         || layout.isGraphFormat()) {
       return Optional.empty();
@@ -114,7 +167,9 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     int decimalCount = range.getDecimalCountOfLargestWeight();
     TotalRow heaviest = new TotalRow(chunk, layout, weights.getMaxMantissaRow(decimalCount));
     double limit = (2 + WEIGHT_TOLERANCE) * range.getMaxWeight(decimalCount).doubleValue();
-    return weights.hasSumBelow(limit) && heaviest.mayHaveSums(chunk.getEndpoints().readUnpacked())
+    return weights.hasSumBelow(limit)
+            && (fileRowCount >= MIN_UNLABELLED_ROW_COUNT || heaviest.findLabel().isPresent())
+            && heaviest.mayHaveSums(chunk.getEndpoints().readUnpacked())
         ? Optional.of(heaviest)
         : Optional.empty();
   }
@@ -124,7 +179,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
     if (chunk.getRowCount() == 0
         || !layout.hasColumn(ColumnRole.SOURCE)
         || layout.isGraphFormat()) {
-      return chunk.findTotalLabel().isPresent();
+      return findLabel().isPresent();
     }
     EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
     return hasLabel(endpoints)
@@ -154,9 +209,14 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
         && readWeights()[row] > 0;
   }
 
+  /** Returns the index of the field with the row's label, if the parser has looked for one. */
+  private OptionalInt findLabel() {
+    return chunk.findTotalLabel(row);
+  }
+
   /** Of Parquet, only the columns with a role are read. */
   private boolean hasLabel(EndpointColumns endpoints) {
-    return chunk.findTotalLabel().isPresent()
+    return findLabel().isPresent()
         || listIdColumns(endpoints).stream()
             .anyMatch(ids -> LABEL.matcher(endpoints.formatId(ids.getLong(row))).matches());
   }
@@ -201,14 +261,17 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
         || matchesWithoutLabel(endpoints, sums, matchesWeights(weightSum));
   }
 
-  /** Like {@link #matchesSums} for a row that a sort has moved, whose label is unknown. */
+  /** Like {@link #matchesSums} for a row that a sort has moved. */
   public boolean matchesAllSums(long[] sums, double weightSum) {
     return matchesWeights(weightSum) && matchesIdSums(sums);
   }
 
-  /** Like {@link #matchesAllSums} for a row whose weight is known to be the sum. */
-  public boolean matchesIdSums(long[] sums) {
-    return matchesWithoutLabel(chunk.getEndpoints().readUnpacked(), sums, true);
+  private boolean matchesIdSums(long[] sums) {
+    EndpointColumns endpoints = chunk.getEndpoints().readUnpacked();
+    return matchesWithoutLabel(endpoints, sums, true)
+        || (findLabel().isPresent()
+            && sums[ROW_COUNT_INDEX] > 2
+            && matchesEndpoints(endpoints, sums));
   }
 
   /** Each id is a sum, or one is a sum and the other is text, which may be a label. */
@@ -262,7 +325,7 @@ public record TotalRow(ParsedChunk chunk, FileLayout layout, int row) {
   /** The ids 1, 2, 3 end with their sum too, so a label after the id needs the weights' sum. */
   private boolean matchesChange(long[] sums, double weightSum) {
     return isTotal(chunk.getEdgeIds().getLong(row), sums, EDGE_ID_INDEX)
-        && (chunk.findTotalLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
+        && (findLabel().orElseThrow() < layout.roles().indexOf(ColumnRole.EDGE_ID)
             || matchesWeights(weightSum));
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges by its first values whether a column of an unknown name may make rows one-way. */
 record UnknownColumns(Table table) {
@@ -46,9 +47,9 @@ record UnknownColumns(Table table) {
   }
 
   /**
-   * A reverse weight has the weight's name with an affix. Or it mostly equals the weight without
-   * being a copy, or is mostly near it and marks missing arcs. Under a name that says something
-   * else, it must both equal the weight and mark missing arcs.
+   * A reverse weight has the weight's name with an affix, or a word for the opposite direction. Or
+   * it mostly equals the weight without being a copy, or is mostly near it and marks missing arcs.
+   * Under a name that says something else, it must both equal the weight and mark missing arcs.
    */
   boolean mayHoldReverseWeights(int index, int weightIndex) {
     if (!isUnknown(index)) {
@@ -57,8 +58,7 @@ record UnknownColumns(Table table) {
     String name = ColumnRole.normalizeName(table.getHeader().get(index));
     String weightName = ColumnRole.normalizeName(table.getHeader().get(weightIndex));
     List<String> values = readValues(index);
-    if (name.contains(weightName)
-        && OPPOSITE.matcher(name.replace(weightName, "")).matches()
+    if (Stream.of(name, name.replace(weightName, "")).anyMatch(OPPOSITE.asMatchPredicate())
         && values.stream().anyMatch(NumberParser::isNumeric)) {
       return true;
     }

@@ -150,7 +150,7 @@ public final class WeightReader {
           role.getName()
               + " "
               + cause
-              + ", which beside a reverse_weight column means that the arc does not exist; omit --default-weight");
+              + ", and a default weight does not apply to edges with a reverse_weight column; omit --default-weight");
     } else if (skipsMissing()) {
       column.addNoArc();
     } else if (options.defaultWeight() != null) {
