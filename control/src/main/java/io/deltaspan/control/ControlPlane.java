@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
+import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -15,7 +16,6 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -54,10 +54,13 @@ public interface ControlPlane {
   /** Returns whether an attempt under {@code requestId} has changed the catalog or been refused. */
   boolean hasOutcome(String requestId);
 
-  /** Returns the cluster time: the median of the machines' clocks, which dates all objects. */
-  Instant getTime();
+  /** Asks the leader for the bounds of the ages of the objects that exist now. */
+  AgeBounds fetchAgeBounds();
 
-  /** Like {@link #getTime}, but calls the leader only before its first probe; it may lag. */
+  /**
+   * Returns the cluster time, which dates all objects. It calls the leader only before its first
+   * probe, and may lag.
+   */
   long estimateClusterMillis();
 
   /** Returns the key's job, after binding an unused key to the index build {@code jobId}. */

@@ -2,7 +2,9 @@ package io.deltaspan.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
+import io.deltaspan.control.model.AgeBounds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -19,7 +21,7 @@ class LeaderTimeTest {
       long startMillis = System.currentTimeMillis();
       long[] times = {
         cluster.loadSnapshot("roads").createdAtMillis(),
-        cluster.getControlPlane().getTime().toEpochMilli()
+        cluster.getControlPlane().estimateClusterMillis()
       };
       for (long timeMillis : times) {
         assertThat(timeMillis).isBetween(startMillis - 60_000, System.currentTimeMillis() + 60_000);
@@ -41,6 +43,44 @@ class LeaderTimeTest {
       cluster.killNode(0);
       assertThatThrownBy(() -> control.bindDeadline(deadlineMillis).cancelJob("job-1"))
           .hasMessageContaining("Deltaspan-Deadline has passed");
+    }
+  }
+
+  /** The three running machines could be a partition of five, two of which are wrong. */
+  @ParameterizedTest
+  @ValueSource(ints = {-400, 400})
+  void boundsAgesUnderALeaderThatReachesMostlyWrongClocks(int errorDays, @TempDir Path directory) {
+    try (TestCluster cluster = new TestCluster(directory, 2, TestCluster.TIMINGS)) {
+      cluster.setClockError(3, Duration.ofDays(errorDays));
+      cluster.setClockError(4, Duration.ofDays(errorDays));
+      IntStream.range(0, 5).forEach(cluster::startNode);
+      cluster.waitUntilHealthy();
+      long earlierMillis = cluster.loadSnapshot("earlier").createdAtMillis();
+      cluster.killNode(0);
+      cluster.killNode(1);
+      // A new term has no samples of the stopped machines.
+      IntStream.range(2, 5).forEach(cluster::killNode);
+      IntStream.range(2, 5).forEach(cluster::startNode);
+      TestCluster.waitUntil(
+          "writes are accepted",
+          () -> cluster.getControlPlane().getClusterView().writeRefusal() == null);
+      long laterMillis = cluster.loadSnapshot("later").createdAtMillis();
+      assertNew(cluster.getControlPlane().fetchAgeBounds(), earlierMillis, laterMillis);
+
+      IntStream.range(2, 5).forEach(cluster::killNode);
+      cluster.setClockError(3, Duration.ZERO);
+      cluster.setClockError(4, Duration.ZERO);
+      IntStream.range(0, 5).forEach(cluster::startNode);
+      cluster.waitUntilHealthy();
+      AgeBounds bounds = cluster.getControlPlane().fetchAgeBounds();
+      assertNew(bounds, earlierMillis, laterMillis);
+      assertThat(bounds.earliestNowMillis()).isCloseTo(System.currentTimeMillis(), within(60_000L));
+    }
+  }
+
+  private static void assertNew(AgeBounds bounds, long... dates) {
+    for (long dateMillis : dates) {
+      assertThat(bounds.computeMinAgeMillis(dateMillis)).isLessThan(3_600_000);
     }
   }
 

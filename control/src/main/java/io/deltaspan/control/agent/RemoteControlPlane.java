@@ -9,6 +9,7 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -25,7 +26,6 @@ import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -103,8 +103,8 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public Instant getTime() {
-    return Instant.ofEpochMilli(leader.callLeader(LeaderProtocol.GET_TIME, true).clusterMillis());
+  public AgeBounds fetchAgeBounds() {
+    return leader.callLeader(LeaderProtocol.GET_AGE_BOUNDS, true);
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.model.UncertainPeriod;
 import io.deltaspan.storage.PlacementTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,8 +43,14 @@ public final class Catalog implements ReplicatedState {
    * A log entry. One from an earlier term than the latest applied is refused.
    *
    * @param artifactIdBase the number that all new artifact ids exceed; null from an earlier release
+   * @param timeErrorMillis by how much {@code timeMillis} may be too early; null if it is certain
    */
-  record LogEntry(long term, long timeMillis, @Nullable Long artifactIdBase, Command command) {}
+  record LogEntry(
+      long term,
+      long timeMillis,
+      @Nullable Long artifactIdBase,
+      @Nullable Long timeErrorMillis,
+      Command command) {}
 
   /** The response to a log entry. */
   record Response(@Nullable JsonNode value, JobRecord.@Nullable Failure failure) {}
@@ -57,7 +64,8 @@ public final class Catalog implements ReplicatedState {
       IdempotencyTable.Image idempotency,
       JobTable.Image jobs,
       List<SnapshotRecord> snapshots,
-      TokenTable.Image tokens) {}
+      TokenTable.Image tokens,
+      @Nullable List<UncertainPeriod> uncertainPeriods) {}
 
   /**
    * The estimated heap of the catalog.
@@ -90,6 +98,7 @@ public final class Catalog implements ReplicatedState {
   private JobIndex jobIndex = new JobIndex();
   private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
   private TokenTable tokens = new TokenTable();
+  private UncertainPeriodTable uncertainPeriods = new UncertainPeriodTable();
   private int logVersion = RELEASED_VERSION;
   private OptionalLong latestTime = OptionalLong.empty();
   private long term;
@@ -107,7 +116,17 @@ public final class Catalog implements ReplicatedState {
 
   public static byte[] encodeCommand(
       long term, long timeMillis, @Nullable Long artifactIdBase, Command command) {
-    byte[] entry = Json.encode(new LogEntry(term, timeMillis, artifactIdBase, command));
+    return encodeCommand(term, timeMillis, artifactIdBase, null, command);
+  }
+
+  public static byte[] encodeCommand(
+      long term,
+      long timeMillis,
+      @Nullable Long artifactIdBase,
+      @Nullable Long timeErrorMillis,
+      Command command) {
+    byte[] entry =
+        Json.encode(new LogEntry(term, timeMillis, artifactIdBase, timeErrorMillis, command));
     return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(entry).toByteArray();
   }
 
@@ -155,6 +174,7 @@ public final class Catalog implements ReplicatedState {
     jobIndex = new JobIndex();
     jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
     tokens = new TokenTable();
+    uncertainPeriods = new UncertainPeriodTable();
     logVersion = RELEASED_VERSION;
     term = 0;
     int version = input.read();
@@ -173,6 +193,7 @@ public final class Catalog implements ReplicatedState {
     jobs.restoreImage(image.jobs());
     image.snapshots().forEach(snapshots::putSnapshot);
     tokens.restoreImage(image.tokens());
+    uncertainPeriods.restoreImage(image.uncertainPeriods());
   }
 
   @Override
@@ -203,6 +224,10 @@ public final class Catalog implements ReplicatedState {
   /** Returns the time of the latest entry that this process has applied. */
   public synchronized OptionalLong findLatestTime() {
     return latestTime;
+  }
+
+  public synchronized List<UncertainPeriod> listUncertainPeriods() {
+    return uncertainPeriods.listPeriods();
   }
 
   public synchronized ClusterSettings getSettings() {
@@ -383,7 +408,8 @@ public final class Catalog implements ReplicatedState {
         idempotency.saveImage(),
         jobs.saveImage(),
         snapshots.listSnapshots(),
-        tokens.saveImage());
+        tokens.saveImage(),
+        uncertainPeriods.saveImage());
   }
 
   private synchronized Object applyEntry(int version, LogEntry entry) {
@@ -398,6 +424,7 @@ public final class Catalog implements ReplicatedState {
     }
     long nowMillis = entry.timeMillis();
     latestTime = OptionalLong.of(nowMillis);
+    uncertainPeriods.recordDate(nowMillis, entry.timeErrorMillis());
     idempotency.removeExpired(nowMillis);
     if (version > RELEASED_VERSION) {
       if (logVersion == RELEASED_VERSION) {

@@ -104,7 +104,8 @@ record ReleasedImage(
         image.idempotency.convert(),
         image.jobs.convert(),
         image.jobs.snapshots(),
-        image.tokens);
+        image.tokens,
+        null);
   }
 
   /**

@@ -46,6 +46,7 @@ final class ClockSynchronizer {
   /** Does not block. */
   void start(LeaderContext context) {
     context.catalog().findLatestTime().ifPresent(clock::setPreviousTime);
+    setNodes(context.catalog().listNodes());
     context
         .tasks()
         .startTask(
@@ -59,6 +60,15 @@ final class ClockSynchronizer {
                 changes.notifyChange();
               }
             });
+  }
+
+  /** Sets the nodes whose machines may be running, even if they do not answer. */
+  void setNodes(List<NodeEntry> nodes) {
+    clock.setMachineCount(
+        NodeEntry.countMachines(
+            nodes.stream()
+                .filter(node -> node.lifecycle() != NodeEntry.Lifecycle.DRAINED)
+                .toList()));
   }
 
   long getMonotonicMillis() {
@@ -79,12 +89,22 @@ final class ClockSynchronizer {
 
   /** Waits up to {@code timeout} for the survey. */
   LeaderTimes awaitTimes(Duration timeout) {
+    awaitSurvey(timeout);
+    return clock.readTimes();
+  }
+
+  /** Waits up to {@code timeout} for the survey. */
+  ClusterClock.TimeBounds awaitBounds(Duration timeout) {
+    awaitSurvey(timeout);
+    return clock.readBounds();
+  }
+
+  private void awaitSurvey(Duration timeout) {
     changes.waitUntil(() -> surveyEnded, timeout);
-    return findTimes()
-        .orElseThrow(
-            () ->
-                new DeltaspanException(
-                    ErrorCode.UNAVAILABLE, "the leader has not read the other nodes' clocks"));
+    if (!surveyed) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "the leader has not read the other nodes' clocks");
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
@@ -55,10 +56,21 @@ record LeaderContext(
     return readTimes().clusterMillis();
   }
 
+  AgeBounds readAgeBounds() {
+    return new AgeBounds(readTimeBounds().earliestMillis(), catalog.listUncertainPeriods());
+  }
+
+  private ClusterClock.TimeBounds readTimeBounds() {
+    return clocks.awaitBounds(timings().callTimeout());
+  }
+
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   JsonNode commitCommand(Command command) {
     checkLeading();
-    byte[] entry = Catalog.encodeCommand(term, getClusterMillis(), artifactIdBase, command);
+    ClusterClock.TimeBounds time = readTimeBounds();
+    byte[] entry =
+        Catalog.encodeCommand(
+            term, time.clusterMillis(), artifactIdBase, time.findErrorMillis(), command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =

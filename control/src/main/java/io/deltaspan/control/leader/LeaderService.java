@@ -87,6 +87,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().readTimes());
+    registerRead(LeaderProtocol.GET_AGE_BOUNDS, _ -> getLeader().getContext().readAgeBounds());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));

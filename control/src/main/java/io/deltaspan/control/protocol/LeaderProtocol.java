@@ -2,6 +2,7 @@ package io.deltaspan.control.protocol;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -93,6 +94,9 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Boolean, NodeProtocol.LeaderTimes> GET_TIME =
       RpcMethod.forJson("control.get_time", Boolean.class, NodeProtocol.LeaderTimes.class);
+
+  public static final RpcMethod<Boolean, AgeBounds> GET_AGE_BOUNDS =
+      RpcMethod.forJson("control.get_age_bounds", Boolean.class, AgeBounds.class);
 
   public static final RpcMethod<String, Boolean> HAS_OUTCOME =
       RpcMethod.forJson("control.has_outcome", String.class, Boolean.class);

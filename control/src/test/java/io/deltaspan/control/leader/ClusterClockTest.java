@@ -122,6 +122,88 @@ class ClusterClockTest {
         .isCloseTo(getTrueMillis(), within(ClusterClock.TOLERANCE_MILLIS));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-400 * DAY_MILLIS, 8 * DAY_MILLIS})
+  void boundsTheTrueTimeUnderALeaderThatReachesMostlyWrongClocks(long errorMillis) {
+    clock.setMachineCount(5);
+    for (int round = 0; round < 3; round++) {
+      recordRound(errorMillis, "a", "b");
+      assertBounds(errorMillis);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400 * DAY_MILLIS, 8 * DAY_MILLIS})
+  void boundsTheTrueTimeAfterWrongMachinesHaveJustStopped(long errorMillis) {
+    recordTwoWrongClocksOfFive(errorMillis);
+    for (int round = 0; round < 3; round++) {
+      recordRound(errorMillis, "c");
+      recordRound(0, "d");
+      assertBounds(errorMillis);
+    }
+  }
+
+  @Test
+  void boundsTheTrueTimeWhileAThirdClockDrifts() {
+    recordTwoWrongClocksOfFive(-DAY_MILLIS);
+    for (long errorMillis = -500; errorMillis > -60_000; errorMillis -= 500) {
+      recordRound(errorMillis, "c");
+      recordRound(0, "d");
+      assertThat(clock.readBounds().latestMillis()).isGreaterThan(getTrueMillis() - 5000);
+    }
+  }
+
+  @Test
+  void boundsTheTrueTimeByTheInheritedOneIfAllReachedClocksAreWrong() {
+    clock.setMachineCount(5);
+    clock.inheritTimes(new LeaderTimes(getTrueMillis(), getTrueMillis()));
+    ownErrorMillis = -DAY_MILLIS;
+    for (int round = 0; round < 3; round++) {
+      recordRound(-DAY_MILLIS, "a");
+      assertBounds(-DAY_MILLIS);
+    }
+  }
+
+  @Test
+  void hasExactBoundsIfAMajorityOfAllMachinesAgrees() {
+    clock.setMachineCount(5);
+    for (int round = 0; round < 3; round++) {
+      recordRound(DAY_MILLIS, "a");
+      recordRound(-DAY_MILLIS, "b");
+      recordRound(0, "c", "d");
+      clock.readTimes();
+    }
+    assertBounds(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5, 400})
+  void hasExactBoundsIfTheReachedClocksAgree(int machineCount) {
+    clock.setMachineCount(machineCount);
+    assertBounds(0);
+    for (int round = 0; round < 3; round++) {
+      recordRound(1500, "a");
+      assertThat(clock.readBounds().findErrorMillis()).isNull();
+      assertThat(clock.readBounds().earliestMillis()).isEqualTo(clock.readTimes().clusterMillis());
+    }
+  }
+
+  private void recordRound(long errorMillis, String... machines) {
+    monotonicMillis += 10;
+    for (String machine : machines) {
+      recordSample(machine, errorMillis);
+    }
+  }
+
+  /** Expects the range between the true time and a clock with {@code errorMillis}. */
+  private void assertBounds(long errorMillis) {
+    ClusterClock.TimeBounds bounds = clock.readBounds();
+    assertThat(bounds.earliestMillis())
+        .isCloseTo(getTrueMillis() + Math.min(0, errorMillis), within(500L));
+    assertThat(bounds.latestMillis())
+        .isCloseTo(getTrueMillis() + Math.max(0, errorMillis), within(500L));
+  }
+
   private void recordTwoWrongClocksOfFive(long errorMillis) {
     recordSample("a", errorMillis);
     recordSample("b", errorMillis);

@@ -5,6 +5,7 @@ import io.deltaspan.api.PruneRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
@@ -14,67 +15,91 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Selects what a prune deletes. The client then deletes each item with its own rights. */
-public record PrunePlanner(String owner, String prefix, Instant createdBefore) {
+public record PrunePlanner(String owner, String prefix) {
+  /** A job or snapshot that is selected if it is old enough. */
+  private record Candidate(String name, long dateMillis, long snapshotId, boolean isPinning) {}
+
   public static PrunePlan planPrune(ControlPlane control, String user, PruneRequest request) {
+    BiPredicate<AgeBounds, Long> isOld = parseAgeFilter(request);
     PrunePlanner planner =
         new PrunePlanner(
             Objects.requireNonNullElse(request.user(), user),
-            Objects.requireNonNullElse(request.prefix(), ""),
-            computeCutoff(control, request));
-    List<String> jobIds = new ArrayList<>();
+            Objects.requireNonNullElse(request.prefix(), ""));
+    List<Candidate> jobs = new ArrayList<>();
     Set<Long> pinnedIds = new HashSet<>();
     control
         .streamJobs(JobFilter.ALL)
         .forEachOrdered(
             job -> {
-              if (job.state().isTerminal()
-                  && planner.isSelected(job.user(), job.snapshotName(), job.submittedAtMillis())) {
-                jobIds.add(job.jobId());
+              if (job.state().isTerminal() && planner.isSelected(job.user(), job.snapshotName())) {
+                jobs.add(
+                    new Candidate(
+                        job.jobId(),
+                        job.submittedAtMillis(),
+                        job.snapshotArtifactId(),
+                        pinsSnapshot(job)));
               } else if (pinsSnapshot(job)) {
                 pinnedIds.add(job.snapshotArtifactId());
               }
             });
-    Stream<SnapshotRecord> snapshots =
+    Stream<SnapshotRecord> records =
         Boolean.TRUE.equals(request.snapshots()) ? control.streamSnapshots("") : Stream.empty();
-    List<Map.Entry<String, Long>> idsByName =
-        snapshots
-            .filter(
+    List<Candidate> snapshots =
+        records
+            .filter(snapshot -> planner.isSelected(snapshot.user(), snapshot.name()))
+            .map(
                 snapshot ->
-                    planner.isSelected(
-                        snapshot.user(), snapshot.name(), snapshot.createdAtMillis()))
-            .filter(snapshot -> !pinnedIds.contains(snapshot.load().artifactId()))
-            .map(snapshot -> Map.entry(snapshot.name(), snapshot.load().artifactId()))
+                    new Candidate(
+                        snapshot.name(),
+                        snapshot.createdAtMillis(),
+                        snapshot.load().artifactId(),
+                        false))
+            .toList();
+    // The bounds cover only the objects that exist when they are read.
+    AgeBounds bounds = control.fetchAgeBounds();
+    List<String> jobIds = new ArrayList<>();
+    for (Candidate job : jobs) {
+      if (isOld.test(bounds, job.dateMillis())) {
+        jobIds.add(job.name());
+      } else if (job.isPinning()) {
+        pinnedIds.add(job.snapshotId());
+      }
+    }
+    List<Candidate> oldSnapshots =
+        snapshots.stream()
+            .filter(snapshot -> isOld.test(bounds, snapshot.dateMillis()))
+            .filter(snapshot -> !pinnedIds.contains(snapshot.snapshotId()))
             .toList();
     return new PrunePlan(
         jobIds,
-        idsByName.stream().map(Map.Entry::getKey).toList(),
-        idsByName.stream().map(Map.Entry::getValue).toList());
+        oldSnapshots.stream().map(Candidate::name).toList(),
+        oldSnapshots.stream().map(Candidate::snapshotId).toList());
   }
 
-  private static Instant computeCutoff(ControlPlane control, PruneRequest request) {
+  /** Returns whether an object with a given date is certainly old enough for {@code request}. */
+  private static BiPredicate<AgeBounds, Long> parseAgeFilter(PruneRequest request) {
     Long ageMillis = request.olderThanMillis();
     if (ageMillis == null && request.createdBefore() != null) {
-      return parseTime(request.createdBefore());
+      Instant createdBefore = parseTime(request.createdBefore());
+      return (bounds, dateMillis) ->
+          Instant.ofEpochMilli(bounds.computeLatestMillis(dateMillis)).isBefore(createdBefore);
     }
     if (ageMillis == null || ageMillis < 0 || request.createdBefore() != null) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "the request needs either 'created_before' or a non-negative 'older_than_millis'");
     }
-    // An age of 0 includes what was created in the current millisecond.
-    return control.getTime().minusMillis(ageMillis).plusNanos(1);
+    return (bounds, dateMillis) -> bounds.computeMinAgeMillis(dateMillis) >= ageMillis;
   }
 
-  private boolean isSelected(String user, String snapshotName, long createdAtMillis) {
-    return user.equals(owner)
-        && snapshotName.startsWith(prefix)
-        && Instant.ofEpochMilli(createdAtMillis).isBefore(createdBefore);
+  private boolean isSelected(String user, String snapshotName) {
+    return user.equals(owner) && snapshotName.startsWith(prefix);
   }
 
   /** Predicts the catalog's refusal to delete the snapshot. */
