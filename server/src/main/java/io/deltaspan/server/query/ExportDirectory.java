@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -305,11 +306,9 @@ record ExportDirectory(Path root, String name, String fingerprint) {
       return Optional.empty();
     }
     try {
-      Instant updatedAt = Files.getLastModifiedTime(getStagingPath()).toInstant();
       boolean isRunning =
-          updatedAt.plus(MAX_IDLE_TIME).isAfter(Instant.ofEpochMilli(nowMillis))
-              && !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME))
-                  .equals(FAILURE_TIME);
+          !Files.getLastModifiedTime(getStagingPath().resolve(ORIGIN_NAME)).equals(FAILURE_TIME)
+              && isRecent(Files.getLastModifiedTime(getStagingPath()).toMillis(), nowMillis);
       LongSummaryStatistics sizes = measureStagedParts();
       return Optional.of(
           new UnfinishedExport(
@@ -324,6 +323,13 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     } catch (NoSuchFileException _) {
       return Optional.empty();
     }
+  }
+
+  /** A modification time that is far from the cluster time may be that of another clock. */
+  private boolean isRecent(long modifiedMillis, long clusterMillis) {
+    long maxIdleMillis = MAX_IDLE_TIME.toMillis();
+    return Math.abs(clusterMillis - modifiedMillis) < maxIdleMillis
+        || readFileSystemMillis(root).orElse(clusterMillis) - modifiedMillis < maxIdleMillis;
   }
 
   LongSummaryStatistics measureStagedParts() throws IOException {
@@ -363,7 +369,8 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     for (Path staging : listFiles(root)) {
       if (STAGING_NAME.matcher(staging.toFile().getName()).matches()
           && hasExpired(staging, clusterClock.getAsLong())
-          && hasExpired(staging, readFileSystemMillis(root))) {
+          // A full file system is still cleaned.
+          && hasExpired(staging, readFileSystemMillis(root).orElse(Long.MAX_VALUE))) {
         if (Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)) {
           deleteStaging(root, staging);
         } else if (staging.toString().endsWith(CANCELLATION_SUFFIX)) {
@@ -378,15 +385,12 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     return modifiedMillis != 0 && modifiedMillis < nowMillis - STAGING_RETENTION.toMillis();
   }
 
-  /**
-   * Returns the modification time of a new entry in {@code root}, or {@code Long.MAX_VALUE} if none
-   * can be created, so that a full file system is still cleaned.
-   */
-  private static long readFileSystemMillis(Path root) {
+  /** Returns the modification time of a new entry in {@code root}, if one can be created. */
+  private static OptionalLong readFileSystemMillis(Path root) {
     File probe = createUnlistedPath(root, null).toFile();
-    long millis = probe.mkdir() ? probe.lastModified() : Long.MAX_VALUE;
+    long millis = probe.mkdir() ? probe.lastModified() : 0;
     var _ = probe.delete();
-    return millis;
+    return millis == 0 ? OptionalLong.empty() : OptionalLong.of(millis);
   }
 
   /**

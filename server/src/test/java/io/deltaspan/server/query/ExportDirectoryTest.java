@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -83,7 +82,6 @@ class ExportDirectoryTest {
   }
 
   @Test
-  @ExpectedFailure("state of the export")
   void listsExportAsRunningOnAFileSystemWhoseClockIsBehind() throws IOException {
     ExportDirectory directory = new ExportDirectory(root, "monday", "a");
     writePart(directory, "part-0");
@@ -91,6 +89,19 @@ class ExportDirectoryTest {
     assertThat(directory.describeStaging(clusterMillis).orElseThrow().state())
         .as("state of the export")
         .isEqualTo("running");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 0, 3_600_000})
+  void listsIdleExportAsInterruptedByTheClockOfItsFileSystem(long skewMillis) throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    writePart(directory, "part-0");
+    long nowMillis = System.currentTimeMillis();
+    Files.setLastModifiedTime(
+        root.resolve(".monday.a.v3.partial"), FileTime.fromMillis(nowMillis - 120_000));
+    assertThat(directory.describeStaging(nowMillis + skewMillis).orElseThrow().state())
+        .isEqualTo("interrupted");
+    assertThat(root.toFile().list()).containsExactly(".monday.a.v3.partial");
   }
 
   @Test
