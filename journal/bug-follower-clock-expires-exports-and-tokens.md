@@ -13,5 +13,6 @@ A shared file system dates files by its own clock, so a staging directory must a
 
 **Cost.** A node that no leader has probed since its start asks the leader for the time. Without a leader, it answers a dashboard token with `UNAVAILABLE`, and leaves staging directories until its next hourly pass.
 
-**Open.** A file system whose clock is a minute behind still has running exports listed as interrupted.
-`ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` is expected to fail.
+**The listing.** It compared the file system's dates with the cluster time, so a running export was `interrupted` if that clock was a minute behind, and a dead one `running` if it was ahead.
+A date that is over a minute from the cluster time is now compared with that of a newly created entry, which costs one `mkdir` per such export.
+`ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` and `listsIdleExportAsInterruptedByTheClockOfItsFileSystem` test it. If no entry can be created, the cluster time decides.

@@ -43,7 +43,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |
 | [Slow exports outlast a job's attempts](bug-export-takes-job-memory.md) | `JobProgressTest.completesAStageWhoseMemoryExportsHoldForAllItsAttempts` | Planted errors |
-| [A running export is listed as interrupted](bug-follower-clock-expires-exports-and-tokens.md) | `ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` | A planted cluster time |
 | [The last quarter of an added machine's share](bug-share-lost-at-leader-change.md) | `MovePlannerTest.completesTheLastQuarterOfAShareUnderTheNextLeader` | The planner on a model of the cluster |
 | [Imbalance without the index](separate-machines.md) | `ScaleFailureTest.balancesFewSourcesOnManyWorkers` | The imbalance, not the time on 400 machines |
 | [0.1.0 starts on a converted directory with a damaged `node.json`](bug-upgrade-guard.md) | `ReleasedProgramTest.releaseRefusesAConvertedDirectoryWithADamagedIdentity` | |
@@ -51,8 +50,9 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | |
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
-| [A new leader follows a minority of wrong clocks](bug-minority-sets-cluster-time.md) | `ClusterClockTest.keepsTheInheritedTimeWhileCorrectClocksAreUnreachable` | The cluster time, not the deletion |
-| [The clocks of machines that have just stopped count](bug-minority-sets-cluster-time.md) | `ClusterClockTest.ignoresTheWrongClocksOfMachinesThatHaveJustStopped` | The cluster time, not the deletion |
+| [A new leader follows a minority of wrong clocks](bug-minority-sets-cluster-time.md) | `ClusterClockTest.keepsTheInheritedTimeWhileCorrectClocksAreUnreachable` | The cluster time |
+| [The clocks of machines that have just stopped count](bug-minority-sets-cluster-time.md) | `ClusterClockTest.ignoresTheWrongClocksOfMachinesThatHaveJustStopped` | The cluster time |
+| [A leader that reaches only wrong clocks dates new data back](bug-minority-sets-cluster-time.md) | `ClusterClockTest.boundsTheTrueTimeIfNoReachedMachineHasKnownIt` | The bounds, not the deletion |
 
 ## Without a test
 

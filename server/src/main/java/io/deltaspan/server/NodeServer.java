@@ -70,9 +70,11 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
+
+  /** One thread per task, since the cleanup of exports can wait for a leader or a hung mount. */
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("timer").daemon().factory());
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
+
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private NodeServer() {}

@@ -12,9 +12,11 @@ import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
@@ -83,6 +85,22 @@ class NodeServerTest {
     }
   }
 
+  /** Without a leader, the cleanup waits 20 s for the cluster time, and a hung mount for longer. */
+  @Test
+  void restoresCredentialsWhileTheCleanupOfExportsIsBlocked() throws Exception {
+    Files.createDirectories(directory.resolve("exports/.monday." + new UUID(1, 2) + ".v3.partial"));
+    String address = "127.0.0.1:" + findPortPair(11_900);
+    try (NodeServer _ = startServer("node", address, address, address)) {
+      Path credentialsFile = directory.resolve("node.json");
+      Files.writeString(credentialsFile, "{");
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(15).toNanos();
+      while (Files.size(credentialsFile) == 1 && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(50);
+      }
+      assertThat(credentialsFile).content().contains(credentials.clusterId());
+    }
+  }
+
   private NodeServer startServer(
       String name, String address, String advertisedAddress, String leader) {
     Path credentialsFile = directory.resolve(name + ".json");
@@ -103,7 +121,7 @@ class NodeServerTest {
             1,
             false,
             List.of(),
-            null));
+            directory.resolve("exports")));
   }
 
   private static void waitUntil(Supplier<CompletableFuture<Boolean>> condition) throws Exception {

@@ -126,6 +126,19 @@ class ServerExportCancellationTest {
   }
 
   @Test
+  void pollAfterAMinuteReportsPersistentFailure() throws Exception {
+    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
+    Files.delete(manifest);
+    Files.createDirectory(manifest);
+    String address = cluster.getClientConfig().addresses().getLast();
+    Map<String, Object> poll = Map.of("name", name, "start", false);
+    createUnreportedFailure(address, poll);
+    Thread.sleep(Duration.ofSeconds(62));
+    assertThat(pollExport(address, poll, 0).toString()).contains("cannot write");
+    cluster.run("server-export", "cancel", name).requireSuccess();
+  }
+
+  @Test
   void pollsWithStartReportDiskWithoutInodes(@TempDir Path directory) throws Exception {
     TmpfsDisks.requireNamespaces();
     Path staging = createInterruptedExport(1, "");

@@ -165,6 +165,17 @@ class ClusterClockTest {
   }
 
   @Test
+  @ExpectedFailure("latest possible time")
+  void boundsTheTrueTimeIfNoReachedMachineHasKnownIt() {
+    clock.setMachineCount(5);
+    ownErrorMillis = -DAY_MILLIS;
+    recordRound(-DAY_MILLIS, "a");
+    assertThat(clock.readBounds().latestMillis())
+        .as("latest possible time")
+        .isGreaterThan(getTrueMillis() - 5000);
+  }
+
+  @Test
   void hasExactBoundsIfAMajorityOfAllMachinesAgrees() {
     clock.setMachineCount(5);
     for (int round = 0; round < 3; round++) {

@@ -60,7 +60,7 @@ public final class ServerExports {
   private static final Logger LOG = LoggerFactory.getLogger(ServerExports.class);
   private static final long DEFAULT_MAX_SIZE_BYTES = 256L << 30;
 
-  /** How long a failed run waits for the next poll; a later request resumes the export. */
+  /** How long a run is kept after its success, or after a failure that clients retry. */
   private static final Duration FAILURE_RETENTION = Duration.ofMinutes(1);
 
   private final @Nullable Path root;
@@ -105,6 +105,11 @@ public final class ServerExports {
     try {
       if (root != null && Files.isDirectory(root)) {
         ExportDirectory.deleteAbandonedStaging(root, control::estimateClusterMillis);
+      }
+      for (Map.Entry<ExportDirectory, ExportRun> entry : Map.copyOf(runs).entrySet()) {
+        if (entry.getValue().completion.isDone() && !entry.getKey().isStaged()) {
+          runs.remove(entry.getKey(), entry.getValue());
+        }
       }
     } catch (IOException | UncheckedIOException failure) {
       LOG.warn("cannot delete the abandoned exports in {}", root, failure);
@@ -410,6 +415,10 @@ public final class ServerExports {
       LOG.warn("the export to {} ended: {}", directory.getPath(), failure.toString());
       run.recordFailure(
           failure instanceof IOException cause ? describeFailure(directory, cause) : failure);
+      // Without the run, a poll would resume the export and return before the failure recurs.
+      if (!isRetried(DeltaspanException.from(run.completion.exceptionNow()))) {
+        return;
+      }
     }
     CompletableFuture.delayedExecutor(FAILURE_RETENTION.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> runs.remove(directory, run));
