@@ -20,7 +20,7 @@ Old samples that agree still count: with a shorter lifetime for all, a leader th
 
 The time itself cannot be chosen correctly (see below), but `prune` needs only a lower bound of an age.
 
-**Fix.** `ClusterClock.readBounds` gives the range of the true time. Of the machines that have answered since any clock last changed, fewer than half of all registered machines are wrong, which bounds it by two of their sorted clocks.
+**Fix.** `ClusterClock.readBounds` gives the range of the true time. Of the machines that have answered within the probe timeout and since any clock last changed, fewer than half of all registered machines are wrong, which bounds it by two of their sorted clocks.
 If all of them can be wrong, the range covers every sample and the last confirmed or inherited time. A log entry whose time may be over 2 s too early carries the error, and the catalog keeps these periods (`UncertainPeriodTable`).
 `prune` measures from an object's latest possible date, at most the next certain one, to the earliest possible present. Dates, expiries and the replay of existing entries are unchanged.
 
@@ -30,6 +30,7 @@ Refusing `prune` while the time is unconfirmed: the job is deleted after the cor
 **Tests.** `LeaderTimeTest.boundsAgesUnderALeaderThatReachesMostlyWrongClocks`, `ClusterClockTest.boundsTheTrueTime*`, `UncertainPeriodTest`, `PrunePlannerTest`.
 On five processes, two clocks were set 400 days off, and the leader and another correct machine were paused. Before the fix, `prune --older-than 30d` selected new snapshots in both directions.
 After it, only the snapshot that was 60 days old went, and the others 31 days later.
+A first version without the probe timeout still lost a snapshot on real processes: a third clock went wrong just before two wrong machines were paused, and their samples confirmed the time for 10 minutes.
 
 **Cost.** Entries and the catalog's snapshot have an optional field, which is written only while clocks disagree and which earlier releases refuse. With two of five machines down and one clock behind, `prune` goes by that clock.
 An object that is created while a clock is ahead and the time is unconfirmed, as just after an election, ages from the next certain commit.

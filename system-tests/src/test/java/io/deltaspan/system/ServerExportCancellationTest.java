@@ -56,10 +56,7 @@ class ServerExportCancellationTest {
 
   @Test
   void pollOfRestartedExportIgnoresFailureOfCancelledRun() throws Exception {
-    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
-    // A directory in its place makes the commit fail.
-    Files.delete(manifest);
-    Files.createDirectory(manifest);
+    createExportWithBlockedCommit();
     String address = cluster.getClientConfig().addresses().getLast();
     Map<String, Object> poll = Map.of("name", name, "start", false);
     pollExport(address, poll, 0);
@@ -67,6 +64,13 @@ class ServerExportCancellationTest {
     cluster.run("server-export", "cancel", name).requireSuccess();
     createInterruptedExport(2, "");
     assertThat(pollExport(address, poll).toString()).contains("\"state\":\"complete\"");
+  }
+
+  /** Returns the directory that has the manifest's name, and makes the commit fail. */
+  private Path createExportWithBlockedCommit() throws Exception {
+    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
+    Files.delete(manifest);
+    return Files.createDirectory(manifest);
   }
 
   private void createExportWithLargePart() throws Exception {
@@ -113,9 +117,7 @@ class ServerExportCancellationTest {
 
   @Test
   void pollReportsFailureOfEarlierRunOnlyIfItPersists() throws Exception {
-    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
-    Files.delete(manifest);
-    Files.createDirectory(manifest);
+    Path manifest = createExportWithBlockedCommit();
     String address = cluster.getClientConfig().addresses().getLast();
     Map<String, Object> poll = Map.of("name", name, "start", false);
     createUnreportedFailure(address, poll);
@@ -127,9 +129,7 @@ class ServerExportCancellationTest {
 
   @Test
   void pollAfterAMinuteReportsPersistentFailure() throws Exception {
-    Path manifest = createInterruptedExport(1, "").resolve("_manifest.json");
-    Files.delete(manifest);
-    Files.createDirectory(manifest);
+    createExportWithBlockedCommit();
     String address = cluster.getClientConfig().addresses().getLast();
     Map<String, Object> poll = Map.of("name", name, "start", false);
     createUnreportedFailure(address, poll);

@@ -46,7 +46,7 @@ final class ClockSynchronizer {
   /** Does not block. */
   void start(LeaderContext context) {
     context.catalog().findLatestTime().ifPresent(clock::setPreviousTime);
-    setNodes(context.catalog().listNodes());
+    updateMachines(context);
     context
         .tasks()
         .startTask(
@@ -62,11 +62,12 @@ final class ClockSynchronizer {
             });
   }
 
-  /** Sets the nodes whose machines may be running, even if they do not answer. */
-  void setNodes(List<NodeEntry> nodes) {
+  /** Tells the clock how many machines may be running, and when one counts as silent. */
+  void updateMachines(LeaderContext context) {
+    clock.setSilenceTimeout(context.timings().probeTimeout().toMillis());
     clock.setMachineCount(
         NodeEntry.countMachines(
-            nodes.stream()
+            context.catalog().listNodes().stream()
                 .filter(node -> node.lifecycle() != NodeEntry.Lifecycle.DRAINED)
                 .toList()));
   }

@@ -66,6 +66,7 @@ final class ClusterClock {
   private long jumpDetectedAtMillis = Long.MAX_VALUE;
 
   private int machineCount = 1;
+  private long silenceTimeoutMillis = SAMPLE_LIFETIME_MILLIS;
   private long ownBaseOffsetMillis;
 
   /** The monotonic time at which a clock was last seen to appear, or to leave its base offset. */
@@ -108,6 +109,11 @@ final class ClusterClock {
   /** Sets the number of machines that may be running, including the silent ones. */
   synchronized void setMachineCount(int count) {
     machineCount = count;
+  }
+
+  /** Sets the age beyond which a sample no longer confirms the time. */
+  synchronized void setSilenceTimeout(long timeoutMillis) {
+    silenceTimeoutMillis = timeoutMillis;
   }
 
   /** Makes an even number of clocks yield the median that is closer to {@code timeMillis}. */
@@ -164,9 +170,9 @@ final class ClusterClock {
   }
 
   /**
-   * The machines that have answered since the last change of any clock ran at the same time, so
-   * fewer than half of {@code machineCount} of them are wrong. If that can be all of them, every
-   * sample and the last confirmed offsets are possible.
+   * The machines that have answered recently and since the last change of any clock ran at the same
+   * time, so fewer than half of {@code machineCount} of them are wrong. If that can be all of them,
+   * every sample and the last confirmed offsets are possible.
    */
   private void updateOffsetBounds(long ownOffsetMillis, long nowMillis) {
     if (Math.abs(ownOffsetMillis - ownBaseOffsetMillis) > MAX_JITTER_MILLIS) {
@@ -177,7 +183,9 @@ final class ClusterClock {
         streamOffsets(
                 ownOffsetMillis,
                 previousOffsetMillis,
-                sample -> sample.sentAtMillis() > changedAtMillis)
+                sample ->
+                    sample.sentAtMillis() > changedAtMillis
+                        && nowMillis - sample.receivedAtMillis() <= silenceTimeoutMillis)
             .sorted()
             .toArray();
     int maxWrongCount = (Math.max(machineCount, samplesByMachine.size() + 1) - 1) / 2;

@@ -295,7 +295,7 @@ final class Membership {
     boolean isBuilding =
         context.catalog().listUnfinishedJobs().stream()
             .anyMatch(entry -> entry.job().request().kind().isBuild());
-    context.clocks().setNodes(context.catalog().listNodes());
+    context.clocks().updateMachines(context);
     List<Runnable> sends = new ArrayList<>();
     synchronized (this) {
       advanceClock();

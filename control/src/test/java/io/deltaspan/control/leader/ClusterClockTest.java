@@ -144,6 +144,18 @@ class ClusterClockTest {
   }
 
   @Test
+  void boundsTheTrueTimeOnceAWrongMajorityHasStopped() {
+    clock.setSilenceTimeout(4000);
+    recordTwoWrongClocksOfFive(-DAY_MILLIS);
+    recordRound(-DAY_MILLIS, "c");
+    recordRound(-DAY_MILLIS, "a", "b", "c");
+    monotonicMillis += 4000;
+    recordRound(-DAY_MILLIS, "c");
+    recordRound(0, "d");
+    assertBounds(-DAY_MILLIS);
+  }
+
+  @Test
   void boundsTheTrueTimeWhileAThirdClockDrifts() {
     recordTwoWrongClocksOfFive(-DAY_MILLIS);
     for (long errorMillis = -500; errorMillis > -60_000; errorMillis -= 500) {
