@@ -4,6 +4,8 @@ import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.OutputFiles;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import java.nio.file.Files;
@@ -53,10 +55,12 @@ final class TokenCommand extends BaseCommand {
       @Option(
               names = "--output",
               paramLabel = "FILE",
-              description = "Write the user's client.json instead of printing the token.")
+              description =
+                  "Write the user's client.json instead of printing the token; - is standard output.")
           @Nullable Path outputFile) {
     ClientConfig config = getMain().readConfig();
-    if (outputFile != null) {
+    boolean printsConfig = outputFile != null && OutputFiles.isStandardOutput(outputFile);
+    if (outputFile != null && !printsConfig) {
       requireUsage(!Files.exists(outputFile), "--output " + outputFile + " already exists");
       Path directory = outputFile.toAbsolutePath().resolveSibling(".");
       requireUsage(Files.isWritable(directory), "cannot write --output " + outputFile);
@@ -69,7 +73,12 @@ final class TokenCommand extends BaseCommand {
       getConsole().printResult(token, secret);
       return;
     }
-    new ClientConfig(current.addresses(), secret, config.certificate()).write(outputFile);
+    ClientConfig userConfig = new ClientConfig(current.addresses(), secret, config.certificate());
+    if (printsConfig) {
+      getConsole().printResult(userConfig, Json.MAPPER.valueToTree(userConfig).toPrettyString());
+      return;
+    }
+    userConfig.write(outputFile);
     getConsole().printResult(token.withoutSecret(), "wrote " + outputFile + " for " + name);
   }
 

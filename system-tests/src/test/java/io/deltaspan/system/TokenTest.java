@@ -50,6 +50,16 @@ class TokenTest {
   }
 
   @Test
+  void writesTheClientConfigToStandardOutput() throws Exception {
+    String name = TestCluster.createName();
+    CommandResult result = cluster.run("token", "create", name, "--output", "-");
+    assertThat(Path.of("-")).doesNotExist();
+    Files.write(getConfigFile(name), result.listLines());
+    runAs(name, "token", "list").requireFailure(2, "administrator");
+    cluster.run("token", "revoke", name).requireSuccess();
+  }
+
+  @Test
   void sharesReadsAndReservesDeletionToOwnerAndAdministrators() {
     createToken("ada");
     createToken("bob");
