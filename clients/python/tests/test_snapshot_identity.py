@@ -50,6 +50,22 @@ def test_object_of_deleted_snapshot_refuses_later_one(client, snapshot_name, tmp
         client.submit_sssp(snapshot, [1], idempotency_key=snapshot_name)
 
 
+def test_lists_only_the_jobs_of_the_snapshot_object(client, snapshot_name):
+    snapshot = load_edge(client, snapshot_name, 5)
+    earlier_ids = list_job_ids(client, snapshot=snapshot_name)
+    later = replace_snapshot(client, snapshot_name, 9)
+    client.run_sssp(later, [1])
+    later_ids = list_job_ids(client, snapshot=snapshot_name)[len(earlier_ids) :]
+    assert list_job_ids(client, snapshot=later) == later_ids
+    assert list_job_ids(client, snapshot=later, limit=100) == later_ids
+    assert list_job_ids(client, snapshot=snapshot) == earlier_ids
+    assert list_job_ids(client, snapshot=snapshot, limit=1) == [earlier_ids[-1]]
+
+
+def list_job_ids(client, **filters):
+    return [job.job_id for job in client.list_jobs(**filters)]
+
+
 def test_resumed_export_refuses_later_snapshot(client, snapshot_name, tmp_path, monkeypatch):
     load_edge(client, snapshot_name, 5)
     stream_response = client._transport.stream_response

@@ -387,9 +387,29 @@ class Client(ExportMethods, TokenMethods):
         """Return the matching jobs in order of submission, without their summaries.
 
         Args:
+            snapshot: A name selects the jobs of every snapshot that has had it. An object selects
+                only its own jobs, also after its deletion.
             before: Only jobs that are older than this one, for the previous page.
             limit: Only the latest so many matches.
         """
+        jobs: list[Job] = []
+        while isinstance(snapshot, Snapshot) and snapshot.snapshot_id is not None:
+            named_jobs = self.list_jobs(
+                state=state,
+                kind=kind,
+                snapshot=snapshot.snapshot,
+                user=user,
+                before=before,
+                limit=limit,
+            )
+            jobs[:0] = [
+                job for job in named_jobs if self._find_snapshot_id(job) == snapshot.snapshot_id
+            ]
+            if limit is None:
+                return jobs
+            if len(named_jobs) < limit or len(jobs) >= limit:
+                return jobs[-limit:]
+            before = named_jobs[0]
         query = {
             "state": state,
             "kind": kind,
@@ -399,7 +419,6 @@ class Client(ExportMethods, TokenMethods):
         }
         if limit is not None:
             return list(map(Job.model_validate, self._fetch_list("jobs", query | {"limit": limit})))
-        jobs: list[Job] = []
         while True:
             after = jobs[-1].job_id if jobs else "job-0"
             page = self._fetch_list("jobs", query | {"after": after, "limit": _PAGE_SIZE})
@@ -463,6 +482,15 @@ class Client(ExportMethods, TokenMethods):
     def _resolve_id(self, snapshot: Snapshot | str) -> int | None:
         """Return the object's id, or that of the snapshot that has the name now."""
         return _get_id(snapshot) or self.get_snapshot(_get_name(snapshot)).snapshot_id
+
+    def _find_snapshot_id(self, job: Job) -> int | None:
+        """A list omits the id of the snapshot that a load has created."""
+        if job.kind != "load" or job.state != "complete":
+            return job.snapshot_id
+        try:
+            return self.get_job(job).snapshot_id
+        except NotFoundError:
+            return None
 
     def _delete_snapshot(self, name: str, snapshot_id: int | None) -> None:
         path = format_path("snapshots", name, snapshot_id=snapshot_id)
