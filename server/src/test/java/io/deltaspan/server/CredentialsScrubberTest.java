@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +56,30 @@ final class CredentialsScrubberTest {
       Files.delete(file);
       assertThat(scrubAndRead()).isEqualTo(replacement);
     }
+  }
+
+  @Test
+  void keepsAReplacementThatItCannotRead() throws IOException {
+    replaceWithUnreadableFile();
+    scrubber.scrubFile();
+    scrubber.scrubFile();
+    assertThat(Files.isRegularFile(file)).as("whether the file was written again").isFalse();
+  }
+
+  @Test
+  void repairsAnUnreadableFileThatHasNotChanged() throws IOException {
+    replaceWithUnreadableFile();
+    scrubber = new CredentialsScrubber(file, credentials);
+    assertThat(scrubAndRead()).isEqualTo(credentials);
+  }
+
+  /** Even root cannot open the file of a socket. */
+  private void replaceWithUnreadableFile() throws IOException {
+    Path socket = file.resolveSibling("s");
+    try (ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+      channel.bind(UnixDomainSocketAddress.of(socket));
+    }
+    Files.move(socket, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private ClusterCredentials scrubAndRead() {
