@@ -3,9 +3,9 @@ package io.deltaspan.consensus;
 import static io.deltaspan.consensus.TestCluster.getAddresses;
 import static io.deltaspan.consensus.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
+import io.deltaspan.testing.HostRequirements;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -70,10 +70,10 @@ final class TornWriteTest {
   void incrementalRestoreThatKeepsTheIdentityIsACopy() throws IOException {
     StoppedLog log = new StoppedLog(1);
     assertThat(log.readSummary().copied()).isFalse();
-    assumeFalse(
-        Files.getAttribute(log.segment, "creationTime")
+    HostRequirements.requireFeature(
+        !Files.getAttribute(log.segment, "creationTime")
             .equals(Files.getLastModifiedTime(log.segment)),
-        "the file system has no creation times");
+        "the file system has creation times");
     // rsync renames a new file over each one that has changed.
     for (Path file :
         List.of(log.segment, log.directory.path().resolve(CommitMark.SYNC_MARK_FILE))) {

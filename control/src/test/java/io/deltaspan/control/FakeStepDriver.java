@@ -5,10 +5,12 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -47,6 +49,11 @@ final class FakeStepDriver implements StepDriver {
       return job.request().user().equals(LARGE_OUTPUT_USER);
     }
 
+    /** Returns the uploaded chunks that every job reads. */
+    default List<UploadProtocol.Chunk> listUploads() {
+      return List.of();
+    }
+
     /** Returns what the node at {@code address} reports for its running steps. */
     default Duration measureBlockedTime(String address) {
       return Duration.ZERO;
@@ -73,6 +80,11 @@ final class FakeStepDriver implements StepDriver {
 
   static byte[] createContent(BlobId id) {
     return id.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+    return hook.get().listUploads();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import io.deltaspan.testing.HostRequirements;
 import java.io.File;
 import java.util.Optional;
 import java.util.stream.Stream;

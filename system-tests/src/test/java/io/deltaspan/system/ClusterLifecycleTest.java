@@ -17,6 +17,7 @@ import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.TableFormat;
+import io.deltaspan.testing.HostRequirements;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.transport.tls.ClusterCredentials;

@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.cli.Main;
+import io.deltaspan.testing.HostRequirements;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

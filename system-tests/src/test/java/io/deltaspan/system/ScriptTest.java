@@ -8,6 +8,7 @@ import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LoopbackPorts;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Futures;
+import io.deltaspan.testing.HostRequirements;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.io.OutputStream;

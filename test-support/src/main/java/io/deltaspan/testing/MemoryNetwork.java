@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryNetwork {
   private record Link(String source, String destination) {}
 
+  private record Route(String destination, String methodName) {}
+
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
+  private final Map<Route, String> redirections = new ConcurrentHashMap<>();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
   private volatile BiConsumer<String, String> sendHook = (_, _) -> {};
 
@@ -42,6 +45,11 @@ public final class MemoryNetwork {
   /** Fails the calls from {@code source} to other addresses. It still responds to theirs. */
   public void failCallsFrom(String source) {
     failingCallers.add(source);
+  }
+
+  /** Delivers one method's calls to {@code actualAddress}, as an outdated DNS answer would. */
+  public void redirectCalls(String destination, RpcMethod<?, ?> method, String actualAddress) {
+    redirections.put(new Route(destination, method.name()), actualAddress);
   }
 
   public void healLinks() {
@@ -145,7 +153,9 @@ public final class MemoryNetwork {
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
         }
         deliveryHook.accept(destination, methodName);
-        Endpoint target = checkConnection(endpoints.get(destination), methodName);
+        String actualAddress =
+            redirections.getOrDefault(new Route(destination, methodName), destination);
+        Endpoint target = checkConnection(endpoints.get(actualAddress), methodName);
         if (expectedIncarnation != null && !expectedIncarnation.equals(target.incarnation)) {
           throw new DeltaspanException(
               ErrorCode.UNAVAILABLE, "this process is not " + expectedIncarnation);

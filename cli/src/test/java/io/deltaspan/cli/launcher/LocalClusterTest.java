@@ -37,6 +37,16 @@ class LocalClusterTest {
   }
 
   @Test
+  void failedLookupDoesNotReplaceTheCredentials() throws IOException {
+    Path file = directory.resolve("credentials.json");
+    Files.createSymbolicLink(file, file); // Java reports ELOOP like EIO.
+    assertThatThrownBy(() -> ClusterBootstrap.formatCluster(file, directory.resolve("node")))
+        .hasMessageContaining("cannot initialize");
+    assertThat(file).isSymbolicLink();
+    assertThat(directory.resolve("node")).doesNotExist();
+  }
+
+  @Test
   void refusesNodeDirectoriesWithoutSettings() throws IOException {
     LocalCluster.configure(directory, new ClusterOptions());
     Files.delete(directory.resolve("cluster.json"));

@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +141,32 @@ class UploadStoreTest {
     assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, false));
     nowMillis.addAndGet(Duration.ofHours(7).toMillis());
     assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, true));
+  }
+
+  /** The chunk is a link to a file that is renamed back and forth, so that some lookups fail. */
+  @Test
+  void failedLookupDoesNotExpireAChunk() throws Exception {
+    UploadStore store = new UploadStore(directory.resolve("uploads"));
+    String chunkId = storeZeros(store, 10).chunkId();
+    Path link = directory.resolve("uploads").resolve(chunkId);
+    Path target = Files.move(link, directory.resolve("target"));
+    Files.createSymbolicLink(link, target);
+    FutureTask<Boolean> renames =
+        new FutureTask<>(
+            () -> {
+              for (int round = 0; round < 5000; round++) {
+                Files.move(Files.move(target, directory.resolve("absent")), target);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(renames);
+    Set<UploadStore.StoredChunk> listed = new HashSet<>();
+    while (!renames.isDone()) {
+      listed.addAll(store.listChunks());
+    }
+    renames.get();
+    listed.addAll(store.listChunks());
+    assertThat(listed).containsExactly(new UploadStore.StoredChunk(chunkId, 10, false));
   }
 
   @Test

@@ -68,6 +68,16 @@ class ExportDirectoryTest {
     assertThat(root.resolve("monday/part-0")).hasBinaryContent(new byte[10]);
   }
 
+  /** An export without its staging directory counts as cancelled. */
+  @Test
+  void failedLookupDoesNotHideTheStagingDirectory() throws IOException {
+    ExportDirectory directory = new ExportDirectory(root, "monday", "a");
+    assertThat(directory.isStaged()).isFalse();
+    Path staging = root.resolve(".monday.a.v3.partial");
+    Files.createSymbolicLink(staging, staging); // Java reports ELOOP like EIO.
+    assertThatThrownBy(directory::isStaged).isInstanceOf(IOException.class);
+  }
+
   @Test
   void listsFailedExportAsInterruptedAfterLatePart() throws IOException {
     ExportDirectory directory = new ExportDirectory(root, "monday", "a");

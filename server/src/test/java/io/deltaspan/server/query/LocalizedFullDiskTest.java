@@ -1,9 +1,8 @@
 package io.deltaspan.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.deltaspan.testing.HostRequirements;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,7 +30,7 @@ class LocalizedFullDiskTest {
 
   @Test
   void reportsAFullDiskInAnotherLanguageAsInsufficientCapacity() throws Exception {
-    assumeTrue(Files.exists(FULL_DEVICE));
+    HostRequirements.requireFeature(Files.exists(FULL_DEVICE), FULL_DEVICE + " exists");
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -45,7 +44,8 @@ class LocalizedFullDiskTest {
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
-    assumeFalse(output.contains("No space left"), "the C library has no French messages");
+    HostRequirements.requireFeature(
+        !output.contains("No space left"), "the C library has French messages");
     assertThat(output).contains("INSUFFICIENT_CAPACITY");
   }
 }
