@@ -6,8 +6,8 @@
 
 **Cause.** Each leader started those five minutes again.
 
-**Fix.** A queued job's wait counts from its submission. Between two stages it still counts from the election.
+**Fix.** A queued job's wait counts from its submission. A wait between two stages is committed with `record_waits` once it has lasted 10 s.
 
-**Test.** `LeaderViewTest.givesAnOverdueJobTheFirstTurnUnderANewLeader`.
+**Test.** `LeaderViewTest.givesAnOverdueJobTheFirstTurnUnderANewLeader`, and `keepsTheWaitBetweenTwoStagesUnderANewLeader` for the second case, which a review of this journal found.
 
-**Cost.** None.
+**Cost.** One optional field, and two commits for each stage that waits over 10 s.

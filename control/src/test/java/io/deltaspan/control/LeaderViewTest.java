@@ -226,6 +226,47 @@ class LeaderViewTest {
   }
 
   @Test
+  void keepsTheWaitBetweenTwoStagesUnderANewLeader() {
+    AtomicLong offsetNanos = new AtomicLong();
+    // The jump of the clock must not exceed the probe timeout, or the running stage is aborted.
+    cluster =
+        TestCluster.start(
+            directory,
+            1,
+            0,
+            createTimings(Duration.ofMinutes(2), Duration.ofHours(3), offsetNanos));
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    ControlPlane control = cluster.getControlPlane();
+    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    StepGate firstStage = new StepGate(_ -> true);
+    cluster.setHook(firstStage);
+    control.submitJob(createQuery("ana", snapshot, 2, memoryBytes, 0));
+    firstStage.waitUntilHeld(1);
+    control.submitJob(createQuery("cy", snapshot, 2, memoryBytes, 0));
+    StepGate secondStage = new StepGate(step -> !step.job().steps().isEmpty());
+    cluster.setHook(secondStage);
+    firstStage.openGate();
+    secondStage.waitUntilHeld(1);
+    offsetNanos.addAndGet(Duration.ofSeconds(20).toNanos());
+    // The scheduler has finished a whole round once it has seen two further jobs in turn.
+    for (int round = 0; round < 2; round++) {
+      String jobId = control.submitJob(createQuery("bo", snapshot, 1, memoryBytes, 0)).jobId();
+      TestCluster.waitUntil("the job waits", () -> isBlockedOrFinished(jobId));
+    }
+    assertThat(secondStage.getAssignments())
+        .extracting(step -> step.job().request().user())
+        .containsExactly("cy", "ana");
+    cluster.getNode(0).control().close();
+    cluster.killNode(0);
+    offsetNanos.addAndGet(Duration.ofSeconds(285).toNanos());
+    StepGate nextStage = new StepGate(_ -> true);
+    cluster.setHook(nextStage);
+    cluster.startNode(0);
+    nextStage.waitUntilHeld(1);
+    assertThat(nextStage.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
+  }
+
+  @Test
   void keepsThePreemptionCountOfAStageUnderANewLeader() {
     cluster = TestCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
@@ -298,9 +339,14 @@ class LeaderViewTest {
   }
 
   private static ControlTimings createTimings(Duration bound, AtomicLong offsetNanos) {
+    return createTimings(TIMINGS.probeTimeout(), bound, offsetNanos);
+  }
+
+  private static ControlTimings createTimings(
+      Duration probeTimeout, Duration bound, AtomicLong offsetNanos) {
     return new ControlTimings(
         TIMINGS.probeInterval(),
-        TIMINGS.probeTimeout(),
+        probeTimeout,
         TIMINGS.replacementDelay(),
         TIMINGS.callTimeout(),
         bound,

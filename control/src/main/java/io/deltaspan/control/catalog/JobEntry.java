@@ -41,12 +41,23 @@ public record JobEntry(
    * @param blockedMillis for how long no attempt has been able to start
    * @param stallCount the attempts that ended because no node reported progress
    * @param preemptionCount the attempts that gave their memory to a job of a higher priority
+   * @param servedAtMillis the cluster time since which a started job has waited for a turn; 0 if
+   *     that wait is short
    */
   public record Waits(
       long blockedMillis,
       int stallCount,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int preemptionCount) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int preemptionCount,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long servedAtMillis) {
     public static final Waits NONE = new Waits(0, 0, 0);
+
+    public Waits(long blockedMillis, int stallCount, int preemptionCount) {
+      this(blockedMillis, stallCount, preemptionCount, 0);
+    }
+
+    public Waits withServedAtMillis(long newMillis) {
+      return new Waits(blockedMillis, stallCount, preemptionCount, newMillis);
+    }
   }
 
   /**

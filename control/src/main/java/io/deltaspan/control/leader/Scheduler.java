@@ -96,6 +96,9 @@ final class Scheduler {
   /** A job that has waited this long for its next stage goes before those of any priority. */
   private static final Duration MAX_PRIORITY_DELAY = Duration.ofMinutes(5);
 
+  /** A shorter wait between two stages is not worth a commit. */
+  private static final Duration MIN_RECORDED_WAIT = Duration.ofSeconds(10);
+
   /** How often one stage may lose its memory to jobs of a higher priority. */
   private static final int MAX_PREEMPTIONS = 2;
 
@@ -186,11 +189,32 @@ final class Scheduler {
     List<Command.RecordWaits> commands = new ArrayList<>();
     for (JobEntry entry : context.catalog().listUnfinishedJobs()) {
       String jobId = entry.job().jobId();
-      Optional.ofNullable(tasks.get(jobId))
-          .flatMap(task -> task.retryPolicy.findNewWaits(getWaits(entry)))
-          .ifPresent(waits -> commands.add(new Command.RecordWaits(jobId, waits)));
+      Task task = tasks.get(jobId);
+      if (task != null) {
+        JobEntry.Waits recorded = getWaits(entry);
+        JobEntry.Waits waits =
+            task.retryPolicy
+                .findNewWaits(recorded)
+                .orElse(recorded)
+                .withServedAtMillis(computeServedAtMillis(entry, task));
+        if (!waits.equals(recorded)) {
+          commands.add(new Command.RecordWaits(jobId, waits));
+        }
+      }
     }
     return commands;
+  }
+
+  /** Returns the value for {@link JobEntry.Waits#servedAtMillis}, which a wait sets only once. */
+  private long computeServedAtMillis(JobEntry entry, Task task) {
+    Duration wait = Duration.ofNanos(context.getNanos() - task.servedAtNanos);
+    if (entry.status().state() == JobState.QUEUED
+        || task.attempt != null
+        || wait.compareTo(MIN_RECORDED_WAIT) < 0) {
+      return 0;
+    }
+    long recordedMillis = getWaits(entry).servedAtMillis();
+    return recordedMillis != 0 ? recordedMillis : context.getClusterMillis() - wait.toMillis();
   }
 
   private static JobEntry.Waits getWaits(JobEntry entry) {
@@ -331,11 +355,12 @@ final class Scheduler {
       task.taskDemand =
           new StageSlots.TaskDemand(plan.memoryShare(), plan.memoryShare(), plan.inputIds());
     }
-    // A job that has not started may have waited under earlier leaders.
-    long waitedMillis =
+    // The job may have waited under earlier leaders.
+    long servedAtMillis =
         job.state() == JobState.QUEUED
-            ? context.getClusterMillis() - entry.status().submittedAtMillis()
-            : 0;
+            ? entry.status().submittedAtMillis()
+            : getWaits(entry).servedAtMillis();
+    long waitedMillis = servedAtMillis == 0 ? 0 : context.getClusterMillis() - servedAtMillis;
     task.servedAtNanos =
         context.getNanos() - Duration.ofMillis(Math.max(0, waitedMillis)).toNanos();
     task.remainingDiskBytes = estimateRemainingBytes(job);
