@@ -17,6 +17,6 @@ reader of a pipe does not get the writer's exit status. gzip and zstd define a f
 A loader that refused the cut input would refuse the identical complete one. Only information from outside decides: `--expected-edge-count`, a format
 that declares its count, or a shell's `pipefail`.
 
-**Tests.** `TruncatedInputTest`; its last test shows the open case, and is expected to fail.
+**Tests.** `TruncatedInputTest`; `refusesPipeThatIsCutAtTheEndOfARow` shows the open case, and is expected to fail.
 
 **Cost.** Compressed text without a final newline needs `--allow-missing-newline` if it is piped or from `pzstd`.

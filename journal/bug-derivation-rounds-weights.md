@@ -5,6 +5,7 @@
 - **Cause:** If the new weights did not fit fixed point, all weights became doubles.
 - **Fix:** That change is refused, naming an edge, if a weight that stays is not exactly a double.
 - **Test:** `ChangeSchemaTest`, the cases "decimal that doubles would round" and "integer that doubles would round".
+  The case "base without headroom" requires that such a base is not refused.
 - **Cost:** Such a derivation needs `--weight-decimals` or a new load, and a change to doubles reads the cells once
   more. The chain test of `SnapshotDeriverTest` relied on the rounding, and now replaces every decimal in that step.
 - **What failed:** Fixed point with 16 decimals keeps the values, but overflows at distances above 922.

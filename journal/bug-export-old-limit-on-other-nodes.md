@@ -7,5 +7,5 @@
   `UNAVAILABLE` or `BUSY`, which clients retry. A request also ignores a run that stops at another limit while it waits.
   If a replacement fails after the timeout of 10 s without getting further, the next request replaces it too, and adds twice its duration to the timeout.
 - **Rejected.** Dropping a failure once the staging directory is marked as running. Nodes that are polled in turn would keep superseding each other's runs, and never report a full disk.
-- **Tests.** `ServerExportCancellationTest.pollWithHigherLimitIgnoresFailedSizeCheckOfEarlierRun` and `pollReportsFailureOfEarlierRunOnlyIfItPersists`. The longer timeout has no test.
+- **Tests.** `ServerExportCancellationTest.pollWithHigherLimitIgnoresFailedSizeCheckOfEarlierRun` and `pollReportsFailureOfEarlierRunOnlyIfItPersists`. `ExportRunTest` covers the longer timeout.
 - **Cost.** A persistent failure between two polls is reported one run later, and that poll may exceed its `wait_millis`.

@@ -13,6 +13,7 @@
 **Fix.** An I/O error on the credentials is `UNAVAILABLE`, exit code 4. `FileStatus` throws where `Files` returns false, and a file without a known time does not expire.
 `BlobStore` already told the two apart. For `raft/`, see [the voter's log](bug-read-error-forgets-log.md).
 
-**Test.** `ClusterCredentialsTest.readErrorIsUnavailableAndMissingFileIsInvalid`, `NodeIdentityTest`, `ExportDirectoryTest.failedLookupDoesNotExpireAFile`.
+**Test.** `ClusterCredentialsTest.readErrorIsUnavailableAndMissingFileIsInvalid`, `NodeIdentityTest`, `ExportDirectoryTest.failedLookupDoesNotExpireAFile` and `failedLookupDoesNotHideTheStagingDirectory`,
+`UploadStoreTest.failedLookupDoesNotExpireAChunk`, `LocalClusterTest.failedLookupDoesNotReplaceTheCredentials`.
 
 **Cost.** A node whose `node.json` can never be looked up does not start until the file is removed.

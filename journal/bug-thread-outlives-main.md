@@ -8,4 +8,5 @@
 - **Cost.** None.
 
 An independent tester found that daemon threads with endless downloads then kept the process from exiting. The pool refuses their tasks once no other thread keeps the process alive:
-`test_exits_while_daemon_threads_transfer`. Refusing them from the end of the main thread on stopped the handlers of a service, as another tester found.
+`test_exits_while_daemon_threads_transfer`. Refusing them from the end of the main thread on stopped the handlers of a service, as another tester found:
+`test_transfers_in_a_daemon_of_a_service_that_outlives_the_main_thread`.

@@ -58,5 +58,5 @@ nearly idle for 2 to 3 of every 13 s. Staggering them was not tried.
   nodes in its first three seconds. Whether those, or the first reads of the upper levels' parts, cause the bytes was not determined.
 - Forty runs took 184 s, or 4.6 s each, so running four at a time gains almost nothing. Meanwhile the leader once marked 53 healthy nodes
   as down, and once 10. No stage was restarted.
-- The plain search had a work imbalance of 2.72 in its first batch. Its memory holds too few sources for 800 workers. At that rate 500
+- The plain search had a work imbalance of 2.72 in its first batch (`ScaleFailureTest.balancesFewSourcesOnManyWorkers` is expected to fail). Its memory holds too few sources for 800 workers. At that rate 500
   depots take about 24 minutes.
