@@ -6,4 +6,4 @@
 - **Fix.** Of the unused machines, it prefers those in the zone with the fewest current votes.
 - **Test.** `VoterManagerTest.movesAVoteToTheZoneWithTheFewestVotes`.
 - **Cost.** Failed changes are retried in that zone until its spares are down, full or faulty.
-- **Open.** If only zones with two votes have a spare, [no order of single changes is safe](bug-two-votes-on-one-machine.md). `movesAVoteWithinAZoneWithoutGivingItThree` is expected to fail. When several votes move at once, the order of the removals also ignores zones.
+- **Open.** If only zones with two votes have a spare, [no order of single changes is safe](bug-two-votes-on-one-machine.md). `movesAVoteWithinAZoneWithoutGivingItThree` is expected to fail. A search over all sequences of single changes, with three spares each in a and b, finds no first step that survives the loss of any zone.

@@ -92,9 +92,13 @@ final class VoterManager {
     Collections.shuffle(members);
     // Of the voters in a crowded zone, the leader stays.
     members.sort(Comparator.comparing(member -> !member.entry().getAddress().equals(ownAddress)));
+    Set<String> unwritableAddresses = findUnwritableAddresses(members, voters);
     List<String> selected =
-        selectVoters(
-            voters, members, findUnwritableAddresses(members, voters), settings.countVoters());
+        selectVoters(voters, members, unwritableAddresses, settings.countVoters());
+    // The log removes a voter that cannot vote first, which takes precedence over zones.
+    if (Collections.disjoint(voters, unwritableAddresses) && rejoiningSinceNanos.isEmpty()) {
+      selected = selectFirstMove(voters, selected, members, ownAddress);
+    }
     if (!Set.copyOf(selected).equals(Set.copyOf(voters))) {
       LOG.info("changing the voters from {} to {}", voters, selected);
       context.awaitLog(context.log().changeVoters(selected));
@@ -192,6 +196,51 @@ final class VoterManager {
             .toList();
     selected.addAll(unfitVoters);
     return selected;
+  }
+
+  /**
+   * Returns the voters after the first of several moves toward {@code selected}. The log would make
+   * them in any order, which can give a machine two votes or a zone half of them. Returns {@code
+   * selected} if a voter is down or the number of voters changes.
+   */
+  static List<String> selectFirstMove(
+      List<String> voters, List<String> selected, List<Member> members, String leaderAddress) {
+    List<NodeEntry> liveNodes = members.stream().filter(Member::live).map(Member::entry).toList();
+    List<NodeEntry> current =
+        liveNodes.stream().filter(node -> voters.contains(node.getAddress())).toList();
+    List<NodeEntry> additions =
+        liveNodes.stream()
+            .filter(node -> selected.contains(node.getAddress()) && !current.contains(node))
+            .toList();
+    if (additions.size() < 2
+        || current.size() != voters.size()
+        || selected.size() != voters.size()) {
+      return selected;
+    }
+    NodeEntry addition = Collections.min(additions, compareByVotes(current));
+    NodeEntry removal =
+        current.stream()
+            .filter(node -> !selected.contains(node.getAddress()))
+            .filter(node -> !node.getAddress().equals(leaderAddress))
+            .max(
+                Comparator.<NodeEntry, Boolean>comparing(
+                        node -> node.getMachine().equals(addition.getMachine()))
+                    .thenComparing(
+                        compareByVotes(
+                            Stream.concat(current.stream(), additions.stream()).toList())))
+            .orElseThrow();
+    return Stream.concat(voters.stream(), Stream.of(addition.getAddress()))
+        .filter(address -> !address.equals(removal.getAddress()))
+        .toList();
+  }
+
+  /** Orders nodes by how many of {@code voters} are on their machine, and then in their zone. */
+  private static Comparator<NodeEntry> compareByVotes(List<NodeEntry> voters) {
+    List<String> machines = voters.stream().map(NodeEntry::getMachine).toList();
+    List<String> zones = voters.stream().map(NodeEntry::getZone).toList();
+    return Comparator.<NodeEntry>comparingInt(
+            node -> Collections.frequency(machines, node.getMachine()))
+        .thenComparingInt(node -> Collections.frequency(zones, node.getZone()));
   }
 
   /**

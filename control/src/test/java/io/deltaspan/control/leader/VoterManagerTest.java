@@ -6,8 +6,11 @@ import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.testing.ExpectedFailure;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,49 @@ class VoterManagerTest {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "bbaacca, 1, 3",
+    "bbaacac, 3, 5",
+    "bbaacabc, 1, 3",
+    "bbaaccb, 1, 3",
+    "bbaaccab, 5, 1"
+  })
+  void movesSeveralVotesWithoutGivingAZoneThree(String zones, int firstId, int secondId) {
+    for (int seed = 0; seed < 20; seed++) {
+      List<Member> members = new ArrayList<>(createInZones(zones));
+      Collections.shuffle(members, new SplittableRandom(seed));
+      assertThat(listVotesDuringMoves(members, Set.of("address" + firstId, "address" + secondId)))
+          .hasSize(2)
+          .allSatisfy(
+              votes ->
+                  assertThat(
+                          votes.stream()
+                              .collect(
+                                  Collectors.groupingBy(NodeEntry::getZone, Collectors.counting()))
+                              .values())
+                      .as("votes per zone during a change")
+                      .allMatch(voteCount -> voteCount <= 2));
+    }
+  }
+
+  @Test
+  void movesSeveralVotesWithoutGivingAMachineTwo() {
+    List<Member> members = TestMembers.createUp(1, 2, 3, 4, 5, 15, 6);
+    assertThat(listVotesDuringMoves(members, Set.of("address4", "address5")))
+        .hasSize(2)
+        .allSatisfy(votes -> assertThat(votes).map(NodeEntry::getMachine).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void leavesTheOrderOfMovesToTheLogWhileAVoterIsDown() {
+    List<Member> members = TestMembers.createUp(1, 2, 4, 5);
+    members.add(TestMembers.createDown(3, true));
+    List<String> selected = List.of("address1", "address4", "address5");
+    assertThat(VoterManager.selectFirstMove(VOTERS, selected, members, "address1"))
+        .isEqualTo(selected);
+  }
+
   @Test
   void movesNoVoterWhileAnotherIsDown() {
     List<Member> members = new ArrayList<>(createInZones("aaaabbcc"));
@@ -143,6 +189,28 @@ class VoterManagerTest {
 
     List<String> onTwoMachines = List.of("address1", "address11", "address3");
     assertThat(listReported(new VoterCheck(onTwoMachines, onTwoMachines, false))).hasSize(2);
+  }
+
+  /** Returns the old and new voters of each change that node 2 makes until it makes none. */
+  private static List<List<NodeEntry>> listVotesDuringMoves(
+      List<Member> members, Set<String> leavingAddresses) {
+    List<List<NodeEntry>> changes = new ArrayList<>();
+    List<String> voters = FIVE_VOTERS;
+    while (changes.size() < FIVE_VOTERS.size()) {
+      List<String> selected = VoterManager.selectVoters(voters, members, leavingAddresses, 5);
+      Set<String> votes = new HashSet<>(voters);
+      voters = VoterManager.selectFirstMove(voters, selected, members, "address2");
+      if (!votes.addAll(voters)) {
+        break;
+      }
+      changes.add(
+          members.stream()
+              .map(Member::entry)
+              .filter(node -> votes.contains(node.getAddress()))
+              .toList());
+    }
+    assertThat(voters).hasSize(5).doesNotContainAnyElementsOf(leavingAddresses);
+    return changes;
   }
 
   private static List<String> listReported(VoterCheck check) {
