@@ -22,9 +22,9 @@
 
 **Left,** each with an expected failure. In all four, an ordinary file has the same form, so the only sound rule would refuse that too.
 
-- An id column of mostly text is ignored. `18` beside `17#1` is a name in SUMO's tables and an edge id in others, with the same bytes. Taking a column with any number for the ids was tried; its text is then an error, in both.
-- A reverse cost with an unrelated name, other values and no missing arc looks like a speed or a price. Refusing any column that is mostly within a factor of 2 of the weight was tried, and refused `fare` beside `km`.
+- An id column of mostly text is ignored. `18` beside `17#1` is a name in SUMO's tables and an edge id in others, with the same bytes. Taking a column with any number for the ids was tried; its text is then an error, in both (`givesNoEdgeTheIdOfAnotherRowOfATextColumn`).
+- A reverse cost with an unrelated name, other values and no missing arc looks like a speed or a price. Refusing any column that is mostly within a factor of 2 of the weight was tried, and refused `fare` beside `km` (`refusesAReverseWeightWithAnUnrelatedNameAndOtherValues`).
   A name that is only a word for the way back, such as `retour` or `Rückweg`, is no longer unrelated, and is refused (`refusesUntilColumnsDecide`).
-- The Parquet file of a table that Arrow has sorted equals that of a sorted frame with a fresh `RangeIndex`, whose ids must load. Both were written and compared: they have the same bytes.
+- The Parquet file of a table that Arrow has sorted equals that of a sorted frame with a fresh `RangeIndex`, whose ids must load. Both were written and compared: they have the same bytes (`test_keeps_the_edge_ids_of_a_sorted_arrow_table`).
 - `0` above ascending ids is also the output of `seq 0 99`. Refusing unsorted lists of depots was tried and undone: it stopped every plain list that starts at
-  the vertex 0, and an extra depot shows in the result without changing another row, except in `--nearest`.
+  the vertex 0, and an extra depot shows in the result without changing another row, except in `--nearest` (`refusesTheHeaderOfPandasAboveDepots`).
