@@ -54,6 +54,7 @@ public final class ControlNode implements AutoCloseable {
   public static final String IDENTITY_FILE = "node.json";
 
   private final TaskGroup tasks = new TaskGroup();
+  private final RpcEndpoint endpoint;
   private final StepHost steps;
   private final NodeAgent agent;
   private final LeaderService leaderService;
@@ -69,6 +70,7 @@ public final class ControlNode implements AutoCloseable {
       TaskExecutor executor,
       LongConsumer spaceProvider,
       ControlTimings timings) {
+    this.endpoint = endpoint;
     NodeIdentity identity = new NodeIdentity(settings.dataDirectory().resolve(IDENTITY_FILE));
     NodeEntry.Registration registration =
         new NodeEntry.Registration(
@@ -185,6 +187,11 @@ public final class ControlNode implements AutoCloseable {
   /** Fails with {@code UNAVAILABLE} unless the node is registered and a leader probes it. */
   public void checkReady() {
     agent.checkReady();
+  }
+
+  /** Returns whether the leader last announced a fault of this node. Makes no call. */
+  public boolean isExcluded() {
+    return endpoint.getPeerHealth().getExcludedAddresses().contains(endpoint.getAddress());
   }
 
   /** Runs {@code listener} once the leader reports that another disk has this node's address. */

@@ -68,8 +68,11 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   DeltaspanClient createClient(String userName, Duration retryTimeout) {
-    return new DeltaspanClient(
-        ClientConfig.read(cluster.getClientConfigFile()), retryTimeout, userName);
+    return new DeltaspanClient(getClientConfig(), retryTimeout, userName);
+  }
+
+  ClientConfig getClientConfig() {
+    return ClientConfig.read(cluster.getClientConfigFile());
   }
 
   /** Returns all nodes but the spare. */

@@ -87,6 +87,16 @@ class HttpApiTest {
     }
   }
 
+  @Test
+  void listsALoadWithTheIdOfItsSnapshot() {
+    String name = cluster.loadText("0,1,2\n", "--directed");
+    DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
+    assertThat(client.listJobs())
+        .filteredOn(job -> job.kind().equals("load") && job.snapshot().equals(name))
+        .extracting(Job::snapshotId)
+        .containsExactly(client.getSnapshot(name).snapshotId());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -422,7 +422,9 @@ public final class DeltaspanClient {
 
   /** Returns the snapshot that {@code job} has created or read; a load must be complete. */
   public Snapshot getSnapshotOfJob(Job job) {
-    return getSnapshot(job.snapshot(), Objects.requireNonNull(job.snapshotId()));
+    // A list has no id for a load of an earlier release.
+    Job described = job.snapshotId() == null ? getJob(job.jobId()) : job;
+    return getSnapshot(job.snapshot(), Objects.requireNonNull(described.snapshotId()));
   }
 
   /** Returns the snapshot of the load's name, or throws CONFLICT if another load made it. */

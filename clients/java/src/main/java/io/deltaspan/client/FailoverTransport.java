@@ -75,8 +75,12 @@ final class FailoverTransport {
     for (int round = 0; ; round++) {
       Duration probeTimeout =
           Duration.ofSeconds(Math.min(MAX_PROBE_SECONDS, MIN_PROBE_SECONDS * (round + 1L)));
+      DeltaspanException uploadRefusal = null;
       for (String address :
           orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
+        if (uploadRefusal != null && !isResponsive(address)) {
+          continue;
+        }
         try {
           Long leaderMillis =
               call.changesCatalog() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
@@ -95,6 +99,12 @@ final class FailoverTransport {
           hasReachedCluster = true;
           if (deadlines.extendLifetime(failure)) {
             continue rounds;
+          }
+          if (failure.getCode() == ErrorCode.BUSY && call.isUpload()) {
+            // The limit is that of one node. Concurrent uploads skip it too.
+            uploadRefusal = failure;
+            failureNanosByAddress.put(address, System.nanoTime());
+            continue;
           }
           if (failure.getCode() == ErrorCode.BUSY) {
             if (!attempts.recordBusy(call.getBusyTimeout())) {
@@ -120,6 +130,9 @@ final class FailoverTransport {
           Thread.sleep(deadlines.getPendingTime());
           throw attempts.describeOutage();
         }
+      }
+      if (uploadRefusal != null) {
+        throw uploadRefusal;
       }
       if (!hasReachedCluster) {
         requirePlausibleConfig(attempts);
@@ -166,14 +179,14 @@ final class FailoverTransport {
   }
 
   private List<String> rotateResponsive(List<String> addresses, int rotation) {
-    List<String> responsive = new ArrayList<>();
-    for (String address : addresses) {
-      Long failureNanos = failureNanosByAddress.get(address);
-      if (failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_PERIOD.toNanos()) {
-        responsive.add(address);
-      }
-    }
+    List<String> responsive =
+        new ArrayList<>(addresses.stream().filter(this::isResponsive).toList());
     Collections.rotate(responsive, -rotation);
     return responsive;
+  }
+
+  private boolean isResponsive(String address) {
+    Long failureNanos = failureNanosByAddress.get(address);
+    return failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_PERIOD.toNanos();
   }
 }

@@ -43,6 +43,10 @@ record HttpCall<T>(
         : readTimeout;
   }
 
+  boolean isUpload() {
+    return body != null && path.startsWith("/v1/uploads");
+  }
+
   /** Other changes have a short read timeout or, like a rebuild, must not run twice at once. */
   boolean allowsDuplicate() {
     return !changesCatalog() || path.contains("/server-export?");

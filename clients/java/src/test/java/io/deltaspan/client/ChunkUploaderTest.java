@@ -1,8 +1,11 @@
 package io.deltaspan.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,7 +67,33 @@ class ChunkUploaderTest {
     assertThat(timeoutCount).hasValue(0);
   }
 
-  private void uploadFiles(int fileCount, int fileBytes, StubNode.Handler handler)
+  @Test
+  void failsAsBusyOnlyIfNoNodeHasRoom() throws IOException {
+    StubNode.Handler refusal =
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          StubNode.sendError(exchange, ErrorCode.BUSY);
+        };
+    AtomicInteger storedCount = new AtomicInteger();
+    try (StubNode fullNode = new StubNode(refusal)) {
+      uploadFiles(
+          8,
+          100,
+          exchange -> {
+            storedCount.incrementAndGet();
+            StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 100));
+          },
+          fullNode.getAddress());
+      assertThat(storedCount).hasValue(8);
+      assertThatThrownBy(() -> uploadFiles(8, 100, refusal, fullNode.getAddress()))
+          .isInstanceOfSatisfying(
+              DeltaspanException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
+    }
+  }
+
+  private void uploadFiles(
+      int fileCount, int fileBytes, StubNode.Handler handler, String... otherAddresses)
       throws IOException {
     Path path = directory.resolve("edges");
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -71,7 +101,8 @@ class ChunkUploaderTest {
     }
     try (StubNode node = new StubNode(handler);
         InputSource input = InputSource.open(path)) {
-      List<String> addresses = List.of(node.getAddress());
+      List<String> addresses =
+          Stream.concat(Stream.of(otherAddresses), Stream.of(node.getAddress())).toList();
       ChunkUploader uploader =
           new ChunkUploader(
               new FailoverTransport(

@@ -198,7 +198,10 @@ public record ChangeReader(
             });
     arcs.validateRows();
     table.skipsMissingWeights = Boolean.TRUE.equals(request.skipMissingWeights());
-    table.vertexRowWeight = Reductions.maxValue(worker.getExchange(), table.vertexRowWeight);
+    table.vertexRowWeight =
+        table.columnNames.containsKey(ColumnRole.WEIGHT)
+            ? Reductions.maxValue(worker.getExchange(), table.vertexRowWeight)
+            : ChangeTable.UNCHANGED;
   }
 
   /** Returns the weights of {@code rows}, with the special values of {@link ChangeTable}. */

@@ -18,8 +18,15 @@ final class OpenExchanges {
     requestIds.remove(exchange);
   }
 
-  boolean isRequestActive(String requestId) {
+  /**
+   * An upload to an excluded node may never end, so it counts as stalled. The client then repeats
+   * it, is refused, and moves to another node.
+   */
+  boolean isRequestActive(String requestId, boolean isNodeExcluded) {
     return requestIds.entrySet().stream()
-        .anyMatch(entry -> entry.getValue().equals(requestId) && entry.getKey().isActive());
+        .filter(entry -> entry.getValue().equals(requestId))
+        .map(Map.Entry::getKey)
+        .filter(exchange -> !isNodeExcluded || !exchange.getHead().uri().startsWith("/v1/uploads"))
+        .anyMatch(HttpExchange::isActive);
   }
 }

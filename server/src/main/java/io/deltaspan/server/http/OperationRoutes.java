@@ -193,7 +193,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
         Health.OK.status(),
         request
             .findQueryParameter("request_id")
-            .map(request.getOpenExchanges()::isRequestActive)
+            .map(id -> request.getOpenExchanges().isRequestActive(id, node.isExcluded()))
             .orElse(null),
         node.getControlPlane().estimateLeaderMillis());
   }

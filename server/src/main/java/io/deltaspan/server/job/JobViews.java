@@ -36,13 +36,9 @@ public final class JobViews {
   /** {@code nowMillis} is the cluster time. */
   public static Job describeJob(JobRecord job, long nowMillis) {
     byte[] summary = job.status().summary();
-    boolean hasCreatedSnapshot =
-        job.status().kind() == JobKind.LOAD && job.state() == JobState.COMPLETE;
     return createJob(
         job.status(),
-        hasCreatedSnapshot
-            ? Long.valueOf(job.steps().getLast().artifactId())
-            : findInputId(job.status()),
+        selectSnapshotId(job.status(), JobTotals.findCreatedSnapshotId(job)),
         summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
         job.state() == JobState.COMPLETE ? summarizeJob(job) : null,
         nowMillis);
@@ -55,12 +51,9 @@ public final class JobViews {
 
   /** Describes an item of a list of jobs. */
   public static Job describeJob(JobStatus job, long nowMillis) {
+    JobTotals totals = JobTotals.decode(Objects.requireNonNull(job.summary()));
     return createJob(
-        job,
-        findInputId(job),
-        JobTotals.decode(Objects.requireNonNull(job.summary())),
-        null,
-        nowMillis);
+        job, selectSnapshotId(job, totals.createdSnapshotId()), totals, null, nowMillis);
   }
 
   /** Returns {@code job} as the response to its submission showed it. */
@@ -83,8 +76,8 @@ public final class JobViews {
         job.notes());
   }
 
-  private static @Nullable Long findInputId(JobStatus job) {
-    return job.kind() == JobKind.LOAD ? null : job.snapshotArtifactId();
+  private static @Nullable Long selectSnapshotId(JobStatus job, @Nullable Long createdId) {
+    return job.kind() == JobKind.LOAD ? createdId : Long.valueOf(job.snapshotArtifactId());
   }
 
   private static Job createJob(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sourceCount 0 unless the job is a running or complete shortest-path job
  * @param plan that of the last wave of such a job
+ * @param createdSnapshotId that of a complete load; the totals of earlier releases lack it
  */
 public record JobTotals(
     long superstepCount,
@@ -30,7 +31,8 @@ public record JobTotals(
     int sourceCount,
     int storedSourceCount,
     IndexUse indexUse,
-    @Nullable SearchPlan plan) {
+    @Nullable SearchPlan plan,
+    @Nullable Long createdSnapshotId) {
   private static final int FORMAT_VERSION = 1;
 
   /** How a job has used the index or, before its first step, will. The order is a stored format. */
@@ -68,7 +70,14 @@ public record JobTotals(
         spec == null ? 0 : spec.sourceAddresses().length,
         waves.stream().mapToInt(wave -> wave.wave().sources().size()).sum(),
         spec == null ? IndexUse.NOT_APPLICABLE : findIndexUse(job, spec, waves),
-        spec == null ? null : waves.isEmpty() ? spec.plan() : waves.getLast().plan());
+        spec == null ? null : waves.isEmpty() ? spec.plan() : waves.getLast().plan(),
+        findCreatedSnapshotId(job));
+  }
+
+  public static @Nullable Long findCreatedSnapshotId(JobRecord job) {
+    return job.status().kind() == JobKind.LOAD && job.state() == JobState.COMPLETE
+        ? job.steps().getLast().artifactId()
+        : null;
   }
 
   private static IndexUse findIndexUse(
@@ -86,19 +95,32 @@ public record JobTotals(
   @SuppressWarnings("EnumOrdinal")
   public static JobTotals decode(byte[] encoded) {
     ByteReader input = FormatVersion.openPart(encoded, "a job's totals", FORMAT_VERSION);
+    long superstepCount = input.getVarLong();
+    long bytesSent = input.getVarLong();
+    long frameCount = input.getVarLong();
+    double relaxationsPerArc = Double.longBitsToDouble(input.getLong());
+    double workImbalance = Double.longBitsToDouble(input.getLong());
+    double receiveImbalance = Double.longBitsToDouble(input.getLong());
+    int stepCount = input.getVarInt();
+    long resultBytes = input.getVarLong();
+    int sourceCount = input.getVarInt();
+    int storedSourceCount = input.getVarInt();
+    IndexUse indexUse = IndexUse.values()[input.getByte()];
+    boolean isSearch = indexUse != IndexUse.NOT_APPLICABLE;
     return new JobTotals(
-        input.getVarLong(),
-        input.getVarLong(),
-        input.getVarLong(),
-        Double.longBitsToDouble(input.getLong()),
-        Double.longBitsToDouble(input.getLong()),
-        Double.longBitsToDouble(input.getLong()),
-        input.getVarInt(),
-        input.getVarLong(),
-        input.getVarInt(),
-        input.getVarInt(),
-        IndexUse.values()[input.getByte()],
-        input.hasRemaining() ? SearchPlan.read(input) : null);
+        superstepCount,
+        bytesSent,
+        frameCount,
+        relaxationsPerArc,
+        workImbalance,
+        receiveImbalance,
+        stepCount,
+        resultBytes,
+        sourceCount,
+        storedSourceCount,
+        indexUse,
+        isSearch && input.hasRemaining() ? SearchPlan.read(input) : null,
+        !isSearch && input.hasRemaining() ? input.getVarLong() : null);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -117,6 +139,9 @@ public record JobTotals(
             .putVarLong(sourceCount)
             .putVarLong(storedSourceCount)
             .putByte(indexUse.ordinal());
+    if (createdSnapshotId != null) {
+      output.putVarLong(createdSnapshotId);
+    }
     return (plan == null ? output : plan.write(output)).toByteArray();
   }
 }

@@ -76,7 +76,7 @@ class ApiServerTest {
                     request ->
                         request
                             .getOpenExchanges()
-                            .isRequestActive(request.getQueryParameter("id"))),
+                            .isRequestActive(request.getQueryParameter("id"), false)),
             declareRoute("POST /export")
                 .serveJson(ExportRequest.class, BodyLimit.TARGETS, (_, body) -> body),
             declareRoute("POST /load")

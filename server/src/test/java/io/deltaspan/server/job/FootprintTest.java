@@ -57,7 +57,8 @@ class FootprintTest {
         sourceCount,
         sourceCount,
         JobTotals.IndexUse.SKIPPED,
-        createPlan(method, sourceCount));
+        createPlan(method, sourceCount),
+        null);
   }
 
   private static long estimateDiskBytes(JobTotals... earlierResults) {
