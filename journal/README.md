@@ -136,6 +136,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Artifact ids repeated after a restore of all voters](bug-artifact-ids-after-restore.md)
 - [The cache of stage assignments held 32 copies of a long source list](bug-assignment-cache.md)
 - [Background work stopped silently after an exhausted heap](bug-background-work-after-full-heap.md)
+- [Backups of five former voters outrank the cluster](bug-backups-of-former-voters.md)
 - [A rebuild from old backups reported that no commit was missing](bug-backups-pass-as-current.md)
 - [A blocked job failed as soon as the last node returned](bug-blocked-start-time.md)
 - [The time bounds of a job started again under each leader](bug-bounds-restart-under-new-leader.md)
@@ -168,6 +169,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Input that is cut at a boundary loads as complete](bug-cut-input.md)
 - [Python took a response cut within its headers for an empty one](bug-cut-response-headers.md)
 - [A damaged Parquet page could hang a worker](bug-damaged-parquet.md)
+- [A damaged promise let a recovery forget commits](bug-damaged-promise.md)
 - [A resumed server-side export published a damaged part](bug-damaged-staged-part.md)
 - [A job's plots disagreed with its metrics](bug-dashboard-plots.md)
 - [The dashboard showed an outage as healthy](bug-dashboard-stale-data.md)
@@ -200,6 +202,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A machine stayed excluded after its faulty node was removed](bug-exclusion-outlives-node.md)
 - [The command line exited with 4 while its attempt was still valid](bug-exit-before-attempt-expired.md)
 - [A download that spanned the upgrade had missing and repeated rows](bug-export-across-upgrade.md)
+- [The cleanup of exports delayed the repair of credentials](bug-export-cleanup-blocks-credentials-check.md)
 - [An export failed beside a running job](bug-export-fails-beside-job.md)
 - [An export of short doubles loaded as decimals](bug-export-of-short-doubles.md)
 - [A resumed export failed with its old limit on other nodes](bug-export-old-limit-on-other-nodes.md)
@@ -217,21 +220,26 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
+- [A float32 column of edge ids removed another edge](bug-float32-removals.md)
 - [A follower with a wrong clock deleted running exports](bug-follower-clock-expires-exports-and-tokens.md)
 - [A voter of another cluster blocked a recovery](bug-foreign-voter-blocks-recovery.md)
 - [A worker of another cluster blocked a recovery](bug-foreign-worker-blocks-recovery.md)
 - [A process forked during the first download of another thread hung](bug-fork-during-import.md)
+- [A replacement worker of a process pool could not transfer data](bug-forked-pool-worker.md)
 - [Former voters form a second cluster with a recognized copy](bug-former-voters-with-copy.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A full export disk was reported as a defect](bug-full-export-disk.md)
+- [One nearly full node refused every load of the command line](bug-full-node-refuses-upload.md)
 - [A gateway error removed the deadline of a change](bug-gateway-error-drops-deadline.md)
 - [A graph's attribute became the direction of an added edge](bug-graph-attribute-as-direction.md)
 - [Beside a table, a graph's attributes became its endpoints](bug-graph-attribute-as-endpoint.md)
 - [A NetworkX graph beside a table took its endpoints from attributes](bug-graph-beside-table-endpoints.md)
 - [A graph in `add_edges` changed the endpoints of a table beside it](bug-graph-overrides-base-columns.md)
 - [A new leader could miss the fault that caused the handover](bug-handover-loses-fault.md)
+- [Later commits damaged a backup of hard links](bug-hard-link-backup-shares-mark.md)
 - [A backup of hard links passes as the original log](bug-hard-link-backup.md)
 - [A read discarded a healthy copy that had just been written](bug-healthy-copy-discarded.md)
+- [A disk that hung during an upload stalled the load](bug-hung-disk-stalls-upload.md)
 - [A hung export directory blocked downloads on every node](bug-hung-export-blocks-downloads.md)
 - [A hung export directory blocked the reads of other large jobs](bug-hung-export-pins-job.md)
 - [A hung disk on one holder blocked reads](bug-hung-holder.md)
@@ -252,6 +260,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [An interrupted load kept its uploads for six hours](bug-interrupted-load-keeps-uploads.md)
 - [A crash right after a rebuild left a cluster that could neither recover nor be rebuilt](bug-interrupted-rebuild.md)
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
+- [Python's `list_jobs` mixed the jobs of snapshots with one name](bug-jobs-of-snapshot-object.md)
 - [A trailing `--json` printed no document after a bad value](bug-json-after-bad-value.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
 - [A node that knew a rebuild followed the leader of obsolete voters](bug-late-node-follows-obsolete-voters.md)
@@ -262,6 +271,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
 - [The first ids of a list were skipped as titles](bug-list-loses-first-ids.md)
 - [Lists ran from another column than their partition key, or were refused below any key](bug-list-partition-keys.md)
+- [A listed load had no snapshot id](bug-listed-load-lacks-id.md)
 - [An accepted load exhausted small heaps](bug-load-in-small-heaps.md)
 - [The loader guessed where a file had two readings](bug-loader-guesses.md)
 - [What the loader still guessed](bug-loader-remainders.md)
@@ -273,6 +283,8 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A valid LZ4 Parquet file loaded with wrong weights](bug-lz4-parquet.md)
 - [The metrics counted silent nodes as up](bug-metrics-miss-silent-nodes.md)
 - [A minority of the running machines could set the cluster time](bug-minority-sets-cluster-time.md)
+- [An outdated host name gave wrong distances, and kept healthy nodes down](bug-misdirected-connection.md)
+- [Two messages of a load were untrue](bug-misleading-load-messages.md)
 - [One missing locale garbled arguments](bug-missing-locale.md)
 - [A rolling restart from fe5e171 failed accepted loads](bug-mixed-releases.md)
 - [The command line printed JVM warnings for a compressed Parquet list](bug-native-access-warning.md)
@@ -294,6 +306,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [One job's exception stopped the scheduling of all](bug-one-job-stops-scheduler.md)
 - [A base whose reverse weights were all -1 forgot that it had them](bug-one-way-base-loses-reverse-role.md)
 - [A run that fitted the disks failed after a leader restart](bug-open-stage-counted-twice.md)
+- [Several moving votes gave one zone three of six](bug-order-of-several-vote-moves.md)
 - [Ordinary files were refused as ambiguous](bug-ordinary-files-refused.md)
 - [A `ParquetDataset` raised a raw `ValueError`](bug-parquet-reader-as-stream.md)
 - [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
@@ -348,6 +361,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The CSV of a stored result changed its bytes with the upgrade](bug-result-csv-bytes.md)
 - [Reverse costs were misread on an undirected base](bug-reverse-cost-undirected-base.md)
 - [The reverse of a weight was ignored under some names](bug-reverse-of-named-weight.md)
+- [An update of the reverse weight removed a self-loop](bug-reverse-update-drops-self-loop.md)
 - [An update removed an edge of a base with one weight per row](bug-reverse-weight-role-persists.md)
 - [A rebuild brought back revoked tokens, and a second one repeated job ids](bug-revoked-token-after-rebuild.md)
 - [The copies of a wave's rows exhausted the heap](bug-row-copies-exhaust-heap.md)
@@ -364,6 +378,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A voter acknowledged entries without its sync mark](bug-silent-sync-mark-failure.md)
 - [A submission whose body took over 60 s always expired](bug-slow-body-always-expires.md)
 - [Python downloaded pieces repeatedly on a slow link](bug-slow-link-duplicates-pieces.md)
+- [Polls that were a minute apart never saw an export's failure](bug-slow-poll-misses-export-failure.md)
 - [A damaged copy counted for hours](bug-slow-scrubber.md)
 - [A large upload over a slow link always failed](bug-slow-upload.md)
 - [A user's small jobs starved the same user's large job](bug-small-jobs-starve-large-job.md)
@@ -383,6 +398,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Stale voters formed a second cluster](bug-stale-voters.md)
 - [A voter with the longest log that could not connect blocked the recovery](bug-stalled-best-log.md)
 - [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
+- [The steps back to the retained logs were incomplete](bug-steps-back-to-retained-logs.md)
 - [`cluster stop` missed nodes with a long command line](bug-stop-misses-long-command-line.md)
 - [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
@@ -391,6 +407,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A moving vote gave one zone three of six](bug-three-votes-in-one-zone.md)
 - [The Java client kept the socket of a timed-out probe](bug-tls-probe-leaks-socket.md)
 - [An error about `client.json` printed the token](bug-token-in-config-error.md)
+- [`token create --output -` wrote a file named `-`](bug-token-output-dash.md)
 - [A job that could never fit had the exit code of a busy cluster](bug-too-large-exit-code.md)
 - [A power loss during a log write left the cluster without a leader](bug-torn-log-write.md)
 - [A total loaded if rows or parts followed it, and in lists](bug-total-before-other-rows.md)
@@ -406,7 +423,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Unfetched responses ended nodes](bug-unfetched-responses.md)
 - [No fixture pinned the formats after 68553c8](bug-unpinned-formats.md)
 - [A restarted node reported its own time as the leader's](bug-unprobed-node-clock.md)
-- [An unreadable upload was never reported as lost](bug-unreadable-upload.md)
+- [A process that its address did not reach stopped a healthy node for good](bug-unreachable-process-replaces-node.md)
+- [A node overwrote new credentials that it could not read](bug-unread-credentials-overwritten.md)
+- [An unreadable copy of an upload counted, and was never reported as lost](bug-unreadable-upload.md)
 - [Elections ignored the scaled timeouts](bug-unscaled-leader-timeouts.md)
 - [An unreadable mark of a running voter went unnoticed](bug-unscrubbed-marks.md)
 - [An unwritable voter with the longest log blocked the recovery](bug-unwritable-best-log.md)
