@@ -248,6 +248,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The fixes for hung disks added five threads to every node](bug-idle-threads.md)
 - [`--if-absent` ignored the kind of change](bug-if-absent-change-kind.md)
 - [`--if-absent` ignored a replaced base](bug-if-absent-replaced-base.md)
+- [`if_absent` refuses an equal table in other batches](bug-if-absent-table-batches.md)
 - [A pinned `snapshot_id` in the query was ignored](bug-ignored-query-parameter.md)
 - [An import's idempotency key ignored a changed file](bug-import-key-changed-file.md)
 - [An import's key returned its first job for changed files that a load would refuse](bug-import-key-unlistable-files.md)

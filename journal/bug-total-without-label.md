@@ -9,4 +9,4 @@
 - **Other rows.** The heaviest row of each chunk is checked too (`refusesATotalThatASortHasMoved`), at the cost of reading its weights once more. The parser looks for a label in the last six rows of each chunk,
   so in every row of a short table (`refusesTheLabelledTotalOfAShortTable`). With it, the ids and the weight of two rows suffice.
 - **Open.** Without a label, no fix is possible: `6,9,12` above `1,2,5`, `2,3,4` and `3,4,3` is both a total and an edge. Accepting the sums of two rows was tried, and refused regular graphs of 40 edges
-  (`loadsARegularGraphWithGrowingWeights`). A row of averages, or one that sums only some columns or rows, is a valid edge too. `refusesATotalThatIsNotTheLastRow` is expected to fail.
+  (`loadsARegularGraphWithGrowingWeights`). A row of averages, or one that sums only some columns or rows, is a valid edge too. `refusesATotalThatIsNotTheLastRow` and `refusesARowOfAverages` are expected to fail.

@@ -12,6 +12,8 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
 | [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
 | [A short table's total without a label that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
+| [A row of averages](bug-total-without-label.md) | `AmbiguousInputTest.refusesARowOfAverages` |
+| [`if_absent` and an equal table in other batches](bug-if-absent-table-batches.md) | `test_accepts_an_equal_table_in_other_batches` |
 | [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
 | [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |

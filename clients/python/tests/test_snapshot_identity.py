@@ -3,6 +3,7 @@
 import io
 from datetime import UTC, datetime, timedelta
 
+import pyarrow as pa
 import pytest
 
 import deltaspan
@@ -112,3 +113,15 @@ def test_prune_ignores_clock_of_client(client, snapshot_name, monkeypatch):
     monkeypatch.setattr(deltaspan.client, "datetime", FutureDatetime, raising=False)
     plan = client.prune("30d", prefix=snapshot_name, snapshots=True)
     assert plan == deltaspan.PrunePlan(jobs=[], snapshots=[])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=deltaspan.ConflictError, reason="the digest depends on the record batches"
+)
+def test_accepts_an_equal_table_in_other_batches(client, snapshot_name):
+    ids = pa.array(range(300_000))
+    table = pa.table({"source": ids, "target": ids[::-1], "weight": ids})
+    loaded = client.load_snapshot(snapshot_name, table, directed=True, if_absent=True)
+    batches = pa.Table.from_batches(table.to_batches(65_537))
+    repeated = client.load_snapshot(snapshot_name, batches, directed=True, if_absent=True)
+    assert repeated.snapshot_id == loaded.snapshot_id

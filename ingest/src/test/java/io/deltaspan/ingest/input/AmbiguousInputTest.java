@@ -508,6 +508,15 @@ class AmbiguousInputTest extends LoadFixture {
         .contains("the row is a total");
   }
 
+  /** The bytes are also those of six edges. */
+  @Test
+  @ExpectedFailure("error of the load")
+  void refusesARowOfAverages() {
+    assertThat(loadText("u,v,km/1,2,2.5/2,3,2/3,4,2/4,5,2/5,6,2/3,4,2.1", null).error())
+        .as("error of the load")
+        .contains("line 7");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '!',
