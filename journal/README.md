@@ -219,6 +219,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A healthy `verify` of a large tree was restarted as stalled](bug-false-stall.md)
 - [fastparquet's boolean columns were refused as damaged](bug-fastparquet-boolean.md)
 - [The fault harness sent too few kinds of request](bug-fault-harness-gaps.md)
+- [A joining node could set the cluster's fault tolerance](bug-fault-tolerance-of-first-registration.md)
 - [The first command after an installation hung on an overloaded machine](bug-first-command-hangs.md)
 - [A float32 column of edge ids removed another edge](bug-float32-removals.md)
 - [A follower with a wrong clock deleted running exports](bug-follower-clock-expires-exports-and-tokens.md)

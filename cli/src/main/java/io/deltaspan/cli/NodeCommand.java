@@ -99,7 +99,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
       names = "--fault-tolerance",
       paramLabel = "F",
       description =
-          "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster first forms.")
+          "Machines that may be lost, 0 to 2 (default: 2). Fixed when the cluster forms, by the option of its first node.")
   int faultTolerance = ClusterBootstrap.MAX_FAULT_TOLERANCE;
 
   /**

@@ -128,7 +128,12 @@ public final class ControlNode implements AutoCloseable {
             timings,
             assignments,
             new LeaderService.NodeServices(
-                controlPlane, blobClient, health, driver, settings.machine()));
+                controlPlane,
+                blobClient,
+                health,
+                driver,
+                settings.machine(),
+                settings.faultTolerance()));
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),

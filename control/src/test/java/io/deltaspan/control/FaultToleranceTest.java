@@ -18,6 +18,7 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.transport.PeerUnreachableException;
@@ -46,6 +47,31 @@ class FaultToleranceTest {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void takesTheFaultToleranceOfTheFirstNodeWhicheverRegistersFirst() {
+    cluster = new TestCluster(directory, 0, TIMINGS);
+    CompletableFuture<Boolean> firstRequest = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    cluster.network.setSendHook(
+        (_, methodName) -> {
+          if (methodName.equals(LeaderProtocol.REGISTER_NODE.name())
+              && firstRequest.complete(true)) {
+            release.join();
+          }
+        });
+    try {
+      cluster.startNode(0);
+      waitUntil("node 0 registers", firstRequest::isDone);
+      cluster.startNode(1, 2);
+      waitUntil(
+          "node 1 is registered",
+          () -> !cluster.getControlPlane().getClusterView().nodes().isEmpty());
+      assertThat(cluster.getControlPlane().getClusterView().replicaCount()).isEqualTo(1);
+    } finally {
+      release.complete(true);
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.StepDriver;
 import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -34,7 +35,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       BlobClient blobs,
       HealthAgent health,
       StepDriver driver,
-      String machine) {}
+      String machine,
+      int faultToleranceOption) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
 
@@ -68,7 +70,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
   public synchronized void start(ReplicatedLog startedLog) {
     log = startedLog;
     endpoint.register(
-        LeaderProtocol.REGISTER_NODE, command -> getLeader().registerNode(command, false));
+        LeaderProtocol.REGISTER_NODE,
+        command -> getLeader().registerNode(withOwnFaultTolerance(command), false));
     endpoint.register(
         LeaderProtocol.REPEAT_REGISTRATION, command -> getLeader().registerNode(command, true));
     endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
@@ -124,6 +127,12 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                             ? new long[0][]
                             : catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
     updateLeader();
+  }
+
+  /** The node that forms a cluster decides its fault tolerance, whichever node registers first. */
+  private Command.RegisterNode withOwnFaultTolerance(Command.RegisterNode command) {
+    return new Command.RegisterNode(
+        command.registration(), command.clusterId(), node.faultToleranceOption());
   }
 
   @Override
