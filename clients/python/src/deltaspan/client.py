@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import tempfile
+import time
 import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
@@ -463,6 +464,7 @@ class Client(ExportMethods, TokenMethods):
         age = parse_duration("older_than", older_than)
         body = {
             "older_than_millis": age // timedelta(milliseconds=1),
+            "client_time_millis": time.time_ns() // 1_000_000,
             "prefix": prefix,
             "snapshots": snapshots,
             "user": user,

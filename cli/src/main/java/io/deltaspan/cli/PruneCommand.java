@@ -54,7 +54,13 @@ final class PruneCommand extends BaseCommand implements Runnable {
     DeltaspanClient client = createClient();
     PrunePlan plan =
         client.planPrune(
-            new PruneRequest(null, minAge.toMillis(), prefix, includesSnapshots, user));
+            new PruneRequest(
+                null,
+                minAge.toMillis(),
+                prefix,
+                includesSnapshots,
+                user,
+                System.currentTimeMillis()));
     List<String> jobs =
         plan.jobs().stream().filter(id -> deleteUnlessPinned(() -> client.deleteJob(id))).toList();
     List<String> snapshots = new ArrayList<>();

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -157,6 +158,18 @@ public final class RatisLog implements ReplicatedLog {
           endpoint.call(
               address, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
     }
+  }
+
+  @Override
+  public List<String> listPeerAddresses() {
+    List<String> contacts =
+        loadedHost.state() == Future.State.SUCCESS
+            ? loadedHost.resultNow().listContactAddresses()
+            : List.of();
+    return Stream.concat(
+            seeds.addresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT), contacts.stream())
+        .distinct()
+        .toList();
   }
 
   @Override

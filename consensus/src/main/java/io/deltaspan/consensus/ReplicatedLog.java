@@ -59,6 +59,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Makes a few seeds include this node in their surveys. Does not block. */
   void contactSeeds();
 
+  /** Returns this node's seeds, which can be aliases, and the nodes that recently contacted it. */
+  List<String> listPeerAddresses();
+
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();
 

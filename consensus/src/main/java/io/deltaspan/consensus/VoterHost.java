@@ -487,6 +487,12 @@ final class VoterHost {
     }
   }
 
+  List<String> listContactAddresses() {
+    synchronized (contactAddresses) {
+      return List.copyOf(contactAddresses);
+    }
+  }
+
   private void recordContact(String address) {
     synchronized (contactAddresses) {
       contactAddresses.addLast(address);

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.control.model.AgeBounds;
+import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +80,81 @@ class LeaderTimeTest {
       AgeBounds bounds = cluster.getControlPlane().fetchAgeBounds();
       assertNew(bounds, earlierMillis, laterMillis);
       assertThat(bounds.earliestNowMillis()).isCloseTo(System.currentTimeMillis(), within(60_000L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-400, 400})
+  void ignoresTheWrongClockOfARebuildsSource(int errorDays, @TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {
+      cluster.loadSnapshot("roads");
+      IntStream.range(0, 3).forEach(cluster::killNode);
+      cluster.setPort(2);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+      int sourceIndex = TestCluster.getIndex(awaitRebuildSource(cluster).replace(":2", ""));
+      cluster.killNode(sourceIndex);
+      cluster.setClockError(sourceIndex, Duration.ofDays(errorDays));
+      cluster.startNode(sourceIndex);
+      awaitRebuildSource(cluster);
+      ControlNode source = cluster.getNode(sourceIndex).control();
+      CompletableFuture<?> rebuild = CompletableFuture.runAsync(() -> source.rebuildCatalog(false));
+      // The first reading of the term precedes the registration of the other nodes.
+      NodeProtocol.LeaderTimes[] times = {null};
+      RpcEndpoint endpoint = cluster.getNode(sourceIndex).endpoint();
+      TestCluster.waitUntil(
+          "the source leads",
+          () -> {
+            times[0] =
+                endpoint
+                    .call(
+                        endpoint.getAddress(),
+                        LeaderProtocol.GET_TIME,
+                        true,
+                        Duration.ofSeconds(10))
+                    .exceptionally(_ -> null)
+                    .join();
+            return times[0] != null;
+          });
+      rebuild.join();
+      // The deadline time never decreases, so it also shows an earlier reading that was ahead.
+      for (long millis : new long[] {times[0].clusterMillis(), times[0].deadlineClockMillis()}) {
+        assertThat(millis).isCloseTo(System.currentTimeMillis(), within(3_600_000L));
+      }
+    }
+  }
+
+  private static String awaitRebuildSource(TestCluster cluster) {
+    ControlNode node = cluster.getNode(0).control();
+    TestCluster.waitUntil("all logs are found", () -> VoterLossTest.countLogs(node) == 3);
+    return node.rebuildCatalog(true).sourceAddress();
+  }
+
+  /** Two voters with wrong clocks restart while the three other machines are unreachable. */
+  @Test
+  void boundsAgesUnderALeaderThatReachesOnlyWrongClocks(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {
+      IntStream.range(3, 5).forEach(cluster::startNode);
+      cluster.waitUntilHealthy();
+      cluster.loadSnapshot("earlier");
+      IntStream.range(0, 5).forEach(cluster::killNode);
+      for (int index = 0; index < 2; index++) {
+        cluster.setClockError(index, Duration.ofDays(-400));
+        cluster.startNode(index);
+      }
+      TestCluster.waitUntil("a commit has an uncertain date", () -> hasOpenPeriod(cluster));
+      AgeBounds bounds = cluster.getControlPlane().fetchAgeBounds();
+      assertThat(bounds.isConfirmed()).isFalse();
+      assertThat(bounds.computeLatestMillis(bounds.periods().getLast().lastMillis()))
+          .isCloseTo(System.currentTimeMillis(), within(3_600_000L));
+    }
+  }
+
+  private static boolean hasOpenPeriod(TestCluster cluster) {
+    try {
+      return cluster.getControlPlane().fetchAgeBounds().periods().stream()
+          .anyMatch(period -> period.endedAtMillis() == null);
+    } catch (DeltaspanException _) {
+      return false;
     }
   }
 

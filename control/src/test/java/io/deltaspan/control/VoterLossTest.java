@@ -427,7 +427,7 @@ class VoterLossTest {
     }
   }
 
-  private static int countLogs(ControlNode node) {
+  static int countLogs(ControlNode node) {
     try {
       return node.rebuildCatalog(true).logAddresses().size();
     } catch (DeltaspanException _) {

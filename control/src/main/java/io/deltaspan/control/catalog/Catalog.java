@@ -226,6 +226,17 @@ public final class Catalog implements ReplicatedState {
     return latestTime;
   }
 
+  /**
+   * Returns the latest true time at which the last entry can have been written. An image lacks that
+   * entry's time, so the newest job's date replaces it.
+   */
+  public synchronized OptionalLong findLatestPossibleTime() {
+    OptionalLong date = latestTime.isPresent() ? latestTime : jobIndex.findNewestDate();
+    return date.stream()
+        .map(millis -> UncertainPeriod.computeLatestMillis(listUncertainPeriods(), millis))
+        .findAny();
+  }
+
   public synchronized List<UncertainPeriod> listUncertainPeriods() {
     return uncertainPeriods.listPeriods();
   }

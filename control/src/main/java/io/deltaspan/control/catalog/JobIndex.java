@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -49,6 +50,12 @@ final class JobIndex {
 
   boolean isUnmoved(String jobId) {
     return unmovedJobs.containsKey(JobStatus.parseId(jobId));
+  }
+
+  OptionalLong findNewestDate() {
+    return jobs.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(jobs.lastEntry().getValue().status().submittedAtMillis());
   }
 
   Stream<JobEntry> streamJobs() {

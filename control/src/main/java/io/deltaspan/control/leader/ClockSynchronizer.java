@@ -8,6 +8,7 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.ClockReading;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +47,7 @@ final class ClockSynchronizer {
   /** Does not block. */
   void start(LeaderContext context) {
     context.catalog().findLatestTime().ifPresent(clock::setPreviousTime);
+    context.catalog().findLatestPossibleTime().ifPresent(clock::setLoggedTime);
     updateMachines(context);
     context
         .tasks()
@@ -111,7 +113,8 @@ final class ClockSynchronizer {
   /**
    * Ends when half of the voters have answered, and either most machines agree with the leader or
    * no call is pending. It also ends after the probe timeout, because a quorum may be less than
-   * half of the listed voters while they change.
+   * half of the listed voters while they change. Without such a majority it also calls the log's
+   * peers, because the catalog has only the old addresses after a rebuild at new ones.
    */
   private void surveyClocks(LeaderContext context) {
     List<String> voterAddresses = context.log().getVoterAddresses();
@@ -121,21 +124,37 @@ final class ClockSynchronizer {
         () ->
             2 * voterAddresses.stream().filter(answeredAddresses::contains).count()
                 >= voterAddresses.size();
+    BooleanSupplier hasMajority = () -> 2 * clock.countAgreeingMachines() > machineCount;
     long deadlineNanos = System.nanoTime() + context.timings().probeTimeout().toNanos();
     while (!context.tasks().isClosed() && System.nanoTime() - deadlineNanos < 0) {
-      Duration timeout = ROUND_TIMEOUT.multipliedBy(context.endpoint().getTimeoutScale());
-      List<CompletableFuture<Void>> calls =
-          machinesByAddress.keySet().stream().map(address -> readClock(context, address)).toList();
-      changes.waitUntil(
-          () ->
-              calls.stream().allMatch(CompletableFuture::isDone)
-                  || (hasVoters.getAsBoolean() && 2 * clock.countAgreeingMachines() > machineCount),
-          timeout);
+      readClocks(
+          context,
+          NodeProtocol.READ_CLOCK,
+          machinesByAddress.keySet(),
+          () -> hasVoters.getAsBoolean() && hasMajority.getAsBoolean());
       if (hasVoters.getAsBoolean()) {
-        return;
+        break;
       }
       changes.awaitChange(changes.getVersion(), RETRY_DELAY);
     }
+    if (!context.tasks().isClosed() && !hasMajority.getAsBoolean()) {
+      Set<String> peerAddresses = new HashSet<>(context.log().listPeerAddresses());
+      peerAddresses.removeAll(machinesByAddress.keySet());
+      readClocks(context, NodeProtocol.READ_CLOCK.allowAliases(), peerAddresses, hasMajority);
+    }
+  }
+
+  /** Waits until all calls have ended, {@code isSufficient} holds or the round times out. */
+  private void readClocks(
+      LeaderContext context,
+      RpcMethod<Boolean, ClockReading> method,
+      Set<String> addresses,
+      BooleanSupplier isSufficient) {
+    List<CompletableFuture<Void>> calls =
+        addresses.stream().map(address -> readClock(context, method, address)).toList();
+    changes.waitUntil(
+        () -> calls.stream().allMatch(CompletableFuture::isDone) || isSufficient.getAsBoolean(),
+        ROUND_TIMEOUT.multipliedBy(context.endpoint().getTimeoutScale()));
   }
 
   /** Returns the machines, by address, of the voters and of one node each of further machines. */
@@ -155,12 +174,13 @@ final class ClockSynchronizer {
     return machinesByAddress;
   }
 
-  private CompletableFuture<Void> readClock(LeaderContext context, String address) {
+  private CompletableFuture<Void> readClock(
+      LeaderContext context, RpcMethod<Boolean, ClockReading> method, String address) {
     long sentAtMillis = getMonotonicMillis();
     CompletableFuture<Void> call =
         context
             .endpoint()
-            .call(address, NodeProtocol.READ_CLOCK, true, context.timings().probeTimeout())
+            .call(address, method, true, context.timings().probeTimeout())
             .thenAccept(reading -> recordReading(address, reading, sentAtMillis));
     var _ = call.whenComplete((_, _) -> changes.notifyChange());
     return call;

@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ClusterClock {
-  /** The cluster time, and the range of the true time if most running machines have it. */
-  record TimeBounds(long earliestMillis, long clusterMillis, long latestMillis) {
+  /**
+   * The cluster time, and the range of the true time if most running machines have it.
+   *
+   * @param isConfirmed false if so few machines answer that all of their clocks can be wrong
+   */
+  record TimeBounds(
+      long earliestMillis, long clusterMillis, long latestMillis, boolean isConfirmed) {
     /** Returns by how much the cluster time may be too early, or null if it is certain. */
     @Nullable Long findErrorMillis() {
       return latestMillis > clusterMillis ? latestMillis - clusterMillis : null;
@@ -75,7 +80,11 @@ final class ClusterClock {
   /** The last bounds of the true offset that enough machines confirmed, or the inherited offset. */
   private long[] confirmedOffsets = {};
 
+  /** The offset of {@link #setLoggedTime}, until enough machines have confirmed a time. */
+  private long loggedOffsetMillis = Long.MIN_VALUE;
+
   private LongSummaryStatistics possibleOffsets = new LongSummaryStatistics();
+  private boolean isConfirmed;
 
   /** Both clocks return milliseconds. */
   ClusterClock(LongSupplier wallClock, LongSupplier monotonicClock) {
@@ -111,7 +120,7 @@ final class ClusterClock {
     machineCount = count;
   }
 
-  /** Sets the age beyond which a sample no longer confirms the time. */
+  /** Sets the age beyond which a sample no longer confirms the time or supports a jump. */
   synchronized void setSilenceTimeout(long timeoutMillis) {
     silenceTimeoutMillis = timeoutMillis;
   }
@@ -119,6 +128,11 @@ final class ClusterClock {
   /** Makes an even number of clocks yield the median that is closer to {@code timeMillis}. */
   synchronized void setPreviousTime(long timeMillis) {
     previousOffsetMillis = timeMillis - getMonotonicMillis();
+  }
+
+  /** Sets a time that may have passed already according to the log, whatever the clocks show. */
+  synchronized void setLoggedTime(long timeMillis) {
+    loggedOffsetMillis = timeMillis - getMonotonicMillis();
   }
 
   /** Continues from a node's estimate of an earlier leader's clocks. */
@@ -158,11 +172,12 @@ final class ClusterClock {
   synchronized TimeBounds readBounds() {
     long clusterMillis = readTimes().clusterMillis();
     long minOffsetMillis = possibleOffsets.getMin();
-    long maxOffsetMillis = possibleOffsets.getMax();
+    long maxOffsetMillis = Math.max(possibleOffsets.getMax(), loggedOffsetMillis);
     return new TimeBounds(
         clusterMillis - ignoreJitter(previousOffsetMillis - minOffsetMillis),
         clusterMillis,
-        clusterMillis + ignoreJitter(maxOffsetMillis - previousOffsetMillis));
+        clusterMillis + ignoreJitter(maxOffsetMillis - previousOffsetMillis),
+        isConfirmed);
   }
 
   private static long ignoreJitter(long errorMillis) {
@@ -183,15 +198,15 @@ final class ClusterClock {
         streamOffsets(
                 ownOffsetMillis,
                 previousOffsetMillis,
-                sample ->
-                    sample.sentAtMillis() > changedAtMillis
-                        && nowMillis - sample.receivedAtMillis() <= silenceTimeoutMillis)
+                sample -> sample.sentAtMillis() > changedAtMillis && !isSilent(sample, nowMillis))
             .sorted()
             .toArray();
     int maxWrongCount = (Math.max(machineCount, samplesByMachine.size() + 1) - 1) / 2;
     int minCorrectCount = offsets.length - maxWrongCount;
     LongStream unconfirmedOffsets = LongStream.empty();
-    if (minCorrectCount > 0) {
+    isConfirmed = minCorrectCount > 0;
+    if (isConfirmed) {
+      loggedOffsetMillis = Long.MIN_VALUE;
       confirmedOffsets = new long[] {offsets[minCorrectCount - 1], offsets[maxWrongCount]};
     } else {
       unconfirmedOffsets = streamOffsets(ownOffsetMillis, previousOffsetMillis, _ -> true);
@@ -210,7 +225,8 @@ final class ClusterClock {
           computeMedian(
               ownOffsetMillis,
               sample ->
-                  jumpDetectedAtMillis - sample.receivedAtMillis() <= MAX_SUPPORTING_AGE_MILLIS
+                  (jumpDetectedAtMillis - sample.receivedAtMillis() <= MAX_SUPPORTING_AGE_MILLIS
+                          && !isSilent(sample, nowMillis))
                       || !isJump(sample.clampOffset(previousOffsetMillis)));
       if (!isJump(medianMillis)) {
         return medianMillis;
@@ -218,6 +234,10 @@ final class ClusterClock {
     }
     jumpDetectedAtMillis = Long.MAX_VALUE;
     return medianMillis;
+  }
+
+  private boolean isSilent(Sample sample, long nowMillis) {
+    return nowMillis - sample.receivedAtMillis() > silenceTimeoutMillis;
   }
 
   private boolean isJump(long offsetMillis) {

@@ -57,7 +57,8 @@ record LeaderContext(
   }
 
   AgeBounds readAgeBounds() {
-    return new AgeBounds(readTimeBounds().earliestMillis(), catalog.listUncertainPeriods());
+    ClusterClock.TimeBounds time = readTimeBounds();
+    return new AgeBounds(time.earliestMillis(), time.isConfirmed(), catalog.listUncertainPeriods());
   }
 
   private ClusterClock.TimeBounds readTimeBounds() {

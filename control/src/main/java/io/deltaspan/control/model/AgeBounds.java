@@ -7,15 +7,20 @@ import java.util.List;
  * that of a minority of wrong clocks.
  *
  * @param earliestNowMillis the earliest possible true time
+ * @param isConfirmed false if so few machines answer that all of their clocks can be wrong
  */
-public record AgeBounds(long earliestNowMillis, List<UncertainPeriod> periods) {
+public record AgeBounds(
+    long earliestNowMillis, boolean isConfirmed, List<UncertainPeriod> periods) {
+  /** Returns these bounds with the client's clock as a possible time, unless they are confirmed. */
+  public AgeBounds includeClientTime(long clientMillis) {
+    return isConfirmed
+        ? this
+        : new AgeBounds(Math.min(Math.max(0, clientMillis), earliestNowMillis), false, periods);
+  }
+
   /** Returns the latest true time at which an object with {@code dateMillis} was created. */
   public long computeLatestMillis(long dateMillis) {
-    long latestMillis = dateMillis;
-    for (UncertainPeriod period : periods) {
-      latestMillis = Math.max(latestMillis, period.computeLatestMillis(dateMillis));
-    }
-    return latestMillis;
+    return UncertainPeriod.computeLatestMillis(periods, dateMillis);
   }
 
   /** Returns the age that an object with {@code dateMillis} certainly has. */

@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record UncertainPeriod(
     long firstMillis, long lastMillis, long errorMillis, @Nullable Long endedAtMillis) {
+  /** Returns the latest true time at which {@code dateMillis} was assigned. */
+  public static long computeLatestMillis(List<UncertainPeriod> periods, long dateMillis) {
+    long latestMillis = dateMillis;
+    for (UncertainPeriod period : periods) {
+      latestMillis = Math.max(latestMillis, period.computeLatestMillis(dateMillis));
+    }
+    return latestMillis;
+  }
+
   /** Returns the latest time at which this period can have assigned {@code dateMillis}. */
-  long computeLatestMillis(long dateMillis) {
+  private long computeLatestMillis(long dateMillis) {
     if (dateMillis < firstMillis || dateMillis > lastMillis) {
       return Long.MIN_VALUE;
     }

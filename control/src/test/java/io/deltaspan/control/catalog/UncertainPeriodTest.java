@@ -51,6 +51,15 @@ class UncertainPeriodTest {
     }
   }
 
+  @Test
+  void addsTheErrorToTheTimeOfTheLastEntry() {
+    assertThat(catalog.findLatestPossibleTime()).isEmpty();
+    applyEntry(600, 400L);
+    assertThat(catalog.findLatestPossibleTime()).hasValue(1000 * DAY_MILLIS);
+    applyEntry(700, null);
+    assertThat(catalog.findLatestPossibleTime()).hasValue(700 * DAY_MILLIS);
+  }
+
   private void applyEntry(long day, @Nullable Long errorDays) {
     Long errorMillis = errorDays == null ? null : errorDays * DAY_MILLIS;
     catalog.applyCommand(
@@ -58,7 +67,7 @@ class UncertainPeriodTest {
   }
 
   private long computeAgeDays(long day, long currentDay) {
-    return new AgeBounds(currentDay * DAY_MILLIS, catalog.listUncertainPeriods())
+    return new AgeBounds(currentDay * DAY_MILLIS, true, catalog.listUncertainPeriods())
             .computeMinAgeMillis(day * DAY_MILLIS)
         / DAY_MILLIS;
   }

@@ -99,6 +99,33 @@ class ClusterClockTest {
         .isCloseTo(getTrueMillis() + DAY_MILLIS, within(ClusterClock.TOLERANCE_MILLIS));
   }
 
+  /** At most two of seven running machines have a wrong clock. */
+  @Test
+  void ignoresMachinesThatHaveStoppedSinceARefusedJump() {
+    clock.setSilenceTimeout(4000);
+    for (int pair = 0; pair < 8; pair++) {
+      monotonicMillis += 5000;
+      recordRound(0, "a", "b", "c", "d");
+      recordRound(-400 * DAY_MILLIS, "first" + pair, "second" + pair);
+      assertCorrectTime();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("cluster time after a wrong majority")
+  void correctsTheTimeOnceAWrongMajorityHasStopped() {
+    clock.setSilenceTimeout(4000);
+    recordRound(-DAY_MILLIS, "a", "b", "c");
+    recordRound(0, "d");
+    clock.readTimes();
+    monotonicMillis += 30_000;
+    recordRound(-DAY_MILLIS, "c");
+    recordRound(0, "d");
+    assertThat(clock.readTimes().clusterMillis())
+        .as("cluster time after a wrong majority")
+        .isCloseTo(getTrueMillis(), within(ClusterClock.TOLERANCE_MILLIS));
+  }
+
   @Test
   @ExpectedFailure("cluster time after the stops")
   void ignoresTheWrongClocksOfMachinesThatHaveJustStopped() {
@@ -177,9 +204,26 @@ class ClusterClockTest {
   }
 
   @Test
-  @ExpectedFailure("latest possible time")
-  void boundsTheTrueTimeIfNoReachedMachineHasKnownIt() {
+  void boundsTheTrueTimeByTheLogUntilAMajorityConfirmsAnother() {
     clock.setMachineCount(5);
+    clock.setLoggedTime(getTrueMillis());
+    ownErrorMillis = -DAY_MILLIS;
+    for (int round = 0; round < 3; round++) {
+      recordRound(-DAY_MILLIS, "a");
+      assertBounds(-DAY_MILLIS);
+      assertThat(clock.readBounds().isConfirmed()).isFalse();
+    }
+    recordRound(-DAY_MILLIS, "a", "b");
+    recordRound(-DAY_MILLIS, "a", "b");
+    assertThat(clock.readBounds().isConfirmed()).isTrue();
+    assertThat(clock.readBounds().findErrorMillis()).isNull();
+  }
+
+  @Test
+  @ExpectedFailure("latest possible time")
+  void boundsTheTrueTimeIfNoReachedMachineHasKnownItSinceTheLastCommit() {
+    clock.setMachineCount(5);
+    clock.setLoggedTime(getTrueMillis() - 2 * DAY_MILLIS);
     ownErrorMillis = -DAY_MILLIS;
     recordRound(-DAY_MILLIS, "a");
     assertThat(clock.readBounds().latestMillis())
@@ -203,6 +247,7 @@ class ClusterClockTest {
   @ValueSource(ints = {2, 3, 5, 400})
   void hasExactBoundsIfTheReachedClocksAgree(int machineCount) {
     clock.setMachineCount(machineCount);
+    clock.setLoggedTime(getTrueMillis() - 40 * DAY_MILLIS);
     assertBounds(0);
     for (int round = 0; round < 3; round++) {
       recordRound(1500, "a");

@@ -62,7 +62,11 @@ public record PrunePlanner(String owner, String prefix) {
                         false))
             .toList();
     // The bounds cover only the objects that exist when they are read.
-    AgeBounds bounds = control.fetchAgeBounds();
+    AgeBounds bounds =
+        control
+            .fetchAgeBounds()
+            .includeClientTime(
+                Objects.requireNonNullElse(request.clientTimeMillis(), Long.MAX_VALUE));
     List<String> jobIds = new ArrayList<>();
     for (Candidate job : jobs) {
       if (isOld.test(bounds, job.dateMillis())) {
