@@ -35,7 +35,7 @@ A first version without the probe timeout still lost a snapshot on real processe
 **Cost.** Entries and the catalog's snapshot have an optional field, which is written only while clocks disagree and which earlier releases refuse. With two of five machines down and one clock behind, `prune` goes by that clock.
 An object that is created while a clock is ahead and the time is unconfirmed, as just after an election, ages from the next certain commit.
 
-**Open** (`boundsTheTrueTimeIfNoReachedMachineHasKnownIt`). A leader that reaches only wrong clocks, and inherits no correct time, has the readings of a healthy cluster that has lost most of its machines over time. Refusing to prune there would stop that cluster.
+A leader that reaches only wrong clocks has [its own entry](bug-leader-reaches-only-wrong-clocks.md).
 
 ## The time
 

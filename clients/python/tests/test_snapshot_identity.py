@@ -1,6 +1,7 @@
 """Objects and calls stay on one snapshot, even if another one takes its name."""
 
 import io
+import time
 from datetime import UTC, datetime, timedelta
 
 import pyarrow as pa
@@ -101,6 +102,19 @@ def test_prune_keeps_snapshot_that_took_planned_name(client, snapshot_name, monk
     monkeypatch.setattr(client, "delete_job", lambda _: replace_snapshot(client, snapshot_name, 9))
     assert client.prune("0s", prefix=snapshot_name, snapshots=True).snapshots == []
     assert client.select_edges(snapshot_name).to_arrow()["weight"].to_pylist() == [9]
+
+
+def test_prune_sends_clock_of_client(client, snapshot_name, monkeypatch):
+    bodies = []
+    create_post = deltaspan.client.create_post
+
+    def record_post(path, body):
+        bodies.append(body)
+        return create_post(path, body)
+
+    monkeypatch.setattr(deltaspan.client, "create_post", record_post)
+    client.prune("30d", prefix=snapshot_name, dry_run=True)
+    assert bodies[0]["client_time_millis"] == pytest.approx(time.time() * 1000, abs=600_000)
 
 
 def test_prune_ignores_clock_of_client(client, snapshot_name, monkeypatch):
