@@ -14,6 +14,8 @@
 **Tests.** `LeaderTimeTest.boundsAgesUnderALeaderThatReachesOnlyWrongClocks`, `ClusterClockTest.boundsTheTrueTimeByTheLogUntilAMajorityConfirmsAnother`,
 `PrunePlannerTest.requiresTheAgeByTheClientsClockOnlyWhileTheTimeIsUnconfirmed`, `test_prune_sends_clock_of_client`.
 
+On five processes with fault tolerance 1, `prune --older-than 30d` selected new snapshots in both directions before the fix, and none after it. Old snapshots still went, also with three machines dead and undrained.
+
 **Cost.** `PruneRequest` has an optional field. With most machines down and undrained, a client's clock that is behind, or a last entry that was dated ahead, delays pruning by its error until they are drained or back.
 
 **Open** (`boundsTheTrueTimeIfNoReachedMachineHasKnownItSinceTheLastCommit`). Nothing measures the time between the last commit and the restart, so an age can still be too high by that much.
