@@ -15,6 +15,10 @@
 **Fixed: a cut before the last column.** A row may omit ignored columns at its end, so `2,3,4`, cut from `2,3,45,road`, loaded. A last row that lacks both its newline and a column that
 the 100 rows before it fill is refused (`TruncatedInputTest.refusesFileThatIsCutBeforeItsLastColumn`; `loadsCompleteFilesWithoutAFinalNewline` has the files that resemble it).
 The cost is that such a row, if typed by hand, needs a newline or `--allow-missing-newline`. A cut in the first 100 rows of a file or of a chunk is not seen.
+The independent tester of the input found that an empty last column hid the cut. Now any missing column counts (`refusesFileThatIsCutBeforeAFilledColumnAndAnEmptyOne`).
+
+**Open: a cut before a sparse column,** found by the same tester. Counting the fields of the 100 rows instead of their values was tried. It finds the cut, but refuses a spreadsheet's export
+with a sparse column, or with trailing separators, to which `2,3,4` was appended by hand. That file has the same bytes, so the rule was dropped. `refusesFileThatIsCutBeforeASparseColumn` is expected to fail.
 
 **No fix is possible for a cut inside the last field.** `1,2,3\n2,3,45\n`, cut after 11 bytes, is the complete file `1,2,3\n2,3,4`, as an editor or `"\n".join(rows)` writes it. Two rules
 were tried on every cut of the last field in 2,000 rows of each of four real networks, and on the complete rows:

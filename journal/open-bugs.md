@@ -10,6 +10,8 @@ In most of these, an ordinary file has the same form as the misread one.
 | Bug | Test |
 |---|---|
 | [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
+| [A file that is cut before a sparse column](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutBeforeASparseColumn` |
+| [Links to two dates](bug-partition-keys-behind-links.md) | `test_refuses_links_to_two_dates` |
 | [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
 | [A short table's total without a label that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
 | [A row of averages](bug-total-without-label.md) | `AmbiguousInputTest.refusesARowOfAverages` |

@@ -286,6 +286,13 @@ def test_refuses_removals_that_float32_has_rounded(client, snapshot_name, create
     assert read_column(client, derived, "weight") == [3, 4]
 
 
+def test_removes_ids_of_a_type_that_numpy_lacks(client, snapshot_name):
+    base = client.load_snapshot(snapshot_name, create_frame([7, 3, 4]), directed=True)
+    ids = pl.Series([1], dtype=pl.Int128)
+    derived = client.derive_snapshot(base, snapshot_name + "-derived", remove_edges=ids)
+    assert read_column(client, derived, "weight") == [7, 4]
+
+
 @pytest.mark.parametrize("create_column", [pd.Series, pd.Index])
 def test_refuses_removals_under_the_name_of_an_ignored_key(client, snapshot_name, create_column):
     frame = create_frame([7, 3, 4]).assign(osmid=[1, 2, 3])

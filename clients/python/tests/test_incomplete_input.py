@@ -120,6 +120,48 @@ def test_checks_partition_keys_behind_a_link(
     assert "partition key 'oneway'" in str(outcome) if is_refused else outcome == 1
 
 
+@pytest.fixture
+def load_links(load_paths, cluster, snapshot_name):
+    """Creates links and ``files``, and loads ``names`` or else the links."""
+
+    def load(targets_by_link, files, names=None):
+        directory = cluster.import_directory / snapshot_name
+        for link, target in targets_by_link.items():
+            (directory / link).parent.mkdir(parents=True, exist_ok=True)
+            (directory / link).symlink_to(directory / target)
+        return load_paths(files, names or list(targets_by_link))
+
+    return load
+
+
+@pytest.mark.parametrize(("key", "is_refused"), [("oneway=no", True), ("env=prod", False)])
+def test_checks_the_partition_key_of_a_linked_file(load_links, key, is_refused):
+    outcome = load_links({"current.csv": f"{key}/a"}, [f"{key}/a"])
+    assert "partition key 'oneway'" in str(outcome) if is_refused else outcome == 1
+
+
+def test_checks_the_partition_key_between_two_links(load_links):
+    links = {"current": "oneway=no", "oneway=no/a": "env=prod/tier=hot/a"}
+    assert "key 'oneway'" in str(load_links(links, ["env=prod/tier=hot/a"], ["current"]))
+
+
+def test_checks_the_names_of_links_to_partitions(load_links):
+    links = {"yes": "env=prod/x", "no": "env=prod/y"}
+    assert "directories [no, yes]" in str(load_links(links, ["env=prod/x/a", "env=prod/y/a"]))
+
+
+def test_joins_links_to_the_latest_date_of_each_region(load_links):
+    links = {"eu": "t/eu/dt=1", "us": "t/us/dt=2"}
+    assert load_links(links, ["t/eu/dt=1/a", "t/us/dt=2/a"]) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Dates are compared in the paths as given"
+)
+def test_refuses_links_to_two_dates(load_links):
+    assert "dt=*" in str(load_links({"previous": "t/dt=1", "latest": "t/dt=2"}, DAYS))
+
+
 def test_command_line_checks_the_key_of_the_working_directory(cluster, snapshot_name, tmp_path):
     directory = tmp_path / "oneway=no"
     directory.mkdir()

@@ -54,7 +54,9 @@ def list_removals(data: Any) -> list[Any]:
     items = list(data) if is_column else list_inputs(data)
     if not is_column and not all(isinstance(item, numbers.Number) for item in items):
         return items
-    require_exact_floats("remove_edges", [data, *items] if is_column else items)
+    # NumPy cannot convert every integer column, such as Polars' Int128.
+    if not all(isinstance(item, int | None) for item in items):
+        require_exact_floats("remove_edges", [data, *items] if is_column else items)
     name = getattr(data, "name", None)
     # As a comment, a name counts only if it means an id or the base's load ignored it.
     header = f"# {' '.join(name.split())}" if isinstance(name, str) and name else "edge_id"

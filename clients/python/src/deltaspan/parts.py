@@ -28,10 +28,14 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
 
 
 def qualify_path(file: Path) -> Path:
-    """Return ``file`` in its real directory if that has further ``key=value`` directories."""
-    directory = file.parent.resolve()
-    hides_partitions = _list_partitions(file.parent) < _list_partitions(directory)
-    return directory / file.name if hides_partitions else file
+    """Return the name of ``file`` for the nodes, as ``PartFiles.qualifyName`` does."""
+    name = file
+    for real in (file.parent.resolve() / file.name, file.resolve()):
+        if _list_partitions(name.parent) < _list_partitions(real.parent):
+            ends_with_name = real.parts[-len(name.parts) :] == name.parts
+            prefix = "" if name.is_absolute() else "./"
+            name = real if ends_with_name else Path(f"{real.parent}/ via {prefix}{name}")
+    return name
 
 
 def require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:

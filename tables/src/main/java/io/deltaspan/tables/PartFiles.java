@@ -150,21 +150,33 @@ public final class PartFiles {
   }
 
   /**
-   * Returns {@code name}, or the path of {@code file} in its real directory if that has further
-   * {@code key=value} directories, which the working directory or a link hides from the name.
+   * Returns {@code name}, preceded by the real directory of {@code file} if that has further {@code
+   * key=value} directories, which the working directory or a link hides from the name.
    */
   public static String qualifyName(String name, Path file) {
     try {
       Path parent = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
-      Path directory = parent.toRealPath();
-      String realName = directory.resolve(getName(file)).toString();
-      Set<String> named = listPartitions(name);
-      Set<String> real = listPartitions(realName);
-      return real.size() > named.size() && real.containsAll(named) ? realName : name;
+      String qualifiedName = prependDirectory(name, parent.toRealPath().resolve(getName(file)));
+      return Files.isRegularFile(file)
+          ? prependDirectory(qualifiedName, file.toRealPath())
+          : qualifiedName;
     } catch (IOException _) {
       // Opening the file reports the cause.
       return name;
     }
+  }
+
+  /** The result ends with {@code name}, since the name of a link may be a direction. */
+  private static String prependDirectory(String name, Path realPath) {
+    Set<String> named = listPartitions(name);
+    Set<String> real = listPartitions(realPath.toString());
+    if (real.size() <= named.size() || !real.containsAll(named)) {
+      return name;
+    }
+    Path path = Path.of(name);
+    return realPath.endsWith(path.normalize())
+        ? realPath.toString()
+        : realPath.getParent() + "/ via " + Path.of(".").resolve(path);
   }
 
   private static Set<String> listPartitions(String fileName) {

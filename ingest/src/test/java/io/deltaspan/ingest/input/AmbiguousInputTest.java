@@ -604,6 +604,18 @@ class AmbiguousInputTest extends LoadFixture {
     assertThat(IdList.readFile(parts, null, () -> false).ids()).containsExactly("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"customer=42", "depots=500", "nodes=8", "node=7"})
+  void readsAColumnOfVerticesInADirectoryOfAParameter(String name) throws IOException {
+    Path parts = writeList(List.of(name), ",nearest_node/0,5");
+    Path link = Files.createSymbolicLink(directory.resolve("current"), parts.resolve(name));
+    for (Path path : List.of(link, parts.resolve(name))) {
+      assertThat(IdList.readFile(path, null, () -> false).ids()).containsExactly("5");
+    }
+    assertThat(catchThrowable(() -> IdList.readFile(parts, null, () -> false)))
+        .hasMessageContaining("the partition key");
+  }
+
   @Test
   void checksThePartitionKeyBehindALinkToAList() throws IOException {
     Path partition = writeList(List.of("depot=11"), ",trucks/0,5").resolve("depot=11");

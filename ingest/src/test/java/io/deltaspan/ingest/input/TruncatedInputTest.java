@@ -85,6 +85,20 @@ class TruncatedInputTest extends LoadFixture {
   }
 
   @Test
+  void refusesFileThatIsCutBeforeAFilledColumnAndAnEmptyOne() {
+    String text = "u,v,km,name,note\n" + "1,2,35,road,\n".repeat(100) + "2,3,4";
+    assertThat(load(upload("a", text)).error()).contains("a, line 102: ", "may be truncated");
+  }
+
+  /** The bytes are also those of a spreadsheet's export with an appended row. */
+  @Test
+  @ExpectedFailure("the error of a cut file")
+  void refusesFileThatIsCutBeforeASparseColumn() {
+    String text = "u,v,km,name\n" + "1,2,35,road\n".repeat(99) + "1,2,35,\n2,3,4";
+    assertThat(load(upload("a", text)).error()).as("the error of a cut file").isNotEmpty();
+  }
+
+  @Test
   void loadsCompleteFilesWithoutAFinalNewline() {
     String rows = "u,v,km,name\n" + "1,2,3.5,road\n".repeat(100);
     assertThat(
@@ -96,6 +110,8 @@ class TruncatedInputTest extends LoadFixture {
                 rows + "2,3,4\n3,4,5",
                 "u,v,km,name\n1,2,3,bridge\n2,3,4",
                 "u,v,km,\n" + "1,2,3,\n".repeat(100) + "2,3,4",
+                "u,v,km,note\n" + "1,2,3,\n".repeat(99) + "1,2,3,bridge\n2,3,4",
+                "u,v,km,name,note\n" + "1,2,3,road,\n".repeat(100) + "2,3,4,road",
                 "u,v,km\n" + "1,2,3.5\n".repeat(100) + "2,3,4",
                 "name,u,v,km\n" + "road,1,2,3\n".repeat(100) + "\"a\nb\",2,3,4"))
         .allSatisfy(text -> assertThat(load(upload("a", text)).error()).isEmpty());

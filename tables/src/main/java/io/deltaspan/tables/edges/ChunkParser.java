@@ -3,6 +3,7 @@ package io.deltaspan.tables.edges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 
 /**
  * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
@@ -45,7 +46,7 @@ public final class ChunkParser {
       }
       inspectLastRows();
       if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
-        output.markMissingNewline(lacksLastColumn());
+        output.markMissingNewline(lacksFilledColumn());
       }
     } catch (InvalidRowException e) {
       boolean hasEscape =
@@ -74,8 +75,7 @@ public final class ChunkParser {
   /**
    * Returns whether the bytes end in a row without a column that a sample of rows before it fills.
    */
-  private boolean lacksLastColumn() {
-    int index = layout.roles().size() - 1;
+  private boolean lacksFilledColumn() {
     int[] starts = findLastRowStarts(1 + Table.SAMPLE_ROW_COUNT);
     if (starts.length <= Table.SAMPLE_ROW_COUNT
         || Lines.findRecordEnd(bytes, starts[0], layout.separator()) < bytes.length) {
@@ -89,8 +89,12 @@ public final class ChunkParser {
                         bytes, start, Lines.findRecordEnd(bytes, start, layout.separator())))
             .map(layout.separator()::splitLeniently)
             .toList();
-    return rows.getFirst().size() <= index
-        && rows.stream().skip(1).allMatch(row -> row.size() > index && !row.get(index).isEmpty());
+    return IntStream.range(rows.getFirst().size(), layout.roles().size())
+        .anyMatch(
+            index ->
+                rows.stream()
+                    .skip(1)
+                    .allMatch(row -> row.size() > index && !row.get(index).isEmpty()));
   }
 
   /** Returns the offsets of up to {@code rowCount} rows, from the last one backwards. */

@@ -224,9 +224,14 @@ public record IdList(List<String> ids, @Nullable String note) {
         new PartitionColumns(List.of(root.relativize(path).toString())).getValuesByKey().keySet();
     boolean lacksIdName =
         !header.isEmpty() && header.stream().noneMatch(name -> isIdName(name, idColumn));
+    boolean ignoresParameters =
+        idColumn == null && !findIdColumns(header, ColumnNames.QUALIFIED_VERTEX).isEmpty();
     String fileName = PartFiles.qualifyName(path.toString(), path);
     for (var entry : new PartitionColumns(List.of(fileName)).getValuesByKey().entrySet()) {
       String key = entry.getKey();
+      if (ignoresParameters && !ownKeys.contains(key)) {
+        continue;
+      }
       List<String> names = Stream.concat(header.stream(), Stream.of(key)).toList();
       List<Integer> candidates = findVertexColumns(names, idColumn);
       if (candidates.isEmpty() && idColumn == null && ownKeys.contains(key)) {
