@@ -39,6 +39,26 @@ class ReplacedNodeTest {
     }
   }
 
+  /** Otherwise it would accept its successor's messages from nodes with outdated DNS answers. */
+  @Test
+  void restartedProcessIsToldToStopWhileItsSuccessorResponds(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+        RpcEndpoint caller = cluster.network.openEndpoint(getAddress(6))) {
+      Command.RegisterNode restarted = createCommand(getAddress(5), "old-disk", "restarted");
+      try (RpcEndpoint process = startProcess(cluster)) {
+        registerNode(process, createCommand(process, "old-disk"));
+      }
+      try (RpcEndpoint process = startProcess(cluster)) {
+        registerNode(process, createCommand(process, "new-disk"));
+        assertThatThrownBy(() -> registerNode(caller, restarted))
+            .hasMessageContaining(LeaderProtocol.REPLACED_REASON);
+      }
+      assertThatThrownBy(() -> registerNode(caller, restarted))
+          .as("after the successor has stopped")
+          .hasMessageNotContaining(LeaderProtocol.REPLACED_REASON);
+    }
+  }
+
   /** The caller has a wrong --advertise, or is a replaced machine after a reboot, or has ended. */
   @Test
   void processThatTheAddressDoesNotReachReplacesNoNode(@TempDir Path directory) {

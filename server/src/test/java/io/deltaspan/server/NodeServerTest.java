@@ -49,7 +49,9 @@ class NodeServerTest {
       peer.register(
           NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
       peer.registerAsync(
-          NodeProtocol.PROBE, probe -> peer.call(address, NodeProtocol.PROBE, probe, TIMEOUT));
+          NodeProtocol.PROBE,
+          probe -> peer.call(address, NodeProtocol.PROBE.allowAliases(), probe, TIMEOUT));
+      peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT).join();
       NodeEntry.Registration replacement =
           new NodeEntry.Registration(
               "disk",
@@ -72,7 +74,7 @@ class NodeServerTest {
 
       waitUntil(
           () ->
-              peer.call(address, UploadProtocol.LIST, true, TIMEOUT)
+              peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT)
                   .handle((_, failure) -> failure != null));
 
       FutureTask<Boolean> termination =

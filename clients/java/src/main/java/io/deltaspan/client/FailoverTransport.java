@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Repeats a call on one node after another until one answers or the retry timeout expires. */
 final class FailoverTransport {
@@ -31,6 +32,7 @@ final class FailoverTransport {
   private final Duration retryTimeout;
   private final int firstAddressIndex = ThreadLocalRandom.current().nextInt(1 << 20);
   private final Map<String, Long> failureNanosByAddress = new ConcurrentHashMap<>();
+  private final Map<String, Long> refusalNanosByAddress = new ConcurrentHashMap<>();
   private volatile boolean hasReachedCluster;
   private volatile Consumer<String> retryListener = _ -> {};
 
@@ -47,6 +49,7 @@ final class FailoverTransport {
   /** Treats {@code addresses} as responsive until they fail again. */
   void forgetFailures(List<String> addresses) {
     addresses.forEach(failureNanosByAddress::remove);
+    addresses.forEach(refusalNanosByAddress::remove);
   }
 
   <T> T send(HttpCall<T> call) {
@@ -71,14 +74,15 @@ final class FailoverTransport {
     FailedAttempts attempts = new FailedAttempts();
     AttemptDeadlines deadlines = new AttemptDeadlines(System::nanoTime);
     String requestId = UUID.randomUUID().toString();
+    DeltaspanException uploadRefusal = null;
     rounds:
     for (int round = 0; ; round++) {
       Duration probeTimeout =
           Duration.ofSeconds(Math.min(MAX_PROBE_SECONDS, MIN_PROBE_SECONDS * (round + 1L)));
-      DeltaspanException uploadRefusal = null;
+      boolean mayHaveRoom = false;
       for (String address :
           orderAddresses(preferredAddresses, rotation + attempts.getBusyCount())) {
-        if (uploadRefusal != null && !isResponsive(address)) {
+        if (uploadRefusal != null && isRecent(refusalNanosByAddress.get(address))) {
           continue;
         }
         try {
@@ -103,6 +107,7 @@ final class FailoverTransport {
           if (failure.getCode() == ErrorCode.BUSY && call.isUpload()) {
             // The limit is that of one node. Concurrent uploads skip it too.
             uploadRefusal = failure;
+            refusalNanosByAddress.put(address, System.nanoTime());
             failureNanosByAddress.put(address, System.nanoTime());
             continue;
           }
@@ -125,13 +130,14 @@ final class FailoverTransport {
           attempts.recordNetworkError(address, failure);
         }
         failureNanosByAddress.put(address, System.nanoTime());
+        mayHaveRoom |= preferredAddresses.contains(address);
         deadlines.recordFailure();
         if (attempts.hasLasted(retryTimeout) || deadlines.hasRetryLimitPassed()) {
           Thread.sleep(deadlines.getPendingTime());
           throw attempts.describeOutage();
         }
       }
-      if (uploadRefusal != null) {
+      if (uploadRefusal != null && !mayHaveRoom) {
         throw uploadRefusal;
       }
       if (!hasReachedCluster) {
@@ -186,7 +192,10 @@ final class FailoverTransport {
   }
 
   private boolean isResponsive(String address) {
-    Long failureNanos = failureNanosByAddress.get(address);
-    return failureNanos == null || System.nanoTime() - failureNanos > SUSPICION_PERIOD.toNanos();
+    return !isRecent(failureNanosByAddress.get(address));
+  }
+
+  private static boolean isRecent(@Nullable Long eventNanos) {
+    return eventNanos != null && System.nanoTime() - eventNanos <= SUSPICION_PERIOD.toNanos();
   }
 }

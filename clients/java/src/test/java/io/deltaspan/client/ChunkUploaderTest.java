@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChunkUploaderTest {
   private static final int CHUNK_BYTES = 16 << 20;
@@ -67,24 +69,28 @@ class ChunkUploaderTest {
     assertThat(timeoutCount).hasValue(0);
   }
 
-  @Test
-  void failsAsBusyOnlyIfNoNodeHasRoom() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void failsAsBusyOnlyIfNoNodeHasRoom(int outageRequestCount) throws IOException {
     StubNode.Handler refusal =
         exchange -> {
           exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
           StubNode.sendError(exchange, ErrorCode.BUSY);
         };
-    AtomicInteger storedCount = new AtomicInteger();
+    AtomicInteger requestCount = new AtomicInteger();
     try (StubNode fullNode = new StubNode(refusal)) {
       uploadFiles(
           8,
           100,
           exchange -> {
-            storedCount.incrementAndGet();
-            StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 100));
+            if (requestCount.incrementAndGet() <= outageRequestCount) {
+              StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+            } else {
+              StubNode.sendJson(exchange, 200, new UploadedChunk("id", List.of(1), 100));
+            }
           },
           fullNode.getAddress());
-      assertThat(storedCount).hasValue(8);
+      assertThat(requestCount).hasValue(outageRequestCount + 8);
       assertThatThrownBy(() -> uploadFiles(8, 100, refusal, fullNode.getAddress()))
           .isInstanceOfSatisfying(
               DeltaspanException.class,

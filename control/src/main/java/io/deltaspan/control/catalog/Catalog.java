@@ -259,7 +259,11 @@ public final class Catalog implements ReplicatedState {
 
   /** Returns whether another disk has taken the address of the process {@code incarnation}. */
   public synchronized boolean isReplaced(String incarnation) {
-    return nodes.isReplaced(incarnation);
+    return nodes.hasReplacedNode(registration -> registration.incarnation().equals(incarnation));
+  }
+
+  public synchronized boolean isDiskReplaced(String diskId) {
+    return nodes.hasReplacedNode(registration -> registration.diskId().equals(diskId));
   }
 
   public synchronized Optional<JobEntry> findJob(String jobId) {

@@ -7,6 +7,7 @@ import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The registered nodes and the cluster's settings. */
 final class NodeTable {
@@ -25,10 +26,9 @@ final class NodeTable {
     return nodes.values().stream().filter(node -> !node.isReplaced()).toList();
   }
 
-  boolean isReplaced(String incarnation) {
+  boolean hasReplacedNode(Predicate<NodeEntry.Registration> filter) {
     return nodes.values().stream()
-        .anyMatch(
-            node -> node.isReplaced() && node.registration().incarnation().equals(incarnation));
+        .anyMatch(node -> node.isReplaced() && filter.test(node.registration()));
   }
 
   int registerNode(Command.RegisterNode command) {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +124,7 @@ final class Leader implements AutoCloseable {
     NodeEntry.Registration registration = command.registration();
     // A replaced process gets no probes, and so registers again for as long as it runs.
     if (catalog.isReplaced(registration.incarnation())) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "%s at %s; stop this process"
-              .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
+      throw describeReplacement(registration);
     }
     for (NodeEntry entry : catalog.listNodes()) {
       NodeEntry.Registration other = entry.registration();
@@ -141,6 +139,11 @@ final class Leader implements AutoCloseable {
       }
       if (!other.diskId().equals(registration.diskId())
           && other.address().equals(registration.address())) {
+        // It would accept its successor's messages from any node with an outdated DNS answer.
+        if (catalog.isDiskReplaced(registration.diskId())
+            && callProcess(other).handle((_, failure) -> failure == null).join()) {
+          throw describeReplacement(registration);
+        }
         checkAddressOwner(registration, entry.id());
       }
     }
@@ -149,18 +152,29 @@ final class Leader implements AutoCloseable {
         catalog.getSettings().clusterId(), nodeId, catalog.getSettings().faultTolerance());
   }
 
+  /** Makes the process stop serving. */
+  private static DeltaspanException describeReplacement(NodeEntry.Registration registration) {
+    return new DeltaspanException(
+        ErrorCode.CONFLICT,
+        "%s at %s; stop this process"
+            .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
+  }
+
+  private CompletableFuture<?> callProcess(NodeEntry.Registration registration) {
+    return context
+        .endpoint()
+        .callProcess(
+            registration.address(),
+            registration.incarnation(),
+            NodeProtocol.FIND_LEADER,
+            true,
+            context.timings().probeTimeout());
+  }
+
   /** A replaced process stops serving, so only a process that the address reaches replaces one. */
   private void checkAddressOwner(NodeEntry.Registration registration, int replacedId) {
     try {
-      Futures.awaitResult(
-          context
-              .endpoint()
-              .callProcess(
-                  registration.address(),
-                  registration.incarnation(),
-                  NodeProtocol.FIND_LEADER,
-                  true,
-                  context.timings().probeTimeout()));
+      Futures.awaitResult(callProcess(registration));
     } catch (DeltaspanException failure) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
