@@ -259,6 +259,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The index build failed when shortcuts raised a vertex's degree](bug-index-region-overflow.md)
 - [A file or directory that changed during its load gave rows of two versions](bug-input-changes-during-load.md)
 - [`install-node` accepted directories that the service would not find](bug-install-wrong-directory.md)
+- [`remove_edges` with a Polars Int128 column panicked](bug-int128-removals.md)
 - [An interrupted load kept its uploads for six hours](bug-interrupted-load-keeps-uploads.md)
 - [A crash right after a rebuild left a cluster that could neither recover nor be rebuilt](bug-interrupted-rebuild.md)
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
@@ -270,7 +271,9 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A test waited in vain for the deletion of a failed stage's parts](bug-late-write-outlives-collection.md)
 - [A leader with a wrong clock made `prune` delete new data](bug-leader-clock-prunes-new-data.md)
 - [A leader stayed among machines that could not run a stage](bug-leader-in-partition.md)
+- [A leader that reached only wrong clocks made `prune` delete new data](bug-leader-reaches-only-wrong-clocks.md)
 - [Rows of a depot or target list were dropped](bug-list-drops-rows.md)
+- [A list was refused because of the working directory's name](bug-list-in-working-directory.md)
 - [The first ids of a list were skipped as titles](bug-list-loses-first-ids.md)
 - [Lists ran from another column than their partition key, or were refused below any key](bug-list-partition-keys.md)
 - [A listed load had no snapshot id](bug-listed-load-lacks-id.md)
@@ -313,6 +316,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A `ParquetDataset` raised a raw `ValueError`](bug-parquet-reader-as-stream.md)
 - [A partial partition failed every collective job](bug-partial-partition-stalls-jobs.md)
 - [Partitions by direction loaded without it](bug-partition-key-with-role.md)
+- [Partition keys behind links were missed](bug-partition-keys-behind-links.md)
 - [Partition keys were judged by a copy of the rules for columns](bug-partition-rules-differ-from-columns.md)
 - [The load of a skewed graph never finished](bug-partitioner-recursion.md)
 - [`path` did not return in a zero-weight region with hubs](bug-path-cache-thrashing.md)
@@ -336,8 +340,10 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [The README compared with a slow build of the peer](bug-ratios-against-stock-peer.md)
 - [A voter forgot its intact log after a read error](bug-read-error-forgets-log.md)
 - [One read error on `credentials.json` left a node stopped](bug-read-error-taken-for-missing-file.md)
+- [A replaced machine that rebooted stalled searches](bug-rebooted-machine-keeps-listening.md)
 - [One unwritable node made a rebuild fail](bug-rebuild-beside-unwritable-node.md)
 - [The documented steps after a rebuild gave a user the data of an earlier one](bug-rebuild-inherits-revoked-data.md)
+- [After a rebuild at new addresses, one wrong clock set the cluster time](bug-rebuild-source-sets-time.md)
 - [A refused load kept its uploads for six hours](bug-refused-load-keeps-uploads.md)
 - [A reindex failed because an earlier build was deleted](bug-reindex-beside-deletion.md)
 - [A reindex with a priority could not be repeated after the upgrade](bug-reindex-key-after-upgrade.md)
@@ -402,6 +408,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [One stalled connection held up a table export and Python's timeouts](bug-stalled-connection.md)
 - [The steps back to the retained logs were incomplete](bug-steps-back-to-retained-logs.md)
 - [`cluster stop` missed nodes with a long command line](bug-stop-misses-long-command-line.md)
+- [The clocks of stopped machines held and caused a wrong cluster time](bug-stopped-clocks-hold-time.md)
 - [A stuck step delayed every later collective stage by 3 s](bug-stuck-step-delays-later-steps.md)
 - [A stuck worker cost 30 minutes and then its job](bug-stuck-worker.md)
 - [A cancelled task ended a thread of the task executor](bug-task-thread-ends-on-cancellation.md)
