@@ -49,7 +49,11 @@ final class NodeSurvey {
       if (pending.isEmpty()) {
         return reports;
       }
-      callNodes(pending, VoterMethods.SURVEY, local.address(), settings.getLeaderTimeout())
+      callNodes(
+              pending,
+              VoterMethods.SURVEY.allowAliases(),
+              local.address(),
+              settings.getLeaderTimeout())
           .forEach(
               (address, report) -> {
                 if (!isVoter || RecoveryRules.isSameCluster(local, report)) {

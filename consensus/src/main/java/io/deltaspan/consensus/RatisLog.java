@@ -156,7 +156,10 @@ public final class RatisLog implements ReplicatedLog {
         seeds.addresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT).toList()) {
       var _ =
           endpoint.call(
-              address, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
+              address,
+              VoterMethods.SURVEY.allowAliases(),
+              endpoint.getAddress(),
+              settings.getLeaderTimeout());
     }
   }
 

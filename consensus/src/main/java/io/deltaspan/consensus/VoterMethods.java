@@ -72,7 +72,7 @@ final class VoterMethods {
 
   /** The request is the caller's address. */
   static final RpcMethod<String, VoterReport> SURVEY =
-      RpcMethod.forJson("consensus.survey", String.class, VoterReport.class).allowAliases();
+      RpcMethod.forJson("consensus.survey", String.class, VoterReport.class);
 
   static final RpcMethod<SealRequest, Boolean> SEAL =
       RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);

@@ -7,7 +7,9 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.transport.HostAndPort;
 import io.deltaspan.transport.NettyEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.net.BindException;
@@ -23,34 +25,56 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class NodeServerTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final List<String> FORWARDED_METHODS =
+      List.of(
+          NodeProtocol.PROBE.name(),
+          NodeProtocol.URGENT_PROBE.name(),
+          NodeProtocol.LIST_COPIES.name(),
+          "consensus.survey",
+          "consensus.join",
+          "consensus.verify",
+          "consensus.raft");
 
   @TempDir Path directory;
+  private int faultTolerance;
   private final ClusterCredentials credentials = ClusterCredentials.generate();
 
-  @Test
-  void replacedNodeStopsServingWithoutAnExit() throws Exception {
+  /** With a fault tolerance of 1, the replaced node is a voter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replacedNodeStopsServingWithoutAnExit(int tolerance) throws Exception {
+    faultTolerance = tolerance;
     int leaderPort = findPortPair(11_900);
     String leader = "127.0.0.1:" + leaderPort;
     String address = "127.0.0.1:" + findPortPair(leaderPort + 2);
+    String third = "127.0.0.1:" + findPortPair(HostAndPort.parse(address).port() + 2);
     NodeServer.formatCluster(directory.resolve("leader"));
-    // The worker's advertised address reaches its replacement, which forwards the probes.
+    // The worker's advertised address reaches its replacement, which forwards the calls.
     try (NodeServer _ = startServer("leader", leader, leader, leader);
+        NodeServer _ = startServer("third", third, third, leader);
         NettyEndpoint peer =
             NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1);
         NodeServer server = startServer("worker", address, peer.getAddress(), leader)) {
-      waitUntil(
-          () ->
-              peer.call(leader, LeaderProtocol.LIST_NODES, true, TIMEOUT)
-                  .handle((nodes, _) -> nodes != null && nodes.length == 2));
       peer.register(
           NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
-      peer.registerAsync(
-          NodeProtocol.PROBE,
-          probe -> peer.call(address, NodeProtocol.PROBE.allowAliases(), probe, TIMEOUT));
+      for (String name : FORWARDED_METHODS) {
+        RpcMethod<byte[], byte[]> method = RpcMethod.forBytes(name).allowAliases();
+        peer.registerAsync(method, request -> peer.call(address, method, request, TIMEOUT));
+      }
+      waitUntil(
+          () ->
+              peer.call(leader, LeaderProtocol.GET_CLUSTER_VIEW, true, TIMEOUT)
+                  .handle(
+                      (view, _) ->
+                          view != null
+                              && view.nodes().size() == 3
+                              && view.voterAddresses().size() == 2 * tolerance + 1));
       peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT).join();
       NodeEntry.Registration replacement =
           new NodeEntry.Registration(
@@ -119,8 +143,9 @@ class NodeServerTest {
             1,
             1,
             128 << 20,
-            0,
-            1,
+            faultTolerance,
+            // Longer timeouts keep the leader on a busy host.
+            1 + 2 * faultTolerance,
             false,
             List.of(),
             directory.resolve("exports")));

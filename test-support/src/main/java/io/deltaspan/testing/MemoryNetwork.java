@@ -27,6 +27,7 @@ public final class MemoryNetwork {
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
   private final Map<Route, String> redirections = new ConcurrentHashMap<>();
+  private final Map<String, String> addressesByAlias = new ConcurrentHashMap<>();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
   private volatile BiConsumer<String, String> sendHook = (_, _) -> {};
 
@@ -50,6 +51,11 @@ public final class MemoryNetwork {
   /** Delivers one method's calls to {@code actualAddress}, as an outdated DNS answer would. */
   public void redirectCalls(String destination, RpcMethod<?, ?> method, String actualAddress) {
     redirections.put(new Route(destination, method.name()), actualAddress);
+  }
+
+  /** Delivers the calls that accept an alias to {@code actualAddress}. */
+  public void redirectAliasCalls(String alias, String actualAddress) {
+    addressesByAlias.put(alias, actualAddress);
   }
 
   public void healLinks() {
@@ -134,8 +140,12 @@ public final class MemoryNetwork {
       byte[] bytes = method.requestCodec().encoder().apply(request);
       CompletableFuture<byte[]> response = new CompletableFuture<>();
       if (!cutLinks.contains(new Link(address, destination))) {
+        String target =
+            method.acceptsAlias()
+                ? addressesByAlias.getOrDefault(destination, destination)
+                : destination;
         Thread.startVirtualThread(
-            () -> deliverRequest(destination, expectedIncarnation, method.name(), bytes, response));
+            () -> deliverRequest(target, expectedIncarnation, method.name(), bytes, response));
       }
       return response
           .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
