@@ -1,8 +1,10 @@
 """Python objects and local files load as exactly one graph, or are refused."""
 
 import os
+from array import array
 from datetime import timedelta
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import duckdb
@@ -274,7 +276,9 @@ def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_n
     assert read_column(client, derived, "source") == [2, 5, 2]
 
 
-@pytest.mark.parametrize("create_column", [pd.Series, pl.Series, pa.array, np.array, list])
+@pytest.mark.parametrize(
+    "create_column", [pd.Series, pl.Series, pa.array, np.array, list, partial(array, "f")]
+)
 def test_refuses_removals_that_float32_has_rounded(client, snapshot_name, create_column):
     frame = create_frame([7, 3, 4]).assign(edge_id=[2**24 - 1, 20_000_000, 20_000_001])
     base = client.load_snapshot(snapshot_name, frame, directed=True)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from array import ArrayType
 from collections.abc import Iterable, Sequence
 from datetime import timedelta
 from decimal import Decimal
@@ -21,6 +22,7 @@ VertexId: TypeAlias = int | str
 VertexIds: TypeAlias = VertexId | Iterable[VertexId]
 Weight: TypeAlias = int | Decimal | float
 
+_BUFFER_TYPES = (ArrayType, memoryview)
 _MAX_DECIMAL_PRECISION = 38
 _SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 
@@ -54,7 +56,8 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
 
 def require_exact_floats(parameter: str, ids: Iterable[object]) -> None:
     """Refuses a narrow float, or a column of them, whose text would hide that it was rounded."""
-    for array in (np.asarray(item) for item in ids if hasattr(item, "__array__")):
+    typed = (item for item in ids if hasattr(item, "__array__") or isinstance(item, _BUFFER_TYPES))
+    for array in map(np.asarray, typed):
         if array.dtype in (np.float16, np.float32):
             bit_count = np.finfo(array.dtype).nmant + 1
             if (np.abs(array) >= 2**bit_count).any():
