@@ -276,6 +276,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A list was refused because of the working directory's name](bug-list-in-working-directory.md)
 - [The first ids of a list were skipped as titles](bug-list-loses-first-ids.md)
 - [Lists ran from another column than their partition key, or were refused below any key](bug-list-partition-keys.md)
+- [A list skipped an invalid first id as a title](bug-list-skips-invalid-first-id.md)
 - [A listed load had no snapshot id](bug-listed-load-lacks-id.md)
 - [An accepted load exhausted small heaps](bug-load-in-small-heaps.md)
 - [The loader guessed where a file had two readings](bug-loader-guesses.md)

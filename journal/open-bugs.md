@@ -21,6 +21,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
 | [The `RangeIndex` in the Parquet file of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
 | [Prose that resembles a header](bug-comment-in-default-order.md) | `AmbiguousInputTest.skipsProseThatNamesTheEndpointsAfterAnotherWord` |
+| [A word as the first id below an unknown header](bug-list-skips-invalid-first-id.md) | `AmbiguousInputTest.keepsAnInvalidFirstIdBelowAnUnknownHeader` |
 | [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
 | [A comment that resembles an ignored column's name](bug-comment-as-ignored-key.md) | `UnrecordedSchemaTest.skipsACommentThatResemblesAnIgnoredColumnOfUnknownContent` |
 | [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |

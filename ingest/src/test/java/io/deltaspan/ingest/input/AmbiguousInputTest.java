@@ -719,4 +719,14 @@ class AmbiguousInputTest extends LoadFixture {
         .as("error of the list")
         .isNotNull();
   }
+
+  /** The bytes are also those of a title above a header. */
+  @Test
+  @ExpectedFailure("ids of the list")
+  void keepsAnInvalidFirstIdBelowAnUnknownHeader() throws IOException {
+    Path list = Files.writeString(directory.resolve("depots"), "warehouse\nunknown\n42\n");
+    assertThat(IdList.readFile(list, null, () -> false).ids())
+        .as("ids of the list")
+        .contains("unknown");
+  }
 }

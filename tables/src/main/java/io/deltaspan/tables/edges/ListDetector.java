@@ -92,11 +92,25 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
                 && hasTextIds.getAsBoolean();
         return isSingle
             ? Optional.of(
-                createColumn(List.of(), wordsAbove && !mayHaveIdsAbove ? line.index() : 0))
+                createColumn(
+                    List.of(),
+                    wordsAbove && !mayHaveIdsAbove
+                        ? findFirstRowIndex(content.subList(0, i), line)
+                        : 0))
             : Optional.empty();
       }
     }
     return Optional.empty();
+  }
+
+  /** Below a name such as osmid, a line is no title but a row, even if it is no valid id. */
+  private static int findFirstRowIndex(List<HeadLine> titles, HeadLine firstNumber) {
+    return titles.reversed().stream()
+        .filter(title -> title.text().strip().matches("\\S+"))
+        .filter(title -> ColumnNames.matchesName(ColumnNames.QUALIFIED_VERTEX, title.text()))
+        .findFirst()
+        .map(header -> header.index() + 1)
+        .orElse(firstNumber.index());
   }
 
   /** Finds ids that start at {@code line} after empty columns, which are no index. */

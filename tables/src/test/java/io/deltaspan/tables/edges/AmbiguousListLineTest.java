@@ -153,6 +153,13 @@ class AmbiguousListLineTest {
     assertThat(readIds("node,brand\n1,a\n3,Total\n2,b\n", null, false)).hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"osmid", "nearest_node", "Depots in May\nosmid"})
+  void keepsAnInvalidFirstIdBelowANameOfVertices(String header) throws IOException {
+    assertThat(readIds(header + "\ninf\n3\n", null, false)).containsExactly("inf", "3");
+    assertThat(readIds(header + "\n\n# comment\n3\n", null, false)).containsExactly("3");
+  }
+
   @Test
   void refusesTheSumOfManyIdsWithoutAnotherSign() throws IOException {
     StringBuilder rows = new StringBuilder("node,demand\n");
