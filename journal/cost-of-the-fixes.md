@@ -61,3 +61,15 @@ The same graph as an uploaded text file, after the [gradual start of uploads](bu
 | Tree | 0.34, 0.32, 0.29 | 0.56, 0.29, 0.33 |
 
 The medians of the load, the index and one source are 15%, 7% and 8% higher. Only that of the index lies outside the range of fe5e171.
+
+The same after the [check of a connection's peer](bug-misdirected-connection.md) and the further checks of totals and cut rows.
+
+| Step | fe5e171 | b7a9f6cd |
+|---|---|---|
+| Load with upload | 20.9, 14.0, 12.8 | 17.0, 15.5, 15.7 |
+| Index | 12.7, 10.2, 10.2 | 11.5, 10.5, 10.1 |
+| 500 depots | 1.41, 0.84, 0.85 | 0.91, 0.88, 0.90 |
+| One source | 0.21, 0.21, 0.17 | 0.24, 0.21, 0.19 |
+| Tree | 0.29, 0.29, 0.28 | 0.30, 0.27, 0.28 |
+
+The medians of the load, the index and the depots are 12%, 3% and 6% higher, and the others equal. All lie within the range of fe5e171, whose first run was slow.
