@@ -53,8 +53,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,11 +73,9 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
-
-  /** One thread per task, since the cleanup of exports can wait for a leader or a hung mount. */
   private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(2, Thread.ofPlatform().name("timer").daemon().factory());
-
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("timer").daemon().factory());
   private final CountDownLatch termination = new CountDownLatch(1);
 
   private NodeServer() {}
@@ -220,10 +221,23 @@ public final class NodeServer implements AutoCloseable {
             new ServerExports(
                 config.exportDirectory(), control, planner, holders, node::getKnownNodes),
             new SnapshotExporter(control, locator, artifacts, holders, resources, survey));
+    // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.
+    ExecutorService cleaner =
+        new ThreadPoolExecutor(
+            0,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("export-cleanup").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    this.resources.push(cleaner::shutdownNow);
+    Runnable cleanup =
+        new PeriodicTask(
+            "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedExports);
     var _ =
         timer.scheduleWithFixedDelay(
-            new PeriodicTask(
-                "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedExports),
+            new PeriodicTask("the start of the cleanup of exports", () -> cleaner.execute(cleanup)),
             0,
             1,
             TimeUnit.HOURS);
