@@ -134,7 +134,8 @@ final class FailoverTransport {
         deadlines.recordFailure();
         if (attempts.hasLasted(retryTimeout) || deadlines.hasRetryLimitPassed()) {
           Thread.sleep(deadlines.getPendingTime());
-          throw attempts.describeOutage();
+          // After BUSY, the load releases its chunks, which would otherwise block later ones.
+          throw uploadRefusal != null ? uploadRefusal : attempts.describeOutage();
         }
       }
       if (uploadRefusal != null && !mayHaveRoom) {

@@ -29,6 +29,7 @@ class ChunkUploaderTest {
   private static final int INITIAL_COUNT = 2;
 
   @TempDir Path directory;
+  private Duration retryTimeout = Duration.ofMinutes(1);
 
   @Test
   @Timeout(120)
@@ -98,6 +99,19 @@ class ChunkUploaderTest {
     }
   }
 
+  @Test
+  void failsAsBusyIfTheOnlyOtherNodeStaysUnavailable() throws IOException {
+    retryTimeout = Duration.ofSeconds(1);
+    try (StubNode fullNode =
+        new StubNode(exchange -> StubNode.sendError(exchange, ErrorCode.BUSY))) {
+      StubNode.Handler outage = exchange -> StubNode.sendError(exchange, ErrorCode.UNAVAILABLE);
+      assertThatThrownBy(() -> uploadFiles(1, 100, outage, fullNode.getAddress()))
+          .isInstanceOfSatisfying(
+              DeltaspanException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.BUSY));
+    }
+  }
+
   private void uploadFiles(
       int fileCount, int fileBytes, StubNode.Handler handler, String... otherAddresses)
       throws IOException {
@@ -112,7 +126,7 @@ class ChunkUploaderTest {
       ChunkUploader uploader =
           new ChunkUploader(
               new FailoverTransport(
-                  new ClientConfig(addresses, "token", null), Duration.ofMinutes(1), "user"));
+                  new ClientConfig(addresses, "token", null), retryTimeout, "user"));
       uploader.uploadFiles(Collections.nCopies(fileCount, input), addresses, ProgressListener.NONE);
       uploader.keepChunks();
     }
