@@ -105,12 +105,16 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
 
   /** Below a name such as osmid, a line is no title but a row, even if it is no valid id. */
   private static int findFirstRowIndex(List<HeadLine> titles, HeadLine firstNumber) {
-    return titles.reversed().stream()
-        .filter(title -> title.text().strip().matches("\\S+"))
-        .filter(title -> ColumnNames.matchesName(ColumnNames.QUALIFIED_VERTEX, title.text()))
-        .findFirst()
-        .map(header -> header.index() + 1)
-        .orElse(firstNumber.index());
+    int nextIndex = firstNumber.index();
+    for (HeadLine title : titles.reversed()) {
+      String text = title.text().strip();
+      if (text.matches("\\S+") && ColumnNames.matchesName(ColumnNames.QUALIFIED_VERTEX, text)) {
+        return nextIndex;
+      }
+      // psql and sqlite3 underline a header.
+      nextIndex = text.matches("[-=]{2,}") ? nextIndex : title.index();
+    }
+    return firstNumber.index();
   }
 
   /** Finds ids that start at {@code line} after empty columns, which are no index. */

@@ -158,6 +158,7 @@ class AmbiguousListLineTest {
   void keepsAnInvalidFirstIdBelowANameOfVertices(String header) throws IOException {
     assertThat(readIds(header + "\ninf\n3\n", null, false)).containsExactly("inf", "3");
     assertThat(readIds(header + "\n\n# comment\n3\n", null, false)).containsExactly("3");
+    assertThat(readIds(header + "\n-------\n     3\n", null, false)).containsExactly("3");
   }
 
   @Test
