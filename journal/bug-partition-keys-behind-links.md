@@ -7,6 +7,9 @@
 - **Test.** `test_checks_the_partition_key_of_a_linked_file`, `test_checks_the_names_of_links_to_partitions`, `test_checks_the_partition_key_between_two_links`.
 - **Cost.** A link to a file is refused where the file's real path is, and messages name both paths.
 
+The next tester found that `yes` and `no` were missed if the links had different depths, and any key if the link was below another key. The levels of both paths now count separately, and
+the real path is added whenever it has a further key: `test_checks_links_at_any_depth_and_below_a_key`.
+
 ## Open: links to two dates
 
 Links `previous` and `latest` to two dated partitions load as their union. Comparing the dates in the real paths was tried in the Python client. It refuses these links, but also one link per

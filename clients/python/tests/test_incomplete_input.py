@@ -150,6 +150,17 @@ def test_checks_the_names_of_links_to_partitions(load_links):
     assert "directories [no, yes]" in str(load_links(links, ["env=prod/x/a", "env=prod/y/a"]))
 
 
+@pytest.mark.parametrize(
+    ("links", "expected"),
+    [
+        ({"north": "env=prod/yes", "regions/south": "env=prod/no"}, "directories [no, yes]"),
+        ({"run=7/roads": "roads/oneway=no"}, "key 'oneway'"),
+    ],
+)
+def test_checks_links_at_any_depth_and_below_a_key(load_links, links, expected):
+    assert expected in str(load_links(links, [f"{target}/a" for target in links.values()]))
+
+
 def test_joins_links_to_the_latest_date_of_each_region(load_links):
     links = {"eu": "t/eu/dt=1", "us": "t/us/dt=2"}
     assert load_links(links, ["t/eu/dt=1/a", "t/us/dt=2/a"]) == 2

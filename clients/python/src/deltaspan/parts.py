@@ -31,7 +31,7 @@ def qualify_path(file: Path) -> Path:
     """Return the name of ``file`` for the nodes, as ``PartFiles.qualifyName`` does."""
     name = file
     for real in (file.parent.resolve() / file.name, file.resolve()):
-        if _list_partitions(name.parent) < _list_partitions(real.parent):
+        if _list_partitions(real.parent) - _list_partitions(name.parent):
             ends_with_name = real.parts[-len(name.parts) :] == name.parts
             prefix = "" if name.is_absolute() else "./"
             name = real if ends_with_name else Path(f"{real.parent}/ via {prefix}{name}")

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * rules and their messages are in {@code part_rules.json}, which the Python package also reads.
  */
 public final class PartFiles {
+  /** Separates a real directory from the name that follows it in {@link #qualifyName}. */
+  public static final String LINK_SEPARATOR = " via ";
+
   private static final int MAX_LISTED_VALUE_COUNT = 10;
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d)}");
 
@@ -170,13 +173,13 @@ public final class PartFiles {
   private static String prependDirectory(String name, Path realPath) {
     Set<String> named = listPartitions(name);
     Set<String> real = listPartitions(realPath.toString());
-    if (real.size() <= named.size() || !real.containsAll(named)) {
+    if (named.containsAll(real)) {
       return name;
     }
     Path path = Path.of(name);
     return realPath.endsWith(path.normalize())
         ? realPath.toString()
-        : realPath.getParent() + "/ via " + Path.of(".").resolve(path);
+        : realPath.getParent() + "/" + LINK_SEPARATOR + Path.of(".").resolve(path);
   }
 
   private static Set<String> listPartitions(String fileName) {

@@ -4,6 +4,7 @@ import static io.deltaspan.tables.edges.ColumnRole.DIRECTION;
 import static io.deltaspan.tables.edges.ColumnRole.IGNORED;
 import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
 
+import io.deltaspan.tables.PartFiles;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -47,11 +48,13 @@ public final class PartitionColumns {
                   valuesByKey
                       .computeIfAbsent(decodeEscapes(match.group(1)), _ -> new TreeSet<>())
                       .add(decodeValue(match.group(2))));
-      List<String> names = List.of(fileName.split("/", -1)).reversed();
-      for (int level = 1; level < names.size(); level++) {
-        namesByLevel
-            .computeIfAbsent(level, _ -> new TreeSet<>())
-            .addAll(expandBraces(names.get(level)));
+      for (String path : fileName.split("(?<=/)" + PartFiles.LINK_SEPARATOR, -1)) {
+        List<String> names = List.of(path.split("/", -1)).reversed();
+        for (int level = 1; level < names.size(); level++) {
+          namesByLevel
+              .computeIfAbsent(level, _ -> new TreeSet<>())
+              .addAll(expandBraces(names.get(level)));
+        }
       }
     }
   }
