@@ -34,6 +34,7 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of five former voters](bug-backups-of-former-voters.md) | `ObsoleteBackupsTest.backupsOfFiveFormerVotersFormNoSecondCluster` | The second cluster, not the worker. More than two disks are rolled back |
+| [A replaced machine and a leader with an outdated DNS answer](bug-rebooted-machine-keeps-listening.md) | `ReplacedNodeTest.keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer` | A planted answer |
 | [Backups of all voters bring back a revoked token](bug-backups-pass-as-current.md) | `VoterLossTest.refusesARevokedTokenAfterAllLogsWereRestored` | More than two disks are rolled back |
 | [A crash right after a rebuild needs a second one](bug-repeated-lossless-rebuild.md) | `LogRebuilderTest.sourceOfALosslessRebuildRestartsByItself` | |
 | [An abandoned rebuild blocks the former voters](bug-abandoned-rebuild-and-former-voters.md) | `LogRebuilderTest.formerVotersRecoverBesideAnAbandonedRebuild` | |

@@ -4,6 +4,7 @@ import static io.deltaspan.control.TestCluster.TIMINGS;
 import static io.deltaspan.control.TestCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.common.Json;
 import io.deltaspan.control.catalog.Command;
@@ -11,6 +12,7 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +36,9 @@ class ReplacedNodeTest {
             .hasMessageContaining("another node has replaced this one");
       }
       try (RpcEndpoint process = startProcess(cluster)) {
+        assertThatThrownBy(() -> registerNode(process, first))
+            .as("after the successor has stopped")
+            .hasMessageContaining("another node has replaced this one");
         assertThat(registerNode(process, createCommand(process, "old-disk"))).isEqualTo(nodeId);
       }
     }
@@ -56,6 +61,45 @@ class ReplacedNodeTest {
       assertThatThrownBy(() -> registerNode(caller, restarted))
           .as("after the successor has stopped")
           .hasMessageNotContaining(LeaderProtocol.REPLACED_REASON);
+    }
+  }
+
+  @Test
+  void replacedDiskReturnsOnceItsNameLeadsToItAgain(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+        RpcEndpoint successor = startProcess(cluster, 6)) {
+      int nodeId;
+      try (RpcEndpoint process = startProcess(cluster)) {
+        nodeId = registerNode(process, createCommand(process, "old-disk"));
+      }
+      cluster.network.redirectCalls(getAddress(5), NodeProtocol.FIND_LEADER, getAddress(6));
+      registerNode(successor, createCommand(getAddress(5), "new-disk", successor.getIncarnation()));
+      cluster.network.clearRedirections();
+      try (RpcEndpoint process = startProcess(cluster)) {
+        cluster.network.pinConnection(getAddress(5), getAddress(6));
+        assertThat(registerNode(process, createCommand(process, "old-disk"))).isEqualTo(nodeId);
+      }
+    }
+  }
+
+  /** The leader sees the same as after a planned return to the old machine. */
+  @Test
+  @ExpectedFailure("refusal of the old machine")
+  void keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+        RpcEndpoint restarted = startProcess(cluster, 6)) {
+      try (RpcEndpoint process = startProcess(cluster)) {
+        registerNode(process, createCommand(process, "old-disk"));
+      }
+      try (RpcEndpoint successor = startProcess(cluster)) {
+        registerNode(successor, createCommand(successor, "new-disk"));
+        cluster.network.redirectCalls(getAddress(5), NodeProtocol.FIND_LEADER, getAddress(6));
+        Command.RegisterNode command =
+            createCommand(getAddress(5), "old-disk", restarted.getIncarnation());
+        assertThat(catchThrowable(() -> registerNode(restarted, command)))
+            .as("refusal of the old machine")
+            .isNotNull();
+      }
     }
   }
 
@@ -113,7 +157,11 @@ class ReplacedNodeTest {
   }
 
   private static RpcEndpoint startProcess(TestCluster cluster) {
-    RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5));
+    return startProcess(cluster, 5);
+  }
+
+  private static RpcEndpoint startProcess(TestCluster cluster, int index) {
+    RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(index));
     endpoint.register(
         NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
     return endpoint;

@@ -28,6 +28,7 @@ public final class MemoryNetwork {
   private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
   private final Map<Route, String> redirections = new ConcurrentHashMap<>();
   private final Map<String, String> addressesByAlias = new ConcurrentHashMap<>();
+  private final Map<String, String> pinnedAddresses = new ConcurrentHashMap<>();
   private volatile BiConsumer<String, String> deliveryHook = (_, _) -> {};
   private volatile BiConsumer<String, String> sendHook = (_, _) -> {};
 
@@ -56,6 +57,17 @@ public final class MemoryNetwork {
   /** Delivers the calls that accept an alias to {@code actualAddress}. */
   public void redirectAliasCalls(String alias, String actualAddress) {
     addressesByAlias.put(alias, actualAddress);
+  }
+
+  /**
+   * Delivers all calls to {@code actualAddress}, as an established connection does, until retired.
+   */
+  public void pinConnection(String destination, String actualAddress) {
+    pinnedAddresses.put(destination, actualAddress);
+  }
+
+  public void clearRedirections() {
+    redirections.clear();
   }
 
   public void healLinks() {
@@ -116,7 +128,9 @@ public final class MemoryNetwork {
     }
 
     @Override
-    public void retireConnections(String destination) {}
+    public void retireConnections(String destination) {
+      pinnedAddresses.remove(destination);
+    }
 
     @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, R> handler) {
@@ -164,7 +178,9 @@ public final class MemoryNetwork {
         }
         deliveryHook.accept(destination, methodName);
         String actualAddress =
-            redirections.getOrDefault(new Route(destination, methodName), destination);
+            redirections.getOrDefault(
+                new Route(destination, methodName),
+                pinnedAddresses.getOrDefault(destination, destination));
         Endpoint target = checkConnection(endpoints.get(actualAddress), methodName);
         if (expectedIncarnation != null && !expectedIncarnation.equals(target.incarnation)) {
           throw new DeltaspanException(

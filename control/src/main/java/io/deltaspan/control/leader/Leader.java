@@ -140,8 +140,7 @@ final class Leader implements AutoCloseable {
       if (!other.diskId().equals(registration.diskId())
           && other.address().equals(registration.address())) {
         // It would accept its successor's messages from any node with an outdated DNS answer.
-        if (catalog.isDiskReplaced(registration.diskId())
-            && callProcess(other).handle((_, failure) -> failure == null).join()) {
+        if (catalog.isDiskReplaced(registration.diskId()) && ownsAddress(other)) {
           throw describeReplacement(registration);
         }
         checkAddressOwner(registration, entry.id());
@@ -158,6 +157,12 @@ final class Leader implements AutoCloseable {
         ErrorCode.CONFLICT,
         "%s at %s; stop this process"
             .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
+  }
+
+  /** Uses a new connection, since the host name may have moved. */
+  private boolean ownsAddress(NodeEntry.Registration registration) {
+    context.endpoint().retireConnections(registration.address());
+    return callProcess(registration).handle((_, failure) -> failure == null).join();
   }
 
   private CompletableFuture<?> callProcess(NodeEntry.Registration registration) {
