@@ -104,15 +104,15 @@ record ListDetector(FileHead head, @Nullable String idColumn, BooleanSupplier ha
   }
 
   /** Below a name such as osmid, a line is no title but a row, even if it is no valid id. */
-  private static int findFirstRowIndex(List<HeadLine> titles, HeadLine firstNumber) {
-    int nextIndex = firstNumber.index();
+  private int findFirstRowIndex(List<HeadLine> titles, HeadLine firstNumber) {
     for (HeadLine title : titles.reversed()) {
       String text = title.text().strip();
       if (text.matches("\\S+") && ColumnNames.matchesName(ColumnNames.QUALIFIED_VERTEX, text)) {
-        return nextIndex;
+        // psql and sqlite3 underline a header. A shorter line may mark a missing id.
+        String next = head.getLines().get(title.index() + 1).text().strip();
+        boolean isUnderline = next.matches("[-=]+") && next.length() >= text.length();
+        return title.index() + (isUnderline ? 2 : 1);
       }
-      // psql and sqlite3 underline a header.
-      nextIndex = text.matches("[-=]{2,}") ? nextIndex : title.index();
     }
     return firstNumber.index();
   }

@@ -158,7 +158,11 @@ class AmbiguousListLineTest {
   void keepsAnInvalidFirstIdBelowANameOfVertices(String header) throws IOException {
     assertThat(readIds(header + "\ninf\n3\n", null, false)).containsExactly("inf", "3");
     assertThat(readIds(header + "\n\n# comment\n3\n", null, false)).containsExactly("3");
-    assertThat(readIds(header + "\n-------\n     3\n", null, false)).containsExactly("3");
+    assertThat(readIds(header + "\n--------------\n     3\n", null, false)).containsExactly("3");
+    for (String marker : List.of("-", "--", "?")) {
+      assertThatThrownBy(() -> readIds(header + "\n" + marker + "\n3\n", null, false))
+          .hasMessageContaining("missing value");
+    }
   }
 
   @Test
