@@ -8,7 +8,7 @@
 - **Cost.** A link to a file is refused where the file's real path is, and messages name both paths.
 
 The next tester found that `yes` and `no` were missed if the links had different depths, and any key if the link was below another key. The levels of both paths now count separately, and
-the real path is added whenever it has a further key: `test_checks_links_at_any_depth_and_below_a_key`.
+the real path is added whenever it has a further key: `test_checks_links_at_any_depth_and_below_a_key`. At first a further value sufficed, which refused a link from `scenario=1` to `scenario=0` (`test_loads_a_link_to_another_value_of_its_key`).
 
 ## Open: links to two dates
 

@@ -161,6 +161,10 @@ def test_checks_links_at_any_depth_and_below_a_key(load_links, links, expected):
     assert expected in str(load_links(links, [f"{target}/a" for target in links.values()]))
 
 
+def test_loads_a_link_to_another_value_of_its_key(load_links):
+    assert load_links({"scenario=1/a": "scenario=0/a"}, ["scenario=0/a"]) == 1
+
+
 def test_joins_links_to_the_latest_date_of_each_region(load_links):
     links = {"eu": "t/eu/dt=1", "us": "t/us/dt=2"}
     assert load_links(links, ["t/eu/dt=1/a", "t/us/dt=2/a"]) == 2

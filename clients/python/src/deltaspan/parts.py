@@ -31,7 +31,7 @@ def qualify_path(file: Path) -> Path:
     """Return the name of ``file`` for the nodes, as ``PartFiles.qualifyName`` does."""
     name = file
     for real in (file.parent.resolve() / file.name, file.resolve()):
-        if _list_partitions(real.parent) - _list_partitions(name.parent):
+        if _list_partition_keys(real.parent) - _list_partition_keys(name.parent):
             ends_with_name = real.parts[-len(name.parts) :] == name.parts
             prefix = "" if name.is_absolute() else "./"
             name = real if ends_with_name else Path(f"{real.parent}/ via {prefix}{name}")
@@ -165,6 +165,10 @@ class PartFiles:
 
 def _list_partitions(directory: Path) -> set[str]:
     return {name for name in directory.parts if "=" in name}
+
+
+def _list_partition_keys(directory: Path) -> set[str]:
+    return {name.partition("=")[0] for name in _list_partitions(directory)}
 
 
 def _walk_parts(directory: Path) -> Iterator[Path]:

@@ -171,8 +171,8 @@ public final class PartFiles {
 
   /** The result ends with {@code name}, since the name of a link may be a direction. */
   private static String prependDirectory(String name, Path realPath) {
-    Set<String> named = listPartitions(name);
-    Set<String> real = listPartitions(realPath.toString());
+    Set<String> named = listPartitionKeys(name);
+    Set<String> real = listPartitionKeys(realPath.toString());
     if (named.containsAll(real)) {
       return name;
     }
@@ -182,9 +182,10 @@ public final class PartFiles {
         : realPath.getParent() + "/" + LINK_SEPARATOR + Path.of(".").resolve(path);
   }
 
-  private static Set<String> listPartitions(String fileName) {
+  private static Set<String> listPartitionKeys(String fileName) {
     return Stream.of(fileName.substring(0, fileName.lastIndexOf('/') + 1).split("/"))
         .filter(name -> name.contains("="))
+        .map(name -> name.substring(0, name.indexOf('=')))
         .collect(Collectors.toSet());
   }
 
