@@ -1,8 +1,8 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class ClusterFormationTest {
   @Test
   void newMemberKeepsItsLogWhileTheSoleVoterIsSilent(@TempDir Path root) {
-    try (TestCluster cluster = new TestCluster(root)) {
+    try (RaftCluster cluster = new RaftCluster(root)) {
       RatisLog.formatCluster(cluster.getDirectory(0));
       cluster.startNodes(0, 1, 2);
       cluster.commitCommands(1);
@@ -51,7 +51,7 @@ final class ClusterFormationTest {
 
   @Test
   void formsAfterTheNewMembersStoppedWithoutTheJointConfiguration(@TempDir Path root) {
-    try (TestCluster cluster = new TestCluster(root)) {
+    try (RaftCluster cluster = new RaftCluster(root)) {
       RatisLog.formatCluster(cluster.getDirectory(0));
       cluster.startNodes(0, 1, 2, 3, 4);
       cluster.commitCommands(1);
@@ -82,7 +82,7 @@ final class ClusterFormationTest {
     assertThat(mayBeStaged.test(new LogPosition(2, 2, 9), sole)).isFalse();
   }
 
-  private static boolean hasLog(TestCluster cluster, int index) {
+  private static boolean hasLog(RaftCluster cluster, int index) {
     return !cluster.surveyNode(index).logs().isEmpty();
   }
 }

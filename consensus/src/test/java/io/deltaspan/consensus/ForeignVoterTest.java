@@ -1,8 +1,8 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,7 +69,7 @@ final class ForeignVoterTest extends FormedClusterTest {
   }
 
   private void createForeignVoter() throws IOException {
-    TestCluster other = new TestCluster(otherRoot);
+    RaftCluster other = new RaftCluster(otherRoot);
     try (other) {
       other.formCluster(5);
     }

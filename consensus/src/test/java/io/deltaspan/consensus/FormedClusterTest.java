@@ -7,11 +7,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test seven nodes, of which the first five are voters with a few commits. */
 abstract class FormedClusterTest {
-  TestCluster cluster;
+  RaftCluster cluster;
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     cluster.formCluster(7);
     cluster.commitCommands(3);
   }

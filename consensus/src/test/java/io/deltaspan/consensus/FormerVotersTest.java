@@ -1,6 +1,6 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,7 +15,7 @@ final class FormerVotersTest extends FormedClusterTest {
   void recoveryOfFiveIntactVotersWaitsForTheContactsOfWorkers() {
     cluster.close();
     // No voter can reach another, so the reports remain those of a restart.
-    TestCluster.getAddresses(0, 1, 2, 3, 4).forEach(cluster.network::failCallsFrom);
+    RaftCluster.getAddresses(0, 1, 2, 3, 4).forEach(cluster.network::failCallsFrom);
     cluster.startNodes(0, 1, 2, 3, 4);
     var recovery =
         (RecoveryRules.Recover)

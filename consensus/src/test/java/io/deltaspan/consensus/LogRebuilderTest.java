@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,7 +134,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.commitCommands(1);
     cluster.awaitEqualStates(0);
     cluster.close();
-    cluster.network.failCallsFrom(TestCluster.getAddress(1));
+    cluster.network.failCallsFrom(RaftCluster.getAddress(1));
     cluster.startNodes(0, 1);
     waitUntil("both logs are found", () -> awaitRebuild(0, true).logAddresses().size() == 2);
     awaitRebuild(0, false);
@@ -205,7 +205,7 @@ final class LogRebuilderTest extends FormedClusterTest {
 
   private LogPosition rebuildAfterKnownTerm(long term) {
     cluster.killNodes(VOTERS);
-    cluster.knownLeaders.put(5, new Seeds.KnownLeader(TestCluster.CATALOG_ID, term));
+    cluster.knownLeaders.put(5, new Seeds.KnownLeader(RaftCluster.CATALOG_ID, term));
     cluster.setSeeds(5);
     cluster.startNodes(0);
     awaitRebuild(0, false);
@@ -350,14 +350,14 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.startNodes(0);
     awaitRebuild(0, false);
     cluster.commitCommands(1);
-    TestCluster.CommandList state = cluster.getNode(0).state();
+    RaftCluster.CommandList state = cluster.getNode(0).state();
     cluster.killNodes(0);
     cluster.startNodes(0);
     LogSummary log = RecoveryRules.findBestLog(cluster.surveyNode(0).logs().stream()).orElseThrow();
     // These are the files of a member that the source had not yet added to its configuration.
     MemberDirectory staged =
-        new VoterStore(cluster.getDirectory(5), TestCluster.getAddress(5))
-            .createMember(Member.createAt(TestCluster.getAddress(5)), log.lineage());
+        new VoterStore(cluster.getDirectory(5), RaftCluster.getAddress(5))
+            .createMember(Member.createAt(RaftCluster.getAddress(5)), log.lineage());
     staged.writeSnapshot(log.last(), log.configuration(), state);
 
     cluster.startNodes(5);
@@ -492,7 +492,7 @@ final class LogRebuilderTest extends FormedClusterTest {
 
     cluster.setSeeds(0, 1, 5);
     cluster.startNodes(0, 1);
-    assertThat(awaitRebuild(0, true).sourceAddress()).isEqualTo(TestCluster.getAddress(1));
+    assertThat(awaitRebuild(0, true).sourceAddress()).isEqualTo(RaftCluster.getAddress(1));
     cluster.startNodes(5, 6);
     cluster.assertNoCommandLost();
     waitUntil("node 0 releases its logs", () -> cluster.surveyNode(0).logs().isEmpty());

@@ -16,7 +16,7 @@ final class ObsoleteBackupsTest {
   @Test
   @ExpectedFailure("the former voters elect a leader")
   void backupsOfFiveFormerVotersFormNoSecondCluster(@TempDir Path root) throws IOException {
-    try (TestCluster cluster = new TestCluster(root)) {
+    try (RaftCluster cluster = new RaftCluster(root)) {
       cluster.formCluster(10);
       cluster.commitCommands(3);
       List<Path> backups = new ArrayList<>();

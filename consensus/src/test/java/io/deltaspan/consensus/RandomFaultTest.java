@@ -1,6 +1,6 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class RandomFaultTest {
 
   private final List<List<Path>> backups = new ArrayList<>();
   private final Set<Integer> stoppedNodes = new TreeSet<>();
-  private TestCluster cluster;
+  private RaftCluster cluster;
   private Random random;
   private int[] voters = {0, 1, 2, 3, 4};
   private volatile boolean paused;
@@ -49,8 +49,8 @@ final class RandomFaultTest {
   @MethodSource("listSeeds")
   void noAcknowledgedCommandIsLost(long seed, @TempDir Path root) throws Exception {
     random = new Random(new SplittableRandom(seed).nextLong());
-    cluster = new TestCluster(root);
-    try (TestCluster _ = cluster) {
+    cluster = new RaftCluster(root);
+    try (RaftCluster _ = cluster) {
       cluster.setSeeds(IntStream.range(0, CLUSTER_SIZE).toArray());
       cluster.formCluster(CLUSTER_SIZE);
       Thread client = Thread.ofPlatform().start(this::submitCommands);
@@ -130,7 +130,7 @@ final class RandomFaultTest {
       case 4 -> {
         voters = Arrays.copyOf(order, 5);
         listLeaders()
-            .forEach(leader -> leader.log().changeVoters(TestCluster.getAddresses(voters)));
+            .forEach(leader -> leader.log().changeVoters(RaftCluster.getAddresses(voters)));
       }
       default -> {
         killNodes(subset);
@@ -155,7 +155,7 @@ final class RandomFaultTest {
     }
   }
 
-  private Stream<TestCluster.Node> listLeaders() {
+  private Stream<RaftCluster.Node> listLeaders() {
     return cluster.leadingNodes.stream().map(cluster::getNode).filter(Objects::nonNull);
   }
 

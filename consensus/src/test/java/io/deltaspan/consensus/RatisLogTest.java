@@ -1,15 +1,15 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
-import io.deltaspan.consensus.TestCluster.Node;
+import io.deltaspan.consensus.RaftCluster.Node;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -194,7 +194,7 @@ final class RatisLogTest extends FormedClusterTest {
         "another change succeeds under load",
         () -> {
           cluster.commitCommands(1);
-          return TestCluster.hasSucceeded(
+          return RaftCluster.hasSucceeded(
               cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 6)));
         });
   }
@@ -233,7 +233,7 @@ final class RatisLogTest extends FormedClusterTest {
     cluster.changeVoters(0, 1, 2);
     waitUntil(
         "a large command commits",
-        () -> TestCluster.hasSucceeded(cluster.submitCommand(cluster.awaitLeader(), 4 << 20)));
+        () -> RaftCluster.hasSucceeded(cluster.submitCommand(cluster.awaitLeader(), 4 << 20)));
     cluster.awaitEqualStates(0, 1, 2);
     cluster.assertNoCommandLost();
   }

@@ -1,8 +1,8 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,11 +30,11 @@ final class ReadErrorTest {
 
   private final Map<Path, Path> hiddenFilesByPath = new HashMap<>();
   @TempDir Path root;
-  private TestCluster cluster;
+  private RaftCluster cluster;
 
   @BeforeEach
   void createCluster() {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     cluster.disableCompaction();
     cluster.setSeeds(VOTERS);
   }
@@ -162,7 +162,7 @@ final class ReadErrorTest {
             .build();
     StateAdapter.Progress progress =
         new StateAdapter.Progress(applied, Configuration.of(List.of(member)));
-    TestCluster.CommandList state = new TestCluster.CommandList(Duration.ZERO);
+    RaftCluster.CommandList state = new RaftCluster.CommandList(Duration.ZERO);
     Path blocked = Files.createFile(Path.of(directory.path() + "-restored"));
     store.loadLog(new CachedLog(directory, progress, applied, List.of(entry), 9), state);
     assertThat(store.getStoppedLogs()).isEmpty();

@@ -1,6 +1,6 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.StallDetector;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Ratis counts a leader's pending requests with a semaphore, which a step-down closes. */
 class RequestSemaphoreTest {
-  private static final String ADDRESS = TestCluster.getAddress(0);
+  private static final String ADDRESS = RaftCluster.getAddress(0);
 
   @Test
   void completesARequestThatIsAppliedWhileTheLeaderStepsDown(@TempDir Path root)
@@ -52,7 +52,7 @@ class RequestSemaphoreTest {
       stepDown.complete(null);
 
       waitUntil("the voter leads again", voter::isLeader);
-      assertThat(TestCluster.hasSucceeded(voter.getClient().commitBarrier())).isTrue();
+      assertThat(RaftCluster.hasSucceeded(voter.getClient().commitBarrier())).isTrue();
       assertThat(voter.isAlive()).isTrue();
       waitUntil("the request has a response", response::isDone);
     } finally {
@@ -63,7 +63,7 @@ class RequestSemaphoreTest {
   private static RaftMember startSoleVoter(Path root) throws IOException {
     List<Member> members = List.of(Member.createAt(ADDRESS));
     Lineage lineage = Lineage.createCluster("cluster");
-    ReplicatedState state = new TestCluster.CommandList(Duration.ZERO);
+    ReplicatedState state = new RaftCluster.CommandList(Duration.ZERO);
     MemberDirectory directory =
         new VoterStore(root, ADDRESS).createMember(members.getFirst(), lineage);
     directory.writeSnapshot(lineage.computeStart(), Configuration.of(members), state);

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -29,7 +30,7 @@ final class StagedMemberTest extends FormedClusterTest {
   @Test
   void restartsTheFailedSenderOfAVoter() {
     int follower = (cluster.awaitLeader().index() + 1) % 5;
-    TestCluster.waitUntil("the sender fails", failSenderOnce(follower)::get);
+    waitUntil("the sender fails", failSenderOnce(follower)::get);
     cluster.commitCommands(3);
     cluster.awaitEqualStates(follower);
   }
@@ -39,20 +40,20 @@ final class StagedMemberTest extends FormedClusterTest {
   void recoversWithTwoLostVotersAfterTheNewMemberMissedTheJointConfiguration() {
     cluster.killNodes(3, 4);
 
-    restartBeforeJointEntry(cluster, TestCluster.getAddresses(0, 1, 2, 3, 4, 5), 5);
+    restartBeforeJointEntry(cluster, RaftCluster.getAddresses(0, 1, 2, 3, 4, 5), 5);
 
     cluster.awaitVoters(0, 1, 2, 5);
     cluster.assertNoCommandLost();
   }
 
   /** Restarts the new members once they have caught up and the leader counts their votes. */
-  static void restartBeforeJointEntry(TestCluster cluster, List<String> voters, int... newIndexes) {
-    List<String> newAddresses = TestCluster.getAddresses(newIndexes);
+  static void restartBeforeJointEntry(RaftCluster cluster, List<String> voters, int... newIndexes) {
+    List<String> newAddresses = RaftCluster.getAddresses(newIndexes);
     List<ReplicatedLog> logs =
         IntStream.range(0, newIndexes[0])
             .mapToObj(cluster::getNode)
             .filter(Objects::nonNull)
-            .map(TestCluster.Node::log)
+            .map(RaftCluster.Node::log)
             .toList();
     BooleanSupplier isJoint =
         () -> logs.stream().anyMatch(log -> log.getVoterAddresses().equals(voters));
@@ -64,7 +65,7 @@ final class StagedMemberTest extends FormedClusterTest {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
           }
         });
-    TestCluster.waitUntil(
+    waitUntil(
         "the leader writes the joint configuration",
         () -> {
           cluster
@@ -72,7 +73,7 @@ final class StagedMemberTest extends FormedClusterTest {
               .map(leader -> leader.log().changeVoters(voters))
               .ifPresent(
                   change ->
-                      TestCluster.waitUntil(
+                      waitUntil(
                           "the staging ends", () -> isJoint.getAsBoolean() || change.isDone()));
           return isJoint.getAsBoolean();
         });
@@ -85,7 +86,7 @@ final class StagedMemberTest extends FormedClusterTest {
     AtomicBoolean hasFailed = new AtomicBoolean();
     cluster.network.setSendHook(
         (destination, _) -> {
-          if (destination.equals(TestCluster.getAddress(index))
+          if (destination.equals(RaftCluster.getAddress(index))
               && Thread.currentThread().getName().contains("LogAppender")
               && !hasFailed.getAndSet(true)) {
             throw new OutOfMemoryError("injected");
@@ -97,9 +98,8 @@ final class StagedMemberTest extends FormedClusterTest {
   /** An election on a busy host can end the change before its sender starts. */
   private CompletableFuture<?> startChange(AtomicBoolean hasFailed) {
     CompletableFuture<?> change =
-        cluster.awaitLeader().log().changeVoters(TestCluster.getAddresses(0, 1, 2, 3, 4, 5));
-    TestCluster.waitUntil(
-        "the sender fails or the change ends", () -> hasFailed.get() || change.isDone());
+        cluster.awaitLeader().log().changeVoters(RaftCluster.getAddresses(0, 1, 2, 3, 4, 5));
+    waitUntil("the sender fails or the change ends", () -> hasFailed.get() || change.isDone());
     return change;
   }
 }

@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
@@ -36,11 +36,11 @@ final class TornWriteTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
   private static final int SECTOR_BYTES = 512;
 
-  private TestCluster cluster;
+  private RaftCluster cluster;
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     cluster.disableCompaction();
     cluster.formCluster(5);
     cluster.commitCommands(30);
@@ -169,7 +169,7 @@ final class TornWriteTest {
   @Test
   void recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotConnect() throws IOException {
     appendUnreplicatedEntries(2);
-    cluster.network.failCallsFrom(TestCluster.getAddress(2));
+    cluster.network.failCallsFrom(RaftCluster.getAddress(2));
     cluster.startNodes(2, 0, 1, 3, 4);
     cluster.assertNoCommandLost();
   }
@@ -201,7 +201,7 @@ final class TornWriteTest {
   /** As the leader of {@code term}, makes node 1 store entries directly after {@code base}. */
   private void sendEntries(LogSummary base, long term, int entryCount) throws IOException {
     LogPosition last = base.last();
-    Member leader = base.configuration().findMember(TestCluster.getAddress(0)).orElseThrow();
+    Member leader = base.configuration().findMember(RaftCluster.getAddress(0)).orElseThrow();
     AppendEntriesRequestProto.Builder request =
         AppendEntriesRequestProto.newBuilder().setLeaderTerm(term);
     request.getPreviousLogBuilder().setTerm(last.term()).setIndex(last.index());

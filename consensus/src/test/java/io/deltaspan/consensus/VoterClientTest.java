@@ -15,7 +15,7 @@ class VoterClientTest {
   @Test
   void surveysTheSealedNodesAlthoughAnAliasLeadsToAnother() {
     MemoryNetwork network = new MemoryNetwork();
-    List<String> addresses = TestCluster.getAddresses(0, 1);
+    List<String> addresses = RaftCluster.getAddresses(0, 1);
     List<String> surveyedAddresses = new CopyOnWriteArrayList<>();
     for (String address : addresses) {
       RpcEndpoint node = network.openEndpoint(address);

@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -26,11 +26,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class VoterDiskFaultTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
 
-  private TestCluster cluster;
+  private RaftCluster cluster;
 
   @BeforeEach
   void createCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     cluster.disableCompaction();
   }
 
@@ -227,7 +227,7 @@ final class VoterDiskFaultTest {
     cluster.network.setDeliveryHook(
         (address, methodName) -> {
           if (methodName.equals(VoterMethods.SEAL.name())
-              && address.equals(TestCluster.getAddress(follower))) {
+              && address.equals(RaftCluster.getAddress(follower))) {
             throw new DeltaspanException(ErrorCode.UNAVAILABLE, "injected failure");
           }
         });
@@ -249,10 +249,10 @@ final class VoterDiskFaultTest {
   @Test
   void waitsForAVoterThatAloneHasACommitAndCannotConnect() throws IOException {
     rollBackAllButOneHolder();
-    cluster.network.failCallsFrom(TestCluster.getAddress(4));
+    cluster.network.failCallsFrom(RaftCluster.getAddress(4));
     cluster.startNodes(4, 0, 1, 2, 3);
     List<VoterReport> reports = Arrays.stream(VOTERS).mapToObj(cluster::surveyNode).toList();
-    for (String address : TestCluster.getAddresses(0, 1, 2, 3)) {
+    for (String address : RaftCluster.getAddresses(0, 1, 2, 3)) {
       assertThat(RecoveryRules.omitLongerLogs(reports, address)).contains(reports.getLast());
     }
     cluster.network.healLinks();
@@ -370,7 +370,7 @@ final class VoterDiskFaultTest {
 
   /** Returns the commands of the log, or null if it is damaged. */
   private static List<Long> replayLog(MemberDirectory directory) throws IOException {
-    TestCluster.CommandList state = new TestCluster.CommandList(Duration.ZERO);
+    RaftCluster.CommandList state = new RaftCluster.CommandList(Duration.ZERO);
     return StoredLog.readLog(directory, state).orElseThrow().damaged()
         ? null
         : state.getCommandIds();

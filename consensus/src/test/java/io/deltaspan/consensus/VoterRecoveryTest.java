@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddress;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddress;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -24,11 +24,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class VoterRecoveryTest {
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
 
-  private TestCluster cluster;
+  private RaftCluster cluster;
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     cluster.formCluster(8);
     cluster.commitCommands(3);
   }

@@ -1,7 +1,7 @@
 package io.deltaspan.consensus;
 
-import static io.deltaspan.consensus.TestCluster.getAddresses;
-import static io.deltaspan.consensus.TestCluster.waitUntil;
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DurableFiles;
@@ -40,11 +40,11 @@ final class VoterRedundancyTest {
 
   private static final int[] VOTERS = {0, 1, 2, 3, 4};
 
-  private TestCluster cluster;
+  private RaftCluster cluster;
 
   @BeforeEach
   void formCluster(@TempDir Path root) {
-    cluster = new TestCluster(root);
+    cluster = new RaftCluster(root);
     // A snapshot or a new segment could make the damaged file obsolete.
     cluster.disableCompaction();
     cluster.formCluster(7);
@@ -105,7 +105,7 @@ final class VoterRedundancyTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void twoVotersCanBeLostAsSoonAsAReplacementCounts(boolean restarts) throws IOException {
-    TestCluster.Node leader = cluster.awaitLeader();
+    RaftCluster.Node leader = cluster.awaitLeader();
     int[] order = IntStream.range(0, 5).map(offset -> (leader.index() + offset) % 5).toArray();
     cluster.killNodes(order[4]);
     var _ = leader.log().changeVoters(getAddresses(order[0], order[1], order[2], order[3], 5));

@@ -110,7 +110,7 @@ final class FakeStepDriver implements StepDriver {
             step.inputIds(),
             step.parameters(),
             (double) draft.job().request().memoryBytes()
-                / (double) (draft.participants().size() * TestCluster.NODE_MEMORY_BYTES))
+                / (double) (draft.participants().size() * ControlCluster.NODE_MEMORY_BYTES))
         : step;
   }
 

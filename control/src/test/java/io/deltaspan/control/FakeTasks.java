@@ -54,7 +54,7 @@ record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
 
       @Override
       public void runTask(int taskIndex, TaskContext context) {
-        hook.get().interceptTask(assignment, TestCluster.getIndex(address), taskIndex, context);
+        hook.get().interceptTask(assignment, ControlCluster.getIndex(address), taskIndex, context);
         context.writePart(taskIndex, encodeNumber(1L << taskIndex));
       }
 

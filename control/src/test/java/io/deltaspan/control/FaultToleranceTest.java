@@ -1,12 +1,12 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getAddress;
-import static io.deltaspan.control.TestCluster.listArtifactIds;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getAddress;
+import static io.deltaspan.control.ControlCluster.listArtifactIds;
 import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FaultToleranceTest {
   @TempDir Path directory;
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private SnapshotRecord snapshot;
 
   @AfterEach
@@ -51,7 +51,7 @@ class FaultToleranceTest {
 
   @Test
   void takesTheFaultToleranceOfTheFirstNodeWhicheverRegistersFirst() {
-    cluster = new TestCluster(directory, 0, TIMINGS);
+    cluster = new ControlCluster(directory, 0, TIMINGS);
     CompletableFuture<Boolean> firstRequest = new CompletableFuture<>();
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     cluster.network.setSendHook(
@@ -76,7 +76,7 @@ class FaultToleranceTest {
 
   @Test
   void refusesWritesUntilEnoughMachinesHaveRegistered() {
-    cluster = new TestCluster(directory, 1, TIMINGS);
+    cluster = new ControlCluster(directory, 1, TIMINGS);
     cluster.startNode(0);
     cluster.startNode(1);
     waitUntil(
@@ -170,7 +170,7 @@ class FaultToleranceTest {
     String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
     gate.waitUntilHeld(4);
     cluster.isolateNode(leader);
-    JobRecord job = control.awaitJob(jobId, TestCluster.TIMEOUT);
+    JobRecord job = control.awaitJob(jobId, ControlCluster.TIMEOUT);
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     waitUntil(
         "the copies are restored",
@@ -275,7 +275,7 @@ class FaultToleranceTest {
 
   @Test
   void probesANodeAgainAfterTheLeaderHadNoMemoryToSendItsProbe() {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     AtomicInteger probeCount = new AtomicInteger();
     cluster.network.setSendHook(
         (_, method) -> {
@@ -358,7 +358,7 @@ class FaultToleranceTest {
   }
 
   private void startCluster(int nodeCount, int faultTolerance, ControlTimings timings) {
-    cluster = TestCluster.start(directory, nodeCount, faultTolerance, timings);
+    cluster = ControlCluster.start(directory, nodeCount, faultTolerance, timings);
     snapshot = cluster.loadSnapshot("roads");
   }
 
@@ -370,7 +370,7 @@ class FaultToleranceTest {
 
   private List<Integer> getVoterIndexes() {
     return cluster.getControlPlane().getClusterView().voterAddresses().stream()
-        .map(TestCluster::getIndex)
+        .map(ControlCluster::getIndex)
         .toList();
   }
 

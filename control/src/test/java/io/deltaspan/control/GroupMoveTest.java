@@ -1,9 +1,9 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.listArtifactIds;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.listArtifactIds;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -32,7 +32,7 @@ class GroupMoveTest {
   @TempDir Path directory;
   private final AtomicInteger heldCount = new AtomicInteger();
   private final CompletableFuture<Void> release = new CompletableFuture<>();
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private SnapshotRecord snapshot;
 
   @AfterEach
@@ -162,7 +162,7 @@ class GroupMoveTest {
   void writesTheManifestElsewhereWhenItsHolderFails() {
     startCluster(4);
     int failingId = getSnapshotArtifact().findHolderIds(FakeStepDriver.PART_COUNT)[0];
-    String failingAddress = TestCluster.getAddress(findIndex(failingId));
+    String failingAddress = ControlCluster.getAddress(findIndex(failingId));
     long partCount = getSnapshotArtifact().table().listPartsByNode().get(failingId).length - 1L;
     AtomicInteger writeCount = new AtomicInteger();
     cluster.network.setDeliveryHook(
@@ -180,7 +180,7 @@ class GroupMoveTest {
   }
 
   private void startCluster(int nodeCount) {
-    cluster = TestCluster.start(directory, nodeCount, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, nodeCount, 1, TIMINGS);
     snapshot = cluster.loadSnapshot("roads");
     waitUntilSettled(listArtifactIds(snapshot));
   }

@@ -1,8 +1,8 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.getAddress;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.getAddress;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.model.ClusterView;
@@ -29,13 +29,13 @@ class HalfBrokenMachineTest {
 
   @TempDir Path directory;
   private final CompletableFuture<Boolean> recovery = new CompletableFuture<>();
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private SnapshotRecord snapshot;
   private int leader;
 
   @BeforeEach
   void startCluster() {
-    ControlTimings usual = TestCluster.TIMINGS;
+    ControlTimings usual = ControlCluster.TIMINGS;
     ControlTimings timings =
         new ControlTimings(
             usual.probeInterval(),
@@ -48,7 +48,7 @@ class HalfBrokenMachineTest {
             Duration.ofSeconds(2),
             usual.inventoryInterval(),
             System::nanoTime);
-    cluster = TestCluster.start(directory, CLUSTER_SIZE, 2, timings);
+    cluster = ControlCluster.start(directory, CLUSTER_SIZE, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     leader = cluster.getLeaderIndex();
   }
@@ -100,7 +100,7 @@ class HalfBrokenMachineTest {
     waitUntil(
         "the node is readmitted",
         () -> cluster.getControlPlane().getClusterView().faults().isEmpty());
-    List<Long> artifactIds = TestCluster.listArtifactIds(snapshot, job);
+    List<Long> artifactIds = ControlCluster.listArtifactIds(snapshot, job);
     waitUntil(
         "no exception is left",
         () ->

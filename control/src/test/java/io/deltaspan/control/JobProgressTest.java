@@ -1,11 +1,11 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
 import static io.deltaspan.control.TestRequests.createIndexBuild;
 import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static io.deltaspan.control.TestRequests.withPriority;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -36,13 +36,13 @@ import org.junit.jupiter.api.io.TempDir;
 class JobProgressTest {
   private static final int MAX_ATTEMPT_COUNT = 100;
 
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private ControlPlane control;
   private SnapshotRecord snapshot;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     control = cluster.getControlPlane();
     snapshot = cluster.loadSnapshot("roads");
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.control;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -22,7 +23,7 @@ class LeaderTimeTest {
   @ParameterizedTest
   @ValueSource(ints = {-400, 8})
   void ignoresTheWrongClockOfTheLeader(int errorDays, @TempDir Path directory) {
-    try (TestCluster cluster = startCluster(directory, Duration.ofDays(errorDays))) {
+    try (ControlCluster cluster = startCluster(directory, Duration.ofDays(errorDays))) {
       long startMillis = System.currentTimeMillis();
       long[] times = {
         cluster.loadSnapshot("roads").createdAtMillis(),
@@ -32,7 +33,7 @@ class LeaderTimeTest {
         assertThat(timeMillis).isBetween(startMillis - 60_000, System.currentTimeMillis() + 60_000);
       }
       ControlPlane control = cluster.getNode(0).control().getControlPlane();
-      TestCluster.waitUntil(
+      waitUntil(
           "node 0 has the cluster time",
           () -> Math.abs(control.estimateClusterMillis() - System.currentTimeMillis()) < 60_000);
     }
@@ -40,11 +41,10 @@ class LeaderTimeTest {
 
   @Test
   void keepsADeadlineExpiredUnderALeaderWithAnEarlierClock(@TempDir Path directory) {
-    try (TestCluster cluster = startCluster(directory, Duration.ofHours(1))) {
+    try (ControlCluster cluster = startCluster(directory, Duration.ofHours(1))) {
       ControlPlane control = cluster.getControlPlane();
       long deadlineMillis = System.currentTimeMillis() + 1_800_000;
-      TestCluster.waitUntil(
-          "the deadline has passed", () -> control.estimateLeaderMillis() > deadlineMillis);
+      waitUntil("the deadline has passed", () -> control.estimateLeaderMillis() > deadlineMillis);
       cluster.killNode(0);
       assertThatThrownBy(() -> control.bindDeadline(deadlineMillis).cancelJob("job-1"))
           .hasMessageContaining("Deltaspan-Deadline has passed");
@@ -55,7 +55,7 @@ class LeaderTimeTest {
   @ParameterizedTest
   @ValueSource(ints = {-400, 400})
   void boundsAgesUnderALeaderThatReachesMostlyWrongClocks(int errorDays, @TempDir Path directory) {
-    try (TestCluster cluster = new TestCluster(directory, 2, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = new ControlCluster(directory, 2, ControlCluster.TIMINGS)) {
       cluster.setClockError(3, Duration.ofDays(errorDays));
       cluster.setClockError(4, Duration.ofDays(errorDays));
       IntStream.range(0, 5).forEach(cluster::startNode);
@@ -66,7 +66,7 @@ class LeaderTimeTest {
       // A new term has no samples of the stopped machines.
       IntStream.range(2, 5).forEach(cluster::killNode);
       IntStream.range(2, 5).forEach(cluster::startNode);
-      TestCluster.waitUntil(
+      waitUntil(
           "writes are accepted",
           () -> cluster.getControlPlane().getClusterView().writeRefusal() == null);
       long laterMillis = cluster.loadSnapshot("later").createdAtMillis();
@@ -86,12 +86,12 @@ class LeaderTimeTest {
   @ParameterizedTest
   @ValueSource(ints = {-400, 400})
   void ignoresTheWrongClockOfARebuildsSource(int errorDays, @TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, ControlCluster.TIMINGS)) {
       cluster.loadSnapshot("roads");
       IntStream.range(0, 3).forEach(cluster::killNode);
       cluster.setPort(2);
       IntStream.range(0, 3).forEach(cluster::startNode);
-      int sourceIndex = TestCluster.getIndex(awaitRebuildSource(cluster).replace(":2", ""));
+      int sourceIndex = ControlCluster.getIndex(awaitRebuildSource(cluster).replace(":2", ""));
       cluster.killNode(sourceIndex);
       cluster.setClockError(sourceIndex, Duration.ofDays(errorDays));
       cluster.startNode(sourceIndex);
@@ -101,7 +101,7 @@ class LeaderTimeTest {
       // The first reading of the term precedes the registration of the other nodes.
       NodeProtocol.LeaderTimes[] times = {null};
       RpcEndpoint endpoint = cluster.getNode(sourceIndex).endpoint();
-      TestCluster.waitUntil(
+      waitUntil(
           "the source leads",
           () -> {
             times[0] =
@@ -123,16 +123,16 @@ class LeaderTimeTest {
     }
   }
 
-  private static String awaitRebuildSource(TestCluster cluster) {
+  private static String awaitRebuildSource(ControlCluster cluster) {
     ControlNode node = cluster.getNode(0).control();
-    TestCluster.waitUntil("all logs are found", () -> VoterLossTest.countLogs(node) == 3);
+    waitUntil("all logs are found", () -> VoterLossTest.countLogs(node) == 3);
     return node.rebuildCatalog(true).sourceAddress();
   }
 
   /** Two voters with wrong clocks restart while the three other machines are unreachable. */
   @Test
   void boundsAgesUnderALeaderThatReachesOnlyWrongClocks(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, ControlCluster.TIMINGS)) {
       IntStream.range(3, 5).forEach(cluster::startNode);
       cluster.waitUntilHealthy();
       cluster.loadSnapshot("earlier");
@@ -141,7 +141,7 @@ class LeaderTimeTest {
         cluster.setClockError(index, Duration.ofDays(-400));
         cluster.startNode(index);
       }
-      TestCluster.waitUntil("a commit has an uncertain date", () -> hasOpenPeriod(cluster));
+      waitUntil("a commit has an uncertain date", () -> hasOpenPeriod(cluster));
       AgeBounds bounds = cluster.getControlPlane().fetchAgeBounds();
       assertThat(bounds.isConfirmed()).isFalse();
       assertThat(bounds.computeLatestMillis(bounds.periods().getLast().lastMillis()))
@@ -149,7 +149,7 @@ class LeaderTimeTest {
     }
   }
 
-  private static boolean hasOpenPeriod(TestCluster cluster) {
+  private static boolean hasOpenPeriod(ControlCluster cluster) {
     try {
       return cluster.getControlPlane().fetchAgeBounds().periods().stream()
           .anyMatch(period -> period.endedAtMillis() == null);
@@ -164,8 +164,8 @@ class LeaderTimeTest {
     }
   }
 
-  private static TestCluster startCluster(Path directory, Duration firstLeaderError) {
-    TestCluster cluster = new TestCluster(directory, 1, TestCluster.TIMINGS);
+  private static ControlCluster startCluster(Path directory, Duration firstLeaderError) {
+    ControlCluster cluster = new ControlCluster(directory, 1, ControlCluster.TIMINGS);
     cluster.setClockError(0, firstLeaderError);
     IntStream.range(0, 3).forEach(cluster::startNode);
     cluster.waitUntilHealthy();
@@ -174,7 +174,7 @@ class LeaderTimeTest {
 
   @Test
   void allowsForClockSkewUntilTheFirstProbe(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, ControlCluster.TIMINGS)) {
       for (int index = 0; index < 3; index++) {
         cluster.killNode(index);
       }
@@ -186,7 +186,7 @@ class LeaderTimeTest {
 
       cluster.startNode(1);
       cluster.startNode(2);
-      TestCluster.waitUntil(
+      waitUntil(
           "node 0 has the leader's time", () -> control.estimateLeaderMillis() >= restartMillis);
     }
   }

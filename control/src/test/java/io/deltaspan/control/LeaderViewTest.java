@@ -1,9 +1,9 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getAddress;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getAddress;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -40,7 +40,7 @@ class LeaderViewTest {
   private static final Set<String> PROBES = Set.of(PROBE, "control.urgent_probe");
 
   @TempDir Path directory;
-  private TestCluster cluster;
+  private ControlCluster cluster;
 
   @AfterEach
   void stopCluster() {
@@ -49,7 +49,7 @@ class LeaderViewTest {
 
   @Test
   void fetchesTheNodeListAgainAfterAFailure() {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     ControlNode node = cluster.getNode(0).control();
     waitUntil("one node is known", () -> node.getKnownNodes().size() == 1);
     AtomicInteger failureCount = new AtomicInteger();
@@ -72,7 +72,7 @@ class LeaderViewTest {
 
   @Test
   void reportsOneLateNodeButNotALateCluster() {
-    cluster = TestCluster.start(directory, 5, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, 5, 1, TIMINGS);
     Duration delay = Duration.ofMillis(200);
     // Twelve late probes in a row make a node slow.
     delayProbes(delay, 5 * 20, _ -> true, cluster.network::setDeliveryHook);
@@ -84,7 +84,7 @@ class LeaderViewTest {
 
   @Test
   void reportsALateNodeBesideDrainedOnes() {
-    cluster = TestCluster.start(directory, 8, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, 8, 1, TIMINGS);
     for (int index = 5; index < 8; index++) {
       cluster.getControlPlane().drainNode(cluster.getNode(index).control().getNodeId());
     }
@@ -103,11 +103,11 @@ class LeaderViewTest {
 
   @Test
   void keepsAVoterUpThatAnswersOnlyOtherCallsForOneTimeout() {
-    cluster = TestCluster.start(directory, 3, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
     int leader = cluster.getLeaderIndex();
     String address = getAddress((leader + 1) % 3);
     // An unanswered probe is repeated four times per timeout.
-    delayProbes(TestCluster.TIMEOUT, 6, address::equals, cluster.network::setDeliveryHook);
+    delayProbes(ControlCluster.TIMEOUT, 6, address::equals, cluster.network::setDeliveryHook);
     assertThat(cluster.getNode(leader).control().getControlPlane().getClusterView().nodes())
         .extracting(NodeRecord::state)
         .doesNotContain(NodeRecord.State.DOWN);
@@ -116,7 +116,7 @@ class LeaderViewTest {
   @Test
   void refusesACopiedDirectoryUntilANewLeaderHasProbedTheOriginal() throws IOException {
     // The probes of the original cannot time out during the test.
-    cluster = TestCluster.start(directory, 2, 0, TIMINGS.scaleBy(10));
+    cluster = ControlCluster.start(directory, 2, 0, TIMINGS.scaleBy(10));
     cluster.killNode(0);
     AtomicInteger registrationCount = new AtomicInteger();
     CompletableFuture<Void> probesReleased = new CompletableFuture<>();
@@ -148,7 +148,7 @@ class LeaderViewTest {
   /** The node answers every other request at once. */
   @Test
   void keepsAHealthyNodeUpWhileTheLeadersProbesAreQueued() {
-    cluster = TestCluster.start(directory, 3, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
     int leader = cluster.getLeaderIndex();
     ControlPlane control = cluster.getNode(leader).control().getControlPlane();
     String address = getAddress((leader + 1) % 3);
@@ -157,11 +157,11 @@ class LeaderViewTest {
         (destination, method) -> {
           if (method.equals(PROBE) && destination.equals(address)) {
             delayedCount.incrementAndGet();
-            LockSupport.parkNanos(TestCluster.TIMEOUT.toNanos());
+            LockSupport.parkNanos(ControlCluster.TIMEOUT.toNanos());
           }
         });
     waitUntil("a probe is delayed", () -> delayedCount.get() > 0);
-    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+    long deadlineNanos = System.nanoTime() + ControlCluster.TIMEOUT.toNanos() / 2;
     waitUntil(
         "the probes have been late for many timeouts",
         () -> {
@@ -177,11 +177,11 @@ class LeaderViewTest {
   void keepsTheWaitingTimeOfAJobUnderANewLeader() {
     Duration bound = Duration.ofHours(3);
     AtomicLong offsetNanos = new AtomicLong();
-    cluster = TestCluster.start(directory, 2, 0, createTimings(bound, offsetNanos));
+    cluster = ControlCluster.start(directory, 2, 0, createTimings(bound, offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StepGate gate = new StepGate(_ -> true);
     cluster.setHook(gate);
-    long memoryBytes = 2 * TestCluster.NODE_MEMORY_BYTES;
+    long memoryBytes = 2 * ControlCluster.NODE_MEMORY_BYTES;
     String jobId =
         cluster
             .getControlPlane()
@@ -199,18 +199,19 @@ class LeaderViewTest {
     cluster.startNode(0);
     waitUntil("the job is blocked again", () -> isBlockedOrFinished(jobId));
     offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
-    JobState state = cluster.getControlPlane().awaitJob(jobId, TestCluster.TIMEOUT).state();
+    JobState state = cluster.getControlPlane().awaitJob(jobId, ControlCluster.TIMEOUT).state();
     assertThat(state).as("state after the bound").isEqualTo(JobState.FAILED);
   }
 
   @Test
   void givesAnOverdueJobTheFirstTurnUnderANewLeader() {
     AtomicLong offsetNanos = new AtomicLong();
-    cluster = TestCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3), offsetNanos));
+    cluster =
+        ControlCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3), offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StepGate first = new StepGate(_ -> true);
     cluster.setHook(first);
-    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
     first.waitUntilHeld(1);
     cluster.getControlPlane().submitJob(createQuery("cy", snapshot, 1, memoryBytes, 0));
@@ -230,14 +231,14 @@ class LeaderViewTest {
     AtomicLong offsetNanos = new AtomicLong();
     // The jump of the clock must not exceed the probe timeout, or the running stage is aborted.
     cluster =
-        TestCluster.start(
+        ControlCluster.start(
             directory,
             1,
             0,
             createTimings(Duration.ofMinutes(2), Duration.ofHours(3), offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     ControlPlane control = cluster.getControlPlane();
-    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     StepGate firstStage = new StepGate(_ -> true);
     cluster.setHook(firstStage);
     control.submitJob(createQuery("ana", snapshot, 2, memoryBytes, 0));
@@ -251,7 +252,7 @@ class LeaderViewTest {
     // The scheduler has finished a whole round once it has seen two further jobs in turn.
     for (int round = 0; round < 2; round++) {
       String jobId = control.submitJob(createQuery("bo", snapshot, 1, memoryBytes, 0)).jobId();
-      TestCluster.waitUntil("the job waits", () -> isBlockedOrFinished(jobId));
+      waitUntil("the job waits", () -> isBlockedOrFinished(jobId));
     }
     assertThat(secondStage.getAssignments())
         .extracting(step -> step.job().request().user())
@@ -268,11 +269,11 @@ class LeaderViewTest {
 
   @Test
   void keepsThePreemptionCountOfAStageUnderANewLeader() {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StepGate gate = new StepGate(step -> step.job().request().user().equals("ana"));
     cluster.setHook(gate);
-    long memoryBytes = TestCluster.NODE_MEMORY_BYTES;
+    long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     Supplier<JobRecord> urgentSubmitter =
         () ->
             cluster
@@ -297,7 +298,7 @@ class LeaderViewTest {
 
   @Test
   void returnsAJoinedJobThatIsDeletedBeforeItIsRead() {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     cluster.setHook(new StepGate(_ -> true));
     ControlPlane control = cluster.getControlPlane();
@@ -315,7 +316,7 @@ class LeaderViewTest {
 
   @Test
   void keepsTheMemoryBackoffOfAJobUnderANewLeader() {
-    cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StepGate first = new StepGate(_ -> true);
     cluster.setHook(

@@ -1,8 +1,8 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getAddress;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getAddress;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.ErrorCode;
@@ -29,11 +29,11 @@ class MisdirectedUploadTest {
   private static final String REPLACED_ADDRESS = getAddress(9);
 
   private final Set<String> holderAddresses = ConcurrentHashMap.newKeySet();
-  private TestCluster cluster;
+  private ControlCluster cluster;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, 3, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
     cluster.listNodes().forEach(node -> registerHandlers(node.endpoint()));
     registerHandlers(cluster.network.openEndpoint(REPLACED_ADDRESS));
     cluster.setHook(

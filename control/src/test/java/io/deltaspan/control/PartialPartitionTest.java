@@ -1,7 +1,8 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.ControlCluster.getAddress;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.model.JobState;
@@ -31,7 +32,7 @@ class PartialPartitionTest {
   @ValueSource(
       strings = {"LA LB DA DB DC", "LA LB DA DC", "LA DB DC", "LA DA DB DC", "LA LB LC DA DB"})
   void completesJob(String brokenLinks) {
-    try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 5, 2, ControlCluster.TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       int leader = cluster.getLeaderIndex();
       setBrokenLinks(cluster, leader, brokenLinks);
@@ -39,36 +40,35 @@ class PartialPartitionTest {
 
       String jobId = control.submitJob(createQuery("ana", snapshot, 3)).jobId();
 
-      JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
+      JobStatus job = control.awaitJobStatus(jobId, ControlCluster.TIMEOUT);
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
     }
   }
 
   @Test
   void usesARepairedLinkOfAMachineThatStaysExcluded() {
-    try (TestCluster cluster = TestCluster.start(directory, 5, 2, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 5, 2, ControlCluster.TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       int leader = cluster.getLeaderIndex();
       ControlPlane control = cluster.getNode(leader).control().getControlPlane();
       for (String brokenLinks : List.of("DA DB DC", "DA DB DC BC")) {
         setBrokenLinks(cluster, leader, brokenLinks);
         String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
-        assertThat(control.awaitJobStatus(jobId, TestCluster.TIMEOUT).state())
+        assertThat(control.awaitJobStatus(jobId, ControlCluster.TIMEOUT).state())
             .isEqualTo(JobState.COMPLETE);
       }
       cluster.killNode(findIndex('A', leader));
       String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
-      TestCluster.waitUntil(
-          "every link has failed", () -> control.getJobStatus(jobId).attemptCount() > 20);
+      waitUntil("every link has failed", () -> control.getJobStatus(jobId).attemptCount() > 20);
 
       setBrokenLinks(cluster, leader, "DB DC");
 
-      JobStatus job = control.awaitJobStatus(jobId, TestCluster.TIMEOUT);
+      JobStatus job = control.awaitJobStatus(jobId, ControlCluster.TIMEOUT);
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
     }
   }
 
-  private static void setBrokenLinks(TestCluster cluster, int leader, String brokenLinks) {
+  private static void setBrokenLinks(ControlCluster cluster, int leader, String brokenLinks) {
     cluster.network.healLinks();
     Set<List<String>> cutLinks = new HashSet<>();
     for (String link : brokenLinks.split(" ", -1)) {

@@ -40,7 +40,8 @@ class RandomFaultsTest {
 
   @Test
   void completesEveryJobAndEndsWithExactlyTheListedCopies() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, CLUSTER_SIZE, 2, TestCluster.TIMINGS);
+    try (ControlCluster cluster =
+            ControlCluster.start(directory, CLUSTER_SIZE, 2, ControlCluster.TIMINGS);
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       List<Future<?>> clients = new ArrayList<>();
@@ -59,7 +60,7 @@ class RandomFaultsTest {
       }
       clients.forEach(Futures::awaitResult);
       cluster.waitUntilDisksMatch(
-          TestCluster.listArtifactIds(snapshot, retainedJobs.toArray(JobRecord[]::new)));
+          ControlCluster.listArtifactIds(snapshot, retainedJobs.toArray(JobRecord[]::new)));
       ControlPlane control = cluster.getControlPlane();
       assertThat(control.streamJobs(JobFilter.ALL).filter(job -> job.kind() == JobKind.SSSP))
           .extracting(job -> control.getJob(job.jobId()).details())
@@ -68,7 +69,7 @@ class RandomFaultsTest {
     }
   }
 
-  private void runClient(TestCluster cluster, SnapshotRecord snapshot, String user) {
+  private void runClient(ControlCluster cluster, SnapshotRecord snapshot, String user) {
     for (int jobCount = 0; !stopped; jobCount++) {
       JobRecord job = cluster.runJob(TestRequests.createQuery(user, snapshot, 2));
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMPLETE);
@@ -80,7 +81,7 @@ class RandomFaultsTest {
     }
   }
 
-  private void injectFaults(TestCluster cluster) throws IOException {
+  private void injectFaults(ControlCluster cluster) throws IOException {
     int leader = cluster.getLeaderIndex();
     int first =
         random.nextBoolean() && leader != CLIENT_NODE ? leader : random.nextInt(CLIENT_NODE);

@@ -22,7 +22,7 @@ class ReindexRaceTest {
 
   @Test
   void pinsTheIndexThatAStageUses() {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TestCluster.TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, ControlCluster.TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       Set<Long> unpinnedIds = ConcurrentHashMap.newKeySet();
       cluster.setHook(

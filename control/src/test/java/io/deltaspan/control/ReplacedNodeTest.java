@@ -1,7 +1,7 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getAddress;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplacedNodeTest {
   @Test
   void replacedProcessTakesItsAddressBackOnlyAfterARestart(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Command.RegisterNode first;
       int nodeId;
       try (RpcEndpoint process = startProcess(cluster)) {
@@ -47,7 +47,7 @@ class ReplacedNodeTest {
   /** Otherwise it would accept its successor's messages from nodes with outdated DNS answers. */
   @Test
   void restartedProcessIsToldToStopWhileItsSuccessorResponds(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
         RpcEndpoint caller = cluster.network.openEndpoint(getAddress(6))) {
       Command.RegisterNode restarted = createCommand(getAddress(5), "old-disk", "restarted");
       try (RpcEndpoint process = startProcess(cluster)) {
@@ -66,7 +66,7 @@ class ReplacedNodeTest {
 
   @Test
   void replacedDiskReturnsOnceItsNameLeadsToItAgain(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
         RpcEndpoint successor = startProcess(cluster, 6)) {
       int nodeId;
       try (RpcEndpoint process = startProcess(cluster)) {
@@ -86,7 +86,7 @@ class ReplacedNodeTest {
   @Test
   @ExpectedFailure("refusal of the old machine")
   void keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
         RpcEndpoint restarted = startProcess(cluster, 6)) {
       try (RpcEndpoint process = startProcess(cluster)) {
         registerNode(process, createCommand(process, "old-disk"));
@@ -106,7 +106,7 @@ class ReplacedNodeTest {
   /** The caller has a wrong --advertise, or is a replaced machine after a reboot, or has ended. */
   @Test
   void processThatTheAddressDoesNotReachReplacesNoNode(@TempDir Path directory) {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS);
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
         RpcEndpoint caller = cluster.network.openEndpoint(getAddress(6))) {
       Command.RegisterNode command = createCommand(getAddress(5), "other-disk", "other");
       Command.RegisterNode owner;
@@ -127,7 +127,7 @@ class ReplacedNodeTest {
   @Test
   void resumedProcessDoesNotDisplaceItsCopyAtTheSameAddress(@TempDir Path directory)
       throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 2, 0, TIMINGS);
+    try (ControlCluster cluster = ControlCluster.start(directory, 2, 0, TIMINGS);
         RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(5))) {
       String diskId =
           readDiskId(
@@ -143,7 +143,7 @@ class ReplacedNodeTest {
                           getAddress(0),
                           LeaderProtocol.REPEAT_REGISTRATION,
                           command,
-                          TestCluster.TIMEOUT)
+                          ControlCluster.TIMEOUT)
                       .join())
           .hasMessageContaining("is a copy of that of the live node");
     }
@@ -156,11 +156,11 @@ class ReplacedNodeTest {
         .asText();
   }
 
-  private static RpcEndpoint startProcess(TestCluster cluster) {
+  private static RpcEndpoint startProcess(ControlCluster cluster) {
     return startProcess(cluster, 5);
   }
 
-  private static RpcEndpoint startProcess(TestCluster cluster, int index) {
+  private static RpcEndpoint startProcess(ControlCluster cluster, int index) {
     RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(index));
     endpoint.register(
         NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
@@ -169,7 +169,7 @@ class ReplacedNodeTest {
 
   private static int registerNode(RpcEndpoint endpoint, Command.RegisterNode command) {
     return endpoint
-        .call(getAddress(0), LeaderProtocol.REGISTER_NODE, command, TestCluster.TIMEOUT)
+        .call(getAddress(0), LeaderProtocol.REGISTER_NODE, command, ControlCluster.TIMEOUT)
         .join()
         .nodeId();
   }

@@ -5,6 +5,7 @@ import static io.deltaspan.control.TestRequests.createIndexBuild;
 import static io.deltaspan.control.TestRequests.createLoad;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static io.deltaspan.control.TestRequests.withPriority;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -36,13 +37,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** Scheduling, admission and failing steps, on one cluster of three nodes that stay up. */
 class SchedulingTest {
   @TempDir static Path directory;
-  private static TestCluster cluster;
+  private static ControlCluster cluster;
   private static ControlPlane control;
   private static SnapshotRecord snapshot;
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.start(directory, 3, 1, TestCluster.TIMINGS);
+    cluster = ControlCluster.start(directory, 3, 1, ControlCluster.TIMINGS);
     control = cluster.getControlPlane();
     snapshot = cluster.loadSnapshot("roads");
   }
@@ -70,16 +71,15 @@ class SchedulingTest {
 
   @Test
   void readsTheSameDetailsFromTheirBlobAndDeletesItWithTheJob() {
-    TestCluster.waitUntil(
+    waitUntil(
         "earlier jobs allocate no more ids", () -> control.getTotals().unmovedJobCount() == 0);
     JobRecord job = cluster.runJob(createQuery("ana", snapshot, 2));
-    TestCluster.waitUntil(
-        "the details have moved", () -> control.getJobStatus(job.jobId()).summary() != null);
+    waitUntil("the details have moved", () -> control.getJobStatus(job.jobId()).summary() != null);
     assertThat(control.getJobStatus(job.jobId()).summary()).containsExactly(2);
     assertThat(control.getJob(job.jobId()).details()).isEqualTo(job.details());
     control.deleteJob(job.jobId());
     long firstId = job.steps().getFirst().artifactId();
-    TestCluster.waitUntil(
+    waitUntil(
         "the steps and the details are deleted",
         () -> LongStream.range(firstId, firstId + 10).noneMatch(SchedulingTest::hasBlobs));
   }
@@ -102,7 +102,7 @@ class SchedulingTest {
           }
         });
     cluster.runJob(createLoad("retried", createIndexBuild()));
-    TestCluster.waitUntil("the index exists", () -> control.getSnapshot("retried").index() != null);
+    waitUntil("the index exists", () -> control.getSnapshot("retried").index() != null);
     assertThat(buildIds).hasSize(3);
     assertThat(control.getSnapshot("cancelled").indexJobId()).isEqualTo(cancelledId);
   }
@@ -259,14 +259,14 @@ class SchedulingTest {
     StepGate gate = holdSteps(assignment -> assignment.job().steps().size() == 1);
     String jobId = control.submitJob(createQuery("ana", snapshot, 2)).jobId();
     gate.waitUntilHeld(3);
-    TestCluster.waitUntil(
+    waitUntil(
         "progress arrives",
         () -> new JobRecord.Progress("rank 0", 0.5).equals(control.getJobStatus(jobId).progress()));
     long artifactId = control.getJob(jobId).steps().getFirst().artifactId();
     assertThat(hasBlobs(artifactId)).isTrue();
     assertThat(control.cancelJob(jobId).state()).isEqualTo(JobState.CANCELLED);
     gate.waitUntilHeld(0);
-    TestCluster.waitUntil("the blobs are deleted", () -> !hasBlobs(artifactId));
+    waitUntil("the blobs are deleted", () -> !hasBlobs(artifactId));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.deltaspan.control;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
+
 import io.deltaspan.control.model.StepAssignment;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,7 +27,7 @@ final class StepGate implements FakeStepDriver.Hook {
     }
     if (selector.test(assignment)) {
       heldCount.incrementAndGet();
-      TestCluster.waitUntil("the gate opens", () -> open || isAborted.getAsBoolean());
+      waitUntil("the gate opens", () -> open || isAborted.getAsBoolean());
       heldCount.decrementAndGet();
     }
   }
@@ -36,7 +38,7 @@ final class StepGate implements FakeStepDriver.Hook {
   }
 
   void waitUntilHeld(int participantCount) {
-    TestCluster.waitUntil(
+    waitUntil(
         participantCount + " participants are held", () -> heldCount.get() == participantCount);
   }
 

@@ -1,7 +1,7 @@
 package io.deltaspan.control;
 
 import static io.deltaspan.control.FakeTasks.TASK_COUNT;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -64,12 +64,12 @@ class TaskStageTest {
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Long> stageIds = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean released = new AtomicBoolean();
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private SnapshotRecord snapshot;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, NODE_COUNT, 2, timings);
+    cluster = ControlCluster.start(directory, NODE_COUNT, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     setHook((_, _, _, _) -> {});
   }
@@ -113,7 +113,7 @@ class TaskStageTest {
   }
 
   private JobRecord submitInteractiveJobWithALargeIndex(SnapshotRecord input) {
-    long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES / 2;
+    long memoryBytes = NODE_COUNT * ControlCluster.NODE_MEMORY_BYTES / 2;
     return cluster
         .getControlPlane()
         .submitJob(TestRequests.createQuery(FakeTasks.USER, input, 1, true, memoryBytes, 0));
@@ -469,7 +469,7 @@ class TaskStageTest {
   }
 
   private JobRecord submitJob(String user, double memoryShare, Priority priority) {
-    long memoryBytes = (long) (memoryShare * NODE_COUNT * TestCluster.NODE_MEMORY_BYTES);
+    long memoryBytes = (long) (memoryShare * NODE_COUNT * ControlCluster.NODE_MEMORY_BYTES);
     return cluster
         .getControlPlane()
         .submitJob(
@@ -540,7 +540,7 @@ class TaskStageTest {
 
   private Map<BlobId, Integer> countCopies() {
     Map<BlobId, Integer> counts = new HashMap<>();
-    for (TestCluster.Node node : cluster.listNodes()) {
+    for (ControlCluster.Node node : cluster.listNodes()) {
       node.store().listBlobs().stream()
           .filter(id -> stageIds.contains(id.artifactId()) && id.partIndex() < TASK_COUNT)
           .forEach(id -> counts.merge(id, 1, Integer::sum));
@@ -561,7 +561,7 @@ class TaskStageTest {
     long artifactId = job.steps().getFirst().artifactId();
     ArtifactRecord artifact =
         cluster.getControlPlane().getArtifacts(List.of(artifactId)).getFirst();
-    Map<Integer, TestCluster.Node> nodesById = new HashMap<>();
+    Map<Integer, ControlCluster.Node> nodesById = new HashMap<>();
     IntStream.range(0, NODE_COUNT)
         .filter(index -> !lostIndexes.contains(index))
         .mapToObj(cluster::getNode)

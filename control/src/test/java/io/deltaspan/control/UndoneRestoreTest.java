@@ -1,7 +1,7 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.agent.NodeIdentity;
@@ -21,7 +21,7 @@ class UndoneRestoreTest {
   @Test
   void workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog(@TempDir Path directory)
       throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path data = cluster.getDirectory(0);
       Path original = directory.resolve("original");
       cluster.startNode(1);
@@ -43,8 +43,8 @@ class UndoneRestoreTest {
       cluster.killNode(0);
       Files.move(data, directory.resolve("restored"));
       Files.move(original, data);
-      cluster.network.cutLink(TestCluster.getAddress(0), TestCluster.getAddress(1));
-      cluster.network.cutLink(TestCluster.getAddress(1), TestCluster.getAddress(0));
+      cluster.network.cutLink(ControlCluster.getAddress(0), ControlCluster.getAddress(1));
+      cluster.network.cutLink(ControlCluster.getAddress(1), ControlCluster.getAddress(0));
       cluster.startNode(0);
       waitUntil("the original log has a leader", () -> readTerm(cluster, 0) > originalTerm);
       cluster.network.healLinks();
@@ -60,7 +60,7 @@ class UndoneRestoreTest {
   }
 
   /** Sends the worker an empty deletion in the term that it has stored. */
-  private static boolean requestDeletion(TestCluster cluster) {
+  private static boolean requestDeletion(ControlCluster cluster) {
     RpcEndpoint worker = cluster.getNode(1).endpoint();
     NodeProtocol.RepairFence fence =
         new NodeProtocol.RepairFence(
@@ -70,15 +70,15 @@ class UndoneRestoreTest {
             worker.getAddress(),
             NodeProtocol.DELETE_COPIES,
             new NodeProtocol.DeleteRequest(fence, List.of()),
-            TestCluster.TIMEOUT)
+            ControlCluster.TIMEOUT)
         .join();
   }
 
-  private static boolean followsLeader(TestCluster cluster) {
+  private static boolean followsLeader(ControlCluster cluster) {
     return readTerm(cluster, 1) > 0 && readTerm(cluster, 1) == readTerm(cluster, 0);
   }
 
-  private static long readTerm(TestCluster cluster, int index) {
+  private static long readTerm(ControlCluster cluster, int index) {
     return new NodeIdentity(cluster.getDirectory(index).resolve("node.json"))
         .findKnownLeader()
         .map(leader -> leader.term())

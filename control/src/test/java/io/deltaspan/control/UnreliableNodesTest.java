@@ -1,9 +1,9 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getAddress;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getAddress;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.SpillStore;
@@ -26,13 +26,13 @@ import org.junit.jupiter.api.io.TempDir;
 class UnreliableNodesTest {
   private static final int NODE_COUNT = 5;
 
-  private TestCluster cluster;
+  private ControlCluster cluster;
   private SnapshotRecord snapshot;
   private List<Integer> nonVoterIndexes;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = TestCluster.start(directory, NODE_COUNT, 1, TIMINGS);
+    cluster = ControlCluster.start(directory, NODE_COUNT, 1, TIMINGS);
     snapshot = cluster.loadSnapshot("roads");
     List<String> voters = cluster.getControlPlane().getClusterView().voterAddresses();
     nonVoterIndexes =
@@ -114,7 +114,7 @@ class UnreliableNodesTest {
   void waitsForAStuckWorkerWhoseMemoryTheJobNeeds() {
     AtomicInteger reportCount = new AtomicInteger();
     StepGate gate = blockWorker(reportCount);
-    long memoryBytes = NODE_COUNT * TestCluster.NODE_MEMORY_BYTES;
+    long memoryBytes = NODE_COUNT * ControlCluster.NODE_MEMORY_BYTES;
     JobRecord job =
         cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
     waitUntil("the leader has had several reports", () -> reportCount.get() > 10);

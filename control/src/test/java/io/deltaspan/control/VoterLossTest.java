@@ -1,10 +1,10 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.control.TestCluster.TIMINGS;
-import static io.deltaspan.control.TestCluster.getIndex;
-import static io.deltaspan.control.TestCluster.waitUntil;
+import static io.deltaspan.control.ControlCluster.TIMINGS;
+import static io.deltaspan.control.ControlCluster.getIndex;
 import static io.deltaspan.control.TestRequests.assertFails;
 import static io.deltaspan.control.TestRequests.createQuery;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -41,7 +41,7 @@ class VoterLossTest {
 
   @Test
   void movesVotersSoThatTheFirstZoneCanBeLost() {
-    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS)) {
+    try (ControlCluster cluster = new ControlCluster(directory, 1, TIMINGS)) {
       List<String> zones = List.of("a", "a", "a", "b", "c");
       for (int index = 0; index < zones.size(); index++) {
         cluster.setZone(index, zones.get(index));
@@ -65,7 +65,7 @@ class VoterLossTest {
 
   @Test
   void keepsTheResultWhoseCommitARebuildLostUntilTheClusterIsResumed() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       StepGate gate = new StepGate(_ -> true);
       cluster.setHook(gate);
@@ -105,7 +105,7 @@ class VoterLossTest {
 
   @Test
   void refusesARevokedTokenAfterARebuildFromAnOlderLog() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
       // This commit needs node 2, which then has the token too.
       cluster.killNode(1);
@@ -137,7 +137,7 @@ class VoterLossTest {
 
   @Test
   void repeatsNoJobIdAfterAllLogsWereRestored() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
       List<String> jobIds = new ArrayList<>();
       Runnable submission =
@@ -165,7 +165,7 @@ class VoterLossTest {
             TIMINGS.exclusionDuration(),
             TIMINGS.inventoryInterval(),
             () -> System.nanoTime() + offsetNanos.get());
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, timings)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, timings)) {
       AtomicLong lostId = new AtomicLong();
       restoreLogsAfter(
           cluster,
@@ -181,7 +181,7 @@ class VoterLossTest {
   @Test
   @ExpectedFailure("the revoked token")
   void refusesARevokedTokenAfterAllLogsWereRestored() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
       restoreLogsAfter(cluster, () -> cluster.getControlPlane().revokeToken("ana", null));
       assertThat(cluster.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
@@ -191,7 +191,7 @@ class VoterLossTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void runningWorkerAcceptsTheLeaderOfRestoredVoters(boolean isVolumeSnapshot) throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path log = cluster.getDirectory(0).resolve("raft");
       Path backup = directory.resolve("backup");
       cluster.killNode(0);
@@ -237,7 +237,7 @@ class VoterLossTest {
 
   @Test
   void rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs() {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       rebuildFromOneOfThreeVoters(cluster);
       cluster.killNode(0);
       cluster.startNode(0, 0);
@@ -248,7 +248,7 @@ class VoterLossTest {
 
   @Test
   void rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       rebuildFromOneOfThreeVoters(cluster);
       cluster.killNode(0);
       Files.delete(cluster.getDirectory(0).resolve("node.json"));
@@ -270,7 +270,7 @@ class VoterLossTest {
 
   @Test
   void formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild() {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       replaceVotersAndStop(cluster);
       IntStream.of(5, 1, 2).forEach(cluster::startNode);
       assertThat(findsLeaderBeforeRefusal(cluster, 1, "node5:1 remembers a later leader"))
@@ -281,7 +281,7 @@ class VoterLossTest {
 
   @Test
   void workerThatKnowsARebuildStopsTheLeaderOfFormerVoters() {
-    try (TestCluster cluster = TestCluster.start(directory, 3, 1, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       replaceVotersAndStop(cluster);
       var expectedLeader = readIdentity(cluster, 5).findKnownLeader();
       IntStream.of(1, 2).forEach(cluster::startNode);
@@ -307,7 +307,7 @@ class VoterLossTest {
 
   @Test
   void lateWorkerFollowsTheVotersThatDiscardedItsTerm() throws IOException {
-    try (TestCluster cluster = TestCluster.start(directory, 1, 0, TIMINGS)) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path original = directory.resolve("original");
       cluster.killNode(0);
       Files.move(cluster.getDirectory(0), original);
@@ -329,7 +329,7 @@ class VoterLossTest {
   }
 
   /** Replaces the voters 1 and 2 with 3 and 4 by a rebuild, which the worker 5 remembers. */
-  private static void replaceVotersAndStop(TestCluster cluster) {
+  private static void replaceVotersAndStop(ControlCluster cluster) {
     rebuildFromOneOfThreeVoters(cluster);
     IntStream.of(3, 4).forEach(cluster::startNode);
     awaitThreeStoredVoters(cluster, 3);
@@ -340,32 +340,32 @@ class VoterLossTest {
 
   @Test
   void workerWithoutALeaderContactsASeedThatHasNotRefused() {
-    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS);
-        RpcEndpoint seed = cluster.network.openEndpoint(TestCluster.getAddress(1))) {
+    try (ControlCluster cluster = new ControlCluster(directory, 1, TIMINGS);
+        RpcEndpoint seed = cluster.network.openEndpoint(ControlCluster.getAddress(1))) {
       CompletableFuture<String> caller = new CompletableFuture<>();
       seed.register(
           RpcMethod.forJson("consensus.survey", String.class, Boolean.class), caller::complete);
       cluster.startNode(5);
       assertThat(caller)
           .succeedsWithin(Duration.ofSeconds(30))
-          .isEqualTo(TestCluster.getAddress(5));
+          .isEqualTo(ControlCluster.getAddress(5));
     }
   }
 
-  private static void rebuildFromOneOfThreeVoters(TestCluster cluster) {
+  private static void rebuildFromOneOfThreeVoters(ControlCluster cluster) {
     awaitThreeStoredVoters(cluster, 0);
     IntStream.range(0, 3).forEach(cluster::killNode);
     cluster.startNode(0);
     cluster.getNode(0).control().rebuildCatalog(false);
   }
 
-  private static void awaitThreeStoredVoters(TestCluster cluster, int index) {
+  private static void awaitThreeStoredVoters(ControlCluster cluster, int index) {
     waitUntil(
         "the voters are stored", () -> fetchHint(cluster, index).voterAddresses().size() == 3);
   }
 
   private static boolean findsLeaderBeforeRefusal(
-      TestCluster cluster, int index, String expectedReason) {
+      ControlCluster cluster, int index, String expectedReason) {
     waitUntil(
         "the node knows a leader or refuses with: " + expectedReason,
         () -> {
@@ -376,20 +376,21 @@ class VoterLossTest {
     return fetchHint(cluster, index).leaderAddress() != null;
   }
 
-  private static NodeProtocol.LeaderHint fetchHint(TestCluster cluster, int index) {
+  private static NodeProtocol.LeaderHint fetchHint(ControlCluster cluster, int index) {
     return cluster
         .getNode(index)
         .endpoint()
-        .call(TestCluster.getAddress(index), NodeProtocol.FIND_LEADER, true, Duration.ofMinutes(1))
+        .call(
+            ControlCluster.getAddress(index), NodeProtocol.FIND_LEADER, true, Duration.ofMinutes(1))
         .join();
   }
 
-  private static NodeIdentity readIdentity(TestCluster cluster, int index) {
+  private static NodeIdentity readIdentity(ControlCluster cluster, int index) {
     return new NodeIdentity(cluster.getDirectory(index).resolve("node.json"));
   }
 
   /** Backs up the logs of all voters, runs {@code lostChange}, and restarts from the backups. */
-  private void restoreLogsAfter(TestCluster cluster, Runnable lostChange) throws IOException {
+  private void restoreLogsAfter(ControlCluster cluster, Runnable lostChange) throws IOException {
     IntStream.range(0, 3).forEach(cluster::killNode);
     for (int index = 0; index < 3; index++) {
       copyTree(cluster.getDirectory(index).resolve("raft"), directory.resolve("backup" + index));
@@ -409,7 +410,7 @@ class VoterLossTest {
 
   @Test
   void findsARebuiltLeaderThatIsNotAJoinAddress() throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 1, TIMINGS)) {
+    try (ControlCluster cluster = new ControlCluster(directory, 1, TIMINGS)) {
       IntStream.of(0, 3, 4).forEach(cluster::startNode);
       cluster.waitUntilHealthy();
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
@@ -435,13 +436,13 @@ class VoterLossTest {
     }
   }
 
-  private static void awaitVoters(TestCluster cluster) {
+  private static void awaitVoters(ControlCluster cluster) {
     waitUntil(
         "all nodes are voters",
         () -> cluster.getControlPlane().getClusterView().voterAddresses().size() == 3);
   }
 
-  private static List<BlobId> listBlobs(TestCluster cluster, long artifactId) {
+  private static List<BlobId> listBlobs(ControlCluster cluster, long artifactId) {
     return IntStream.range(0, 3)
         .mapToObj(index -> cluster.getNode(index).store().listBlobs())
         .flatMap(List::stream)

@@ -1,5 +1,6 @@
 package io.deltaspan.server;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.catalog.Command;
@@ -19,9 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,13 +67,15 @@ class NodeServerTest {
         peer.registerAsync(method, request -> peer.call(address, method, request, TIMEOUT));
       }
       waitUntil(
+          "all nodes and voters are known",
           () ->
               peer.call(leader, LeaderProtocol.GET_CLUSTER_VIEW, true, TIMEOUT)
                   .handle(
                       (view, _) ->
                           view != null
                               && view.nodes().size() == 3
-                              && view.voterAddresses().size() == 2 * tolerance + 1));
+                              && view.voterAddresses().size() == 2 * tolerance + 1)
+                  .join());
       peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT).join();
       NodeEntry.Registration replacement =
           new NodeEntry.Registration(
@@ -92,14 +93,18 @@ class NodeServerTest {
               "data");
       Command.RegisterNode command = new Command.RegisterNode(replacement, null, 0);
       waitUntil(
+          "the replacement is registered",
           () ->
               peer.call(leader, LeaderProtocol.REGISTER_NODE, command, TIMEOUT)
-                  .handle((_, failure) -> failure == null));
+                  .handle((_, failure) -> failure == null)
+                  .join());
 
       waitUntil(
+          "the replaced node refuses requests",
           () ->
               peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT)
-                  .handle((_, failure) -> failure != null));
+                  .handle((_, failure) -> failure != null)
+                  .join());
 
       FutureTask<Boolean> termination =
           new FutureTask<>(
@@ -149,12 +154,6 @@ class NodeServerTest {
             false,
             List.of(),
             directory.resolve("exports")));
-  }
-
-  private static void waitUntil(Supplier<CompletableFuture<Boolean>> condition) throws Exception {
-    while (!condition.get().get()) {
-      Thread.sleep(50);
-    }
   }
 
   /** Searches below the ephemeral ports, which an outgoing connection could take meanwhile. */

@@ -1,5 +1,6 @@
 package io.deltaspan.storage;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,7 +55,9 @@ class DeviceFaultTest {
   void everyPassReadsFromTheDevice() throws Exception {
     long passBytes = TestDevice.measureDirectRead(file);
     try (var _ = new Scrubber(store, SHORT, LONG, () -> 1)) {
-      waitUntil(() -> TestDevice.countReadBytes("scrubber") >= 3 * passBytes);
+      waitUntil(
+          "the scrubber has made three passes",
+          () -> TestDevice.countReadBytes("scrubber") >= 3 * passBytes);
     }
     assertThat(store.listBlobs()).containsExactly(ID, OTHER_ID);
   }
@@ -78,9 +80,11 @@ class DeviceFaultTest {
     try (var _ = new Scrubber(store, SHORT, SHORT, () -> 1)) {
       long version = store.getListingVersion();
       try (var _ = TestDevice.hangFile(file)) {
-        waitUntil(() -> store.listBlobs().isEmpty() && store.getListingVersion() != version);
+        waitUntil(
+            "the listing is empty",
+            () -> store.listBlobs().isEmpty() && store.getListingVersion() != version);
       }
-      waitUntil(() -> store.listBlobs().equals(List.of(ID, OTHER_ID)));
+      waitUntil("both blobs are listed", () -> store.listBlobs().equals(List.of(ID, OTHER_ID)));
     }
   }
 
@@ -117,7 +121,9 @@ class DeviceFaultTest {
     FutureTask<byte[]> read = new FutureTask<>(() -> store.readRange(ID, 0, 1));
     Path pipe = Files.createLink(root.resolve("pipe"), file);
     Thread reader = Thread.ofPlatform().start(read);
-    waitUntil(() -> Arrays.toString(reader.getStackTrace()).contains("RandomAccessFile.open0"));
+    waitUntil(
+        "the reader opens the file",
+        () -> Arrays.toString(reader.getStackTrace()).contains("RandomAccessFile.open0"));
     Files.delete(file);
     store.findDeletedFiles();
     store.writeBlob(ID, content);
@@ -183,13 +189,9 @@ class DeviceFaultTest {
     long version = store.getListingVersion();
     Files.move(moved.resolve(file.getFileName()), file);
     try (var _ = new Scrubber(store, SHORT, LONG, () -> 1)) {
-      waitUntil(() -> store.containsBlob(ID) && store.getListingVersion() != version);
-    }
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(5);
+      waitUntil(
+          "the blob is listed again",
+          () -> store.containsBlob(ID) && store.getListingVersion() != version);
     }
   }
 }

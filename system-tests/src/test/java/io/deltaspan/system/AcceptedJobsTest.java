@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
@@ -27,9 +28,9 @@ class AcceptedJobsTest {
 
   private static final Pattern MEMORY_REFUSAL = Pattern.compile("needs about (\\d+) MiB of memory");
 
-  private static TestCluster startNode(String name, String heap, String model, int scale) {
-    TestCluster cluster =
-        new TestCluster(
+  private static ProcessCluster startNode(String name, String heap, String model, int scale) {
+    ProcessCluster cluster =
+        new ProcessCluster(
             name,
             "--nodes=1",
             "--fault-tolerance=0",
@@ -42,7 +43,7 @@ class AcceptedJobsTest {
   }
 
   /** Returns the accepted search from the first {@code sourceCount} vertices, once it has ended. */
-  private static Job runSearch(TestCluster cluster, int sourceCount) {
+  private static Job runSearch(ProcessCluster cluster, int sourceCount) {
     List<String> sources = IntStream.range(0, sourceCount).mapToObj(Integer::toString).toList();
     DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
     return client.awaitJob(
@@ -52,7 +53,7 @@ class AcceptedJobsTest {
 
   @Test
   void completesAfterASmallNodeHasJoined() {
-    try (TestCluster cluster = startNode("small-node", "96m", "random", 16)) {
+    try (ProcessCluster cluster = startNode("small-node", "96m", "random", 16)) {
       assertThat(runSearch(cluster, 1).error()).isNull();
       cluster.startNodes("--nodes=2", "--threads-per-node=48");
       assertThat(runSearch(cluster, 1).error()).as("error beside the small node").isNull();
@@ -62,7 +63,7 @@ class AcceptedJobsTest {
   /** The cells were sized for a larger heap. */
   @Test
   void refusesOrCompletesAReindexInASmallerHeap() {
-    try (TestCluster cluster = startNode("least-index-memory", "2g", "float", 20)) {
+    try (ProcessCluster cluster = startNode("least-index-memory", "2g", "float", 20)) {
       runInLeastHeap(cluster, "snapshot", "reindex", "g").requireSuccess();
     }
   }
@@ -70,7 +71,7 @@ class AcceptedJobsTest {
   /** The contraction of a raster records several arcs per edge, and leaves large cores. */
   @Test
   void completesTheReindexOfARasterInASmallHeap() {
-    try (TestCluster cluster = startNode("least-raster-memory", "2g", "raster", 20)) {
+    try (ProcessCluster cluster = startNode("least-raster-memory", "2g", "raster", 20)) {
       cluster.getLauncher().kill();
       cluster.startNodes("--memory-per-node=152m", "--threads-per-node=2");
       CommandResult reindex = cluster.run("snapshot", "reindex", "g");
@@ -82,7 +83,7 @@ class AcceptedJobsTest {
   /** The estimate for one cell's contraction is the whole budget. */
   @Test
   void completesTheReindexOfARasterInTheLeastHeap() {
-    try (TestCluster cluster = startNode("least-raster-heap", "2g", "raster", 19)) {
+    try (ProcessCluster cluster = startNode("least-raster-heap", "2g", "raster", 19)) {
       cluster.getLauncher().kill();
       cluster.startNodes("--memory-per-node=64m", "--threads-per-node=2");
       Matcher refusal = MEMORY_REFUSAL.matcher(cluster.run("snapshot", "reindex", "g").error());
@@ -99,7 +100,7 @@ class AcceptedJobsTest {
       // The node may exit, and the client would then retry until its timeout.
       Pattern exhaustion =
           Pattern.compile("OutOfMemoryError|exceeded its memory|heap was exhausted");
-      TestCluster.waitUntil(
+      waitUntil(
           "the build has ended or exhausted the heap",
           () -> completion.isDone() || exhaustion.matcher(contentOf(logFile)).find());
 
@@ -111,8 +112,8 @@ class AcceptedJobsTest {
   /** Each cell has a ghost for most of its edges. */
   @Test
   void completesASearchAndItsVerificationInTheLeastHeap() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "least-search-memory", "--nodes=1", "--fault-tolerance=0", "--threads-per-node=8")) {
       cluster
           .run("generate", "random", "--scale=20", "--name=g", "--wait-for-index")
@@ -124,7 +125,7 @@ class AcceptedJobsTest {
   }
 
   /** Runs {@code command} in the heap that its refusal asks for, if it is refused. */
-  private static CommandResult runInLeastHeap(TestCluster cluster, Object... command) {
+  private static CommandResult runInLeastHeap(ProcessCluster cluster, Object... command) {
     restartNode(cluster, LEAST_STRICT_HEAP_MEBIBYTES);
     CommandResult result = cluster.run(command);
     Matcher refusal = MEMORY_REFUSAL.matcher(result.error());
@@ -139,7 +140,7 @@ class AcceptedJobsTest {
     return Math.ceilDiv(Integer.parseInt(refusal.group(1)) * 5, 4) + 1;
   }
 
-  private static void restartNode(TestCluster cluster, int heapMebibytes) {
+  private static void restartNode(ProcessCluster cluster, int heapMebibytes) {
     cluster.getLauncher().kill();
     cluster.startNodes("--memory-per-node=" + heapMebibytes + "m");
   }
@@ -147,8 +148,8 @@ class AcceptedJobsTest {
   /** The search compares its size with the budget, and the JVM of this node has room to spare. */
   @Test
   void refusesOrCompletesASearchOnLargeIntegerWeights() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "large-weights", "--nodes=1", "--fault-tolerance=0", "--threads-per-node=8")) {
       String name =
           cluster.loadText(
@@ -169,7 +170,7 @@ class AcceptedJobsTest {
   @ExpectedFailure("the first search")
   void refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult() throws Exception {
     TmpfsDisks.requireNamespaces();
-    TestCluster cluster = startNode("large-result", "512m", "express", 14);
+    ProcessCluster cluster = startNode("large-result", "512m", "express", 14);
     Path sources =
         cluster.writeFile(
             IntStream.range(0, 1 << 14)
@@ -187,7 +188,7 @@ class AcceptedJobsTest {
   @Test
   void refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy() {
     CommandResult refusal =
-        TestCluster.getShared().run("generate", "transport", "--scale=30", "--name=too-large");
+        ProcessCluster.getShared().run("generate", "transport", "--scale=30", "--name=too-large");
     assertThat(refusal.error()).contains("the job needs about");
     assertThat(refusal.exitCode()).as("exit code of a permanent refusal").isEqualTo(5);
   }

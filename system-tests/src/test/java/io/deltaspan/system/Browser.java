@@ -1,5 +1,7 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
+
 import io.deltaspan.testing.HostRequirements;
 import java.io.File;
 import java.util.Optional;
@@ -55,7 +57,7 @@ final class Browser implements AutoCloseable {
   }
 
   void waitForText(String expected) {
-    TestCluster.waitUntil("the page shows " + expected, () -> readText().contains(expected));
+    waitUntil("the page shows " + expected, () -> readText().contains(expected));
   }
 
   int countElements(String selector) {

@@ -1,6 +1,6 @@
 package io.deltaspan.system;
 
-import static io.deltaspan.system.TestCluster.waitUntil;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,14 +33,14 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(400)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class CatalogLossTest {
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private String snapshot;
   private Job job;
   private List<String> expectedLines;
 
   @BeforeAll
   void startCluster() {
-    cluster = new TestCluster("catalog-loss");
+    cluster = new ProcessCluster("catalog-loss");
     snapshot = cluster.loadText("1,2,3\n2,3,4\n", "--undirected", "--wait-for-index");
     job = cluster.runJob("sssp", snapshot, "--source", 1);
     expectedLines = cluster.exportLines(job);
@@ -99,7 +99,7 @@ class CatalogLossTest {
             .decodeJson(CatalogRebuild.class)
             .generation();
     HttpRequest.Builder otherPlan =
-        TestCluster.createRequest(
+        ProcessCluster.createRequest(
             survivor.getHttpAddress(),
             "POST",
             "/v1/cluster/rebuild?generation=" + (generation + 1),
@@ -107,7 +107,7 @@ class CatalogLossTest {
     assertThat(cluster.sendAsRoot(otherPlan, HttpResponse.BodyHandlers.ofString()).body())
         .contains("CONFLICT", "no longer of generation");
     HttpRequest.Builder expired =
-        TestCluster.createRequest(survivor.getHttpAddress(), "POST", "/v1/cluster/rebuild", "")
+        ProcessCluster.createRequest(survivor.getHttpAddress(), "POST", "/v1/cluster/rebuild", "")
             .header("Deltaspan-Deadline", "1");
     assertThat(cluster.sendAsRoot(expired, HttpResponse.BodyHandlers.ofString()).body())
         .contains("UNAVAILABLE", "Deltaspan-Deadline has passed");

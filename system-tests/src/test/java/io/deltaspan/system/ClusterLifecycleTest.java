@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ClusterStatus;
@@ -49,7 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterLifecycleTest {
   private static final Path IO_COUNTERS = Path.of("/proc/thread-self/io");
 
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private DeltaspanClient client;
   private Path edgesFile;
   private Path depotsFile;
@@ -58,7 +59,7 @@ class ClusterLifecycleTest {
 
   @BeforeAll
   void startCluster() throws IOException {
-    cluster = new TestCluster("lifecycle", "--tls");
+    cluster = new ProcessCluster("lifecycle", "--tls");
     client = new DeltaspanClient(cluster.getClientConfig());
     edgesFile = cluster.writeFile("");
     depotsFile = cluster.writeFile("");
@@ -79,8 +80,7 @@ class ClusterLifecycleTest {
   @BeforeEach
   void restoreCluster() {
     cluster.startNodes();
-    TestCluster.waitUntil(
-        "replicas are repaired", () -> client.getClusterStatus().underReplicatedCount() == 0);
+    waitUntil("replicas are repaired", () -> client.getClusterStatus().underReplicatedCount() == 0);
   }
 
   @AfterAll
@@ -164,7 +164,7 @@ class ClusterLifecycleTest {
             .map(cluster.getLauncher()::findNode)
             .iterator();
     AtomicInteger uploadCount = new AtomicInteger();
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     client.loadFiles(
         List.of(edgesFile),
         new LoadOptions(name, false),
@@ -183,7 +183,7 @@ class ClusterLifecycleTest {
   void completesJobThatLosesNode(boolean leader) throws IOException {
     LocalNode nodeToKill = cluster.getLauncher().findNode(findServingNode(leader));
     String jobId = submitDepotRun().jobId();
-    TestCluster.waitUntil("the job starts", () -> !client.getJob(jobId).state().equals("queued"));
+    waitUntil("the job starts", () -> !client.getJob(jobId).state().equals("queued"));
     nodeToKill.kill();
     Job job = cluster.runJob("job", "wait", jobId);
     SequentialDijkstra dijkstra = new SequentialDijkstra(graph);
@@ -239,7 +239,7 @@ class ClusterLifecycleTest {
         client.exportOnServer(job.jobId(), serverRequest.name(), request, ProgressListener.NONE);
     assertThat(
             Arrays.mismatch(
-                TestCluster.joinParts(resumed, TableFormat.PARQUET), expected.toByteArray()))
+                ProcessCluster.joinParts(resumed, TableFormat.PARQUET), expected.toByteArray()))
         .isEqualTo(-1);
     assertThat(client.getPath(job.jobId(), depots.getFirst(), depots.getLast())).isEqualTo(path);
     TemporaryCluster.deleteRecursively(Path.of(resumed.directory()));
@@ -251,7 +251,7 @@ class ClusterLifecycleTest {
     cluster.startNodes("--nodes=6");
     ClusterStatus.Node drained = findServingNode(true);
     cluster.run("cluster", "drain", drained.id()).requireSuccess();
-    TestCluster.waitUntil(
+    waitUntil(
         "the node is drained",
         () ->
             client.getClusterStatus().nodes().stream()
@@ -287,12 +287,11 @@ class ClusterLifecycleTest {
     cluster.run("job", "delete", complete.jobId()).requireSuccess();
     cluster.run("snapshot", "delete", name).requireSuccess();
     // The load and the index build outlive their snapshot, each with the blob of its details.
-    TestCluster.waitUntil(
+    waitUntil(
         "only the details of the load and the index build remain",
         () -> listBlobFiles().stream().filter(file -> !filesBefore.contains(file)).count() <= 2);
     deleteAllJobs();
-    TestCluster.waitUntil(
-        "the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
+    waitUntil("the new blobs are deleted", () -> filesBefore.containsAll(listBlobFiles()));
   }
 
   private void deleteAllJobs() {

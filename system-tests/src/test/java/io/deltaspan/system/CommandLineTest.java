@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class CommandLineTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   @TempDir Path directory;
 
@@ -40,7 +40,7 @@ class CommandLineTest {
     assertThat(status.at("/nodes/0").fieldNames())
         .toIterable()
         .contains("id", "machine", "state", "voter", "leader", "pid", "data_directory");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     JsonNode load =
         cluster
             .run("load", cluster.writeFile("0,1,2"), "--name", name, "--directed", "--json")

@@ -29,7 +29,7 @@ class DashboardTest {
 
   @AutoClose private static Browser browser;
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
   private final String url = cluster.run("dashboard").listLines().getFirst();
   private final String origin = url.substring(0, url.indexOf("/#"));
 
@@ -125,7 +125,7 @@ class DashboardTest {
 
   @Test
   void showsOnlyThePlotsOfAnIndexedRunAndThenItsDeletion() {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     cluster
         .run("generate", "transport", "--scale=12", "--name", name, "--wait-for-index")
         .requireSuccess();
@@ -144,7 +144,7 @@ class DashboardTest {
 
   @Test
   void tracesTheTotalsOfEveryKindOfJob() throws Exception {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     cluster
         .run("generate", "transport", "--scale=16", "--name", name, "--wait-for-index")
         .requireSuccess();
@@ -187,8 +187,8 @@ class DashboardTest {
 
   @Test
   void marksThePageAsStaleWithoutALeaderOrAnAnswer() throws Exception {
-    try (TestCluster own =
-        new TestCluster(
+    try (ProcessCluster own =
+        new ProcessCluster(
             "dashboard-outage", "--nodes=3", "--fault-tolerance=1", "--memory-per-node=192m")) {
       String ownUrl = own.run("dashboard").listLines().getFirst();
       browser.driver.get(ownUrl);
@@ -208,7 +208,7 @@ class DashboardTest {
       // The manual's alert for a lost leader depends on a failing scrape.
       assertThat(
               own.sendAsRoot(
-                      TestCluster.createRequest(
+                      ProcessCluster.createRequest(
                           serving.httpAddress(), "GET", "/v1/metrics/cluster", ""),
                       HttpResponse.BodyHandlers.discarding())
                   .statusCode())

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** A command acts on the object that had the name when it began, and only until it returns. */
 class DelayedRequestTest {
-  private final TestCluster cluster = TestCluster.getShared();
-  private final String name = TestCluster.createName() + "-delayed";
+  private final ProcessCluster cluster = ProcessCluster.getShared();
+  private final String name = ProcessCluster.createName() + "-delayed";
   private InterceptingProxy proxy;
 
   /** An analyst's requests also pass the checks of ownership. */

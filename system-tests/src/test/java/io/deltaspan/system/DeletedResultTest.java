@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Timeout;
 class DeletedResultTest {
   @Test
   void refusesDeletedResultWhileLeaderIsPaused() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster("deleted-result", "--nodes=3", "--fault-tolerance=1")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("deleted-result", "--nodes=3", "--fault-tolerance=1")) {
       String name = cluster.loadText("0,1,2\n", "--directed", "--wait-for-index");
       String jobId = cluster.runJob("sssp", name, "--source=0").jobId();
       List<LocalNode> nodes = cluster.getLauncher().getNodes();
@@ -43,10 +43,10 @@ class DeletedResultTest {
   }
 
   private static HttpResponse<String> fetchDistance(
-      TestCluster cluster, LocalNode node, String jobId) throws Exception {
+      ProcessCluster cluster, LocalNode node, String jobId) throws Exception {
     String path = "/v1/jobs/" + jobId + "/distance?source=0&vertex=1";
     return cluster.sendAsRoot(
-        TestCluster.createRequest(node.getHttpAddress(), "GET", path, ""),
+        ProcessCluster.createRequest(node.getHttpAddress(), "GET", path, ""),
         HttpResponse.BodyHandlers.ofString());
   }
 }

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 class DerivedSnapshotTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** An edge list that changes like its snapshot. No vertex loses its last edge. */
   static final class ChangedGraph {
@@ -69,7 +69,7 @@ class DerivedSnapshotTest {
      * Changes about {@code count} edges in each way, adds 200 at each of {@code centerIds}, and
      * returns the name of the derived snapshot.
      */
-    String deriveSnapshot(TestCluster cluster, String base, int count, long... centerIds) {
+    String deriveSnapshot(ProcessCluster cluster, String base, int count, long... centerIds) {
       List<Long> ids = new ArrayList<>(rows.keySet());
       long nextEdgeId = rows.lastKey() + 1;
       Collections.shuffle(ids, random);
@@ -96,7 +96,7 @@ class DerivedSnapshotTest {
           additions.append(addRow(nextEdgeId++, centerId, leafId, random.nextLong(5000)));
         }
       }
-      String name = TestCluster.createName();
+      String name = ProcessCluster.createName();
       cluster
           .run(
               "snapshot",
@@ -120,7 +120,7 @@ class DerivedSnapshotTest {
       return "%d,%d,%d\n".formatted(row[0], row[1], row[2]);
     }
 
-    void assertResults(TestCluster cluster, String name) {
+    void assertResults(ProcessCluster cluster, String name) {
       TestGraph graph = toGraph();
       OracleAssertions.assertRows(
           cluster.run("snapshot", "export", name, "--output", "-").requireSuccess().listLines(),
@@ -210,7 +210,7 @@ class DerivedSnapshotTest {
   @Test
   void leavesNothingBehindAfterABadRow() {
     String base = cluster.loadText("1,2,3\n2,3,4\n", "--undirected");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     Path unknown = cluster.writeFile("1\n5\n");
     cluster
         .run("snapshot", "derive", base, "--name", name, "--remove-edges", unknown)
@@ -239,8 +239,8 @@ class DerivedSnapshotTest {
   @Test
   void refusesAddedEdgesWhoseIndexExceedsTheDisk() throws Exception {
     TmpfsDisks.requireNamespaces();
-    TestCluster own =
-        new TestCluster(
+    ProcessCluster own =
+        new ProcessCluster(
             "derived-disk",
             "--nodes=1",
             "--fault-tolerance=0",
@@ -262,8 +262,9 @@ class DerivedSnapshotTest {
   /** The base does not survive both losses, unless it happens to be repaired between them. */
   @Test
   void survivesALossAlthoughItsBaseLackedCopies() {
-    try (TestCluster own =
-        new TestCluster("derived", "--nodes=5", "--fault-tolerance=1", "--memory-per-node=256m")) {
+    try (ProcessCluster own =
+        new ProcessCluster(
+            "derived", "--nodes=5", "--fault-tolerance=1", "--memory-per-node=256m")) {
       own.run("generate", "transport", "--scale=18", "--name=base").requireSuccess();
       Set<String> workerMachines =
           own.getStatus().nodes().stream()

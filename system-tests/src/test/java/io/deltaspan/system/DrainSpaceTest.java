@@ -1,5 +1,7 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
+
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.cli.launcher.LocalNode;
 import java.nio.file.Files;
@@ -12,8 +14,8 @@ class DrainSpaceTest {
   @Test
   void refusesADrainUntilTheOtherDiskHasRoom() throws Exception {
     TmpfsDisks.requireNamespaces();
-    TestCluster cluster =
-        new TestCluster(
+    ProcessCluster cluster =
+        new ProcessCluster(
             "drain-space",
             "--nodes=2",
             "--fault-tolerance=0",
@@ -38,7 +40,7 @@ class DrainSpaceTest {
               .findAny()
               .orElseThrow();
       disks.fillDisk(other);
-      TestCluster.waitUntil(
+      waitUntil(
           "the leader knows the full disk",
           () ->
               cluster.getStatus().nodes().stream()
@@ -47,7 +49,7 @@ class DrainSpaceTest {
       cluster.run("cluster", "drain", leader.id()).requireFailure(2, "have room for 0 MiB");
 
       Files.delete(disks.resolveFile(other, "filler"));
-      TestCluster.waitUntil(
+      waitUntil(
           "the drain is accepted",
           () -> cluster.run("cluster", "drain", leader.id()).exitCode() == 0);
     }

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Inputs on which other systems have given wrong answers, through the whole product. */
 @Timeout(300)
 class EdgeCasesTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** Turns a space-separated list into lines. */
   private static String toLines(String rows) {
@@ -93,7 +93,7 @@ class EdgeCasesTest {
   @ValueSource(strings = {"2,1,-2", "2,1,NaN", "2,1,inf", "2,1,", "2,1"})
   void refusesBadRowAndLeavesNoSnapshot(String badRow) {
     Path file = cluster.writeFile("0,1,3\n".repeat(100_000) + badRow + "\n0,2,3\n");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     cluster
         .run("load", file, "--name", name, "--directed")
         .requireFailure(2, file + ", line 100001");
@@ -116,7 +116,7 @@ class EdgeCasesTest {
             "load",
             cluster.writeFile(toLines(rows)),
             "--name",
-            TestCluster.createName(),
+            ProcessCluster.createName(),
             "--directed")
         .requireFailure(2, expectedFragment);
   }
@@ -207,7 +207,7 @@ class EdgeCasesTest {
   void refusesExcessiveDeclaredVertexCount(String vertexCount, int exitCode, String fragment) {
     Path file = cluster.writeFile("p sp " + vertexCount + " 1\na 1 2 1\n");
     cluster
-        .run("load", file, "--name", TestCluster.createName())
+        .run("load", file, "--name", ProcessCluster.createName())
         .requireFailure(exitCode, fragment);
   }
 

@@ -30,14 +30,14 @@ import org.junit.jupiter.api.Timeout;
 class ExhaustedDiskTest {
   private static final int INODE_COUNT = 1000;
 
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private TmpfsDisks disks;
   private List<Job> jobs;
 
   @BeforeAll
   void startCluster() throws Exception {
     TmpfsDisks.requireNamespaces();
-    cluster = new TestCluster("exhausted-disk", "--memory-per-node=256m");
+    cluster = new ProcessCluster("exhausted-disk", "--memory-per-node=256m");
     String snapshot = cluster.loadText("0 1 5\n1 2 7\n", "--undirected", "--wait-for-index");
     jobs = Stream.generate(() -> cluster.runJob("mst", snapshot)).limit(3).toList();
     disks = new TmpfsDisks(cluster.getLauncher(), "size=100m,nr_inodes=" + INODE_COUNT);
@@ -46,7 +46,7 @@ class ExhaustedDiskTest {
   @AfterAll
   void stopCluster() {
     try (TmpfsDisks _ = disks;
-        TestCluster _ = cluster) {
+        ProcessCluster _ = cluster) {
       // The nodes stop before their disks go.
     }
   }

@@ -16,7 +16,7 @@ class FullDiskTest {
   @Test
   void readsAndDeletesAfterRestartsWithoutAFreeByte() throws Exception {
     TmpfsDisks.requireNamespaces();
-    TestCluster cluster = new TestCluster("full-disk", "--memory-per-node=256m");
+    ProcessCluster cluster = new ProcessCluster("full-disk", "--memory-per-node=256m");
     String snapshot = cluster.loadText("0 1 5\n1 2 7\n", "--undirected", "--wait-for-index");
     List<Job> jobs =
         Stream.generate(() -> cluster.runJob("sssp", snapshot, "--source=0")).limit(3).toList();

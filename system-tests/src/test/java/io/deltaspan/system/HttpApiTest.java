@@ -29,11 +29,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class HttpApiTest {
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
   private final ClientConfig config = cluster.getClientConfig();
 
   private HttpResponse<String> getWithoutToken(String path) throws Exception {
-    return TestCluster.HTTP.send(
+    return ProcessCluster.HTTP.send(
         cluster.createRequest("GET", path, "").build(), HttpResponse.BodyHandlers.ofString());
   }
 

@@ -24,8 +24,8 @@ class HungExportTest {
   /** The sources of the two jobs do not fit the node's cache together. */
   @Test
   void readsAnotherLargeJobBesideAHungExport() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "hung-export",
             "--nodes=1",
             "--fault-tolerance=0",

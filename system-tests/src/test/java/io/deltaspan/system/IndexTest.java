@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class IndexTest {
   private static final int WIDTH = 150;
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** A grid in which about half of the streets are one-way. */
   private static TestGraph createGrid(boolean directed, long maxWeight) {

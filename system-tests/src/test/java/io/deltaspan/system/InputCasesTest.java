@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class InputCasesTest {
   private static final Path CASES = Path.of("src/test/resources/cases").toAbsolutePath();
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   static List<String> listCases() throws IOException {
     List<String> lines = new ArrayList<>();
@@ -55,7 +55,7 @@ class InputCasesTest {
   void givesTheExpectedResultOrRefusal(String line) {
     String[] fields = line.split("\\s*¦\\s*", -1);
     String[] fragments = fields[3].split("\\s*…\\s*");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     CommandResult load = runCommand("load " + fields[0] + " --name " + name);
     boolean isRefused = fields[2].equals("refused");
     if (isRefused && fields[1].isEmpty()) {

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 /** File formats and text ids, through the whole product. */
 @Timeout(300)
 class InputFormatsTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   private Path writeBytes(byte[] content) throws IOException {
     return Files.write(cluster.writeFile(""), content);
@@ -37,7 +37,7 @@ class InputFormatsTest {
   @Test
   void loadsPartsOfDifferentFormats() throws IOException {
     Path parts =
-        Files.createDirectory(cluster.getImportDirectory().resolve(TestCluster.createName()));
+        Files.createDirectory(cluster.getImportDirectory().resolve(ProcessCluster.createName()));
     Files.write(parts.resolve("0"), readSample("spark"));
     Files.write(parts.resolve("1"), readSample("arrow-decimal-zstd"));
     Files.write(parts.resolve("2"), readSample("arrow-strings-lz4"));
@@ -63,7 +63,7 @@ class InputFormatsTest {
     for (Map.Entry<String, byte[]> entry : filesByCause.entrySet()) {
       Path file = writeBytes(entry.getValue());
       cluster
-          .run("load", file, "--name", TestCluster.createName(), "--directed")
+          .run("load", file, "--name", ProcessCluster.createName(), "--directed")
           .requireFailure(2, file.toString(), entry.getKey());
     }
   }

@@ -39,7 +39,7 @@ final class InterceptingProxy implements AutoCloseable {
   private volatile Pattern requestLine = Pattern.compile("");
   private volatile HttpRequest delayedRequest;
 
-  InterceptingProxy(TestCluster cluster, String token) throws IOException {
+  InterceptingProxy(ProcessCluster cluster, String token) throws IOException {
     nodeAddress = cluster.getClientConfig().addresses().getFirst();
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(executor);
@@ -148,7 +148,7 @@ final class InterceptingProxy implements AutoCloseable {
 
   private static HttpResponse<byte[]> sendRequest(HttpRequest request)
       throws IOException, InterruptedException {
-    return TestCluster.HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray());
+    return ProcessCluster.HTTP.send(request, HttpResponse.BodyHandlers.ofByteArray());
   }
 
   private static void sendResponse(HttpExchange exchange, int status, byte[] body)

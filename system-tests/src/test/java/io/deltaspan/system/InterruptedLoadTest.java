@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -12,8 +13,8 @@ import org.junit.jupiter.api.Timeout;
 class InterruptedLoadTest {
   @Test
   void releasesItsChunksOnSigterm() throws Exception {
-    try (TestCluster cluster =
-            new TestCluster(
+    try (ProcessCluster cluster =
+            new ProcessCluster(
                 "interrupted-load",
                 "--nodes=1",
                 "--fault-tolerance=0",
@@ -61,7 +62,7 @@ class InterruptedLoadTest {
         load.destroyForcibly();
         exit.complete(null);
       }
-      TestCluster.waitUntil("the chunk is deleted", () -> uploads.list().length == 0);
+      waitUntil("the chunk is deleted", () -> uploads.list().length == 0);
     }
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which exports of a snapshot have the rows of its isolated vertices. */
 class IsolatedVertexExportTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   @Test
   void exportsIsolatedVerticesUnlessParquetPlanOmitsEdgesOnly() throws Exception {
@@ -30,7 +30,8 @@ class IsolatedVertexExportTest {
     Files.write(streamed, postRequest(path, Map.of("format", "parquet")));
     for (Path export : List.of(file, streamed)) {
       CommandResult load =
-          cluster.run("load", export, "--name", TestCluster.createName(), "--directed", "--json");
+          cluster.run(
+              "load", export, "--name", ProcessCluster.createName(), "--directed", "--json");
       assertThat(load.decodeJson(Snapshot.class).vertexCount()).isEqualTo(4);
     }
     assertThat(planExport(path, "csv").export().firstVertexRowId()).isNotNull();
@@ -73,7 +74,7 @@ class IsolatedVertexExportTest {
     String address = cluster.getClientConfig().addresses().getFirst();
     return cluster
         .sendAsRoot(
-            TestCluster.createRequest(address, "POST", path, Json.toTree(body).toString()),
+            ProcessCluster.createRequest(address, "POST", path, Json.toTree(body).toString()),
             HttpResponse.BodyHandlers.ofByteArray())
         .body();
   }

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 
 /** Lists of jobs, idempotency keys and the rebuilding of indexes. */
 class JobCatalogTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
   private final DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
 
   @Test
@@ -77,7 +77,7 @@ class JobCatalogTest {
 
   @Test
   void returnsTheFirstJobAfterItsInputIsGone() throws IOException {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     Path file = Files.writeString(cluster.getImportDirectory().resolve(name + ".csv"), "0,1,2\n");
     Object request =
         Map.of("name", name, "directed", true, "files", List.of(Map.of("name", file.toString())));
@@ -134,7 +134,7 @@ class JobCatalogTest {
 
   /** Builds take turns, so the long loads around this one keep its index build in the queue. */
   private String generateWithoutIndex() {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     Job before = client.submitGenerate(new GenerateRequest(name + "-before", "transport", 19, 1));
     Job load = client.submitGenerate(new GenerateRequest(name, "transport", 14, 1));
     Job after = client.submitGenerate(new GenerateRequest(name + "-after", "transport", 19, 1));

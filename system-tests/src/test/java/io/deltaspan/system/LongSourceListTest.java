@@ -41,7 +41,8 @@ class LongSourceListTest {
   void completesOrRefusesEachJobWithoutExhaustingAHeap() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     List<String> ids = Stream.generate(() -> createId(random)).limit(SOURCE_COUNT).toList();
-    try (TestCluster cluster = new TestCluster("long-source-lists", "--memory-per-node=256m")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("long-source-lists", "--memory-per-node=256m")) {
       DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
       String name = cluster.loadText(formatRing(ids), "--undirected", "--wait-for-index");
       SsspRequest request = new SsspRequest(name, ids, null, false);
@@ -73,8 +74,8 @@ class LongSourceListTest {
     List<String> ids =
         IntStream.range(0, 6000).mapToObj(index -> "d".repeat(1000) + index).toList();
     List<Socket> sockets = new ArrayList<>();
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "long-source-list-reads",
             "--nodes=1",
             "--fault-tolerance=0",

@@ -23,7 +23,7 @@ class LostResponseTest {
   /** A search from vertex 1 fails, since its distance to 3 overflows. */
   private static final String EDGES = "1,2,%d\n2,3,%<d\n".formatted(1L << 62);
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
   private InterceptingProxy proxy;
   private String snapshot;
 
@@ -66,7 +66,7 @@ class LostResponseTest {
   @ValueSource(booleans = {false, true})
   void delayedStartDoesNotRepeatRemovedExport(boolean wasComplete) throws Exception {
     String jobId = cluster.runJob("sssp", snapshot, "--source", 3).jobId();
-    String name = TestCluster.createName() + "-late";
+    String name = ProcessCluster.createName() + "-late";
     Object[] command = {"export", jobId, "--server-output", name, "--json"};
     if (wasComplete) {
       cluster.run(command).requireSuccess();

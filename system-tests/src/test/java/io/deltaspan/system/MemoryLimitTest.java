@@ -23,8 +23,8 @@ class MemoryLimitTest {
   /** The cells were sized for 2 GiB, and the heap cannot hold one for each of the four threads. */
   @Test
   void completesDepotRunAfterRestartWithSmallerHeap() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "smaller-heap",
             "--nodes=1",
             "--fault-tolerance=0",
@@ -59,8 +59,8 @@ class MemoryLimitTest {
   /** The heap is 32 bytes for each of the 4.1 million edges. */
   @Test
   void loadsAndIndexesInSmallHeap() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "small-heap", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=126m")) {
       cluster.run("generate", "transport", "--scale=20", "--name=g").requireSuccess();
       assertThat(
@@ -76,8 +76,8 @@ class MemoryLimitTest {
   /** The rows fill the spill store, and each worker gathers a coarse graph for the bisection. */
   @Test
   void loadsOnFiveNodesWithSmallHeaps() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "small-heaps", "--nodes=5", "--threads-per-node=2", "--memory-per-node=128m")) {
       cluster.run("generate", "transport", "--scale=22", "--name=g").requireSuccess();
     }
@@ -86,7 +86,7 @@ class MemoryLimitTest {
   /** The two vertices have the mean degree, and their edges exceed any one worker's memory. */
   @Test
   void loadsTwentyMillionCopiesOfOneEdge() {
-    try (TestCluster cluster = new TestCluster("parallel-edges", "--memory-per-node=512m")) {
+    try (ProcessCluster cluster = new ProcessCluster("parallel-edges", "--memory-per-node=512m")) {
       Path file = cluster.writeFile("1,2,5\n".repeat(20_000_000));
       Job job = cluster.runJob("sssp", cluster.loadFile(file, "--undirected"), "--source=1");
       assertThat(job.summary().sources()).containsExactly(new Job.SourceSummary("1", 2, "5", "5"));
@@ -96,7 +96,7 @@ class MemoryLimitTest {
 
   @Test
   void loadsBesideOneSmallNode() {
-    try (TestCluster cluster = new TestCluster("unequal-nodes", "--memory-per-node=1g")) {
+    try (ProcessCluster cluster = new ProcessCluster("unequal-nodes", "--memory-per-node=1g")) {
       LocalCluster launcher = cluster.getLauncher();
       launcher.getNodes().getLast().kill();
       cluster.startNodes("--memory-per-node=160m");
@@ -108,8 +108,8 @@ class MemoryLimitTest {
   /** Each worker has 25 MiB, and a random graph hardly contracts. */
   @Test
   void completesJobWherePlainSearchFits() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "many-threads",
             "--nodes=1",
             "--fault-tolerance=0",
@@ -133,8 +133,8 @@ class MemoryLimitTest {
 
   @Test
   void refusesStarUntilMemorySuffices() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "memory-limit", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=96m")) {
       Path star =
           cluster.writeFile(

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Networks of one-way and two-way rows, and negative ids, from the file to the results. */
 @Timeout(300)
 class MixedNetworkTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** Each row has the values of forward, backward and two-way, in the convention of its column. */
   @ParameterizedTest
@@ -114,7 +114,7 @@ class MixedNetworkTest {
             "source,vertex,distance", "-7,-8,6", "-7,-7,0", "-7,1,9", "-7,2,4");
     cluster.run("distance", job.jobId(), -7, "-9223372036854775809").requireFailure(2, "-2^63");
     cluster
-        .run("load", cluster.writeFile(text), "--name", TestCluster.createName(), "--undirected")
+        .run("load", cluster.writeFile(text), "--name", ProcessCluster.createName(), "--undirected")
         .requireFailure(2, "line 4", "--undirected");
   }
 }

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class OpenApiTest {
 
-  private final ClientConfig config = TestCluster.getShared().getClientConfig();
+  private final ClientConfig config = ProcessCluster.getShared().getClientConfig();
   private final Set<String> calledOperations = new HashSet<>();
   private JsonNode document;
   private OpenApiInteractionValidator validator;
@@ -46,8 +46,8 @@ class OpenApiTest {
   private HttpResponse<String> sendRequest(
       String method, String path, String body, String token, String idempotencyKey)
       throws Exception {
-    return TestCluster.HTTP.send(
-        TestCluster.getShared()
+    return ProcessCluster.HTTP.send(
+        ProcessCluster.getShared()
             .createRequest(method, path, body)
             .header("Authorization", "Bearer " + token)
             .header("Idempotency-Key", idempotencyKey)

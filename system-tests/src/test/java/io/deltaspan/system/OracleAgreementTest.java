@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(300)
 class OracleAgreementTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** The seeds cover both directions, and integer, decimal and float64 weights. */
   @ParameterizedTest
@@ -95,7 +95,7 @@ class OracleAgreementTest {
     TestGraph graph = OracleAssertions.readGeneratedGraph(edgesFile);
     List<String> sources = Files.readAllLines(depotsFile).subList(0, 20);
     Path sourcesFile = cluster.writeFile(String.join("\n", sources));
-    String generated = TestCluster.createName();
+    String generated = ProcessCluster.createName();
     cluster
         .run("generate", model, "--scale=15", "--seed=3", "--name", generated, "--wait-for-index")
         .requireSuccess();

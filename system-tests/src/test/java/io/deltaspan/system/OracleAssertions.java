@@ -23,17 +23,18 @@ final class OracleAssertions {
         Stream.of(Files.readString(file).split("\\s+")).mapToLong(Long::parseLong).toArray());
   }
 
-  static void assertDistances(TestCluster cluster, Job job, TestGraph graph, List<String> sources) {
+  static void assertDistances(
+      ProcessCluster cluster, Job job, TestGraph graph, List<String> sources) {
     assertThat(sources).isNotEmpty();
     assertResult(cluster, job, graph, sources);
   }
 
-  static void assertForest(TestCluster cluster, Job job, TestGraph graph) {
+  static void assertForest(ProcessCluster cluster, Job job, TestGraph graph) {
     assertResult(cluster, job, graph, List.of());
   }
 
   private static void assertResult(
-      TestCluster cluster, Job job, TestGraph graph, List<String> sources) {
+      ProcessCluster cluster, Job job, TestGraph graph, List<String> sources) {
     GraphOracle oracle = new GraphOracle(graph);
     assertThat(job.summary()).isEqualTo(oracle.computeSummary(sources));
     List<String> lines = oracle.listExportLines(sources);

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ClusterStatus;
@@ -21,8 +22,8 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
   @Test
   void separatesEarlierCopiesByZoneAndReportsAPartWithoutCopies() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster("placement", "--nodes=6", "--memory-per-node=256m")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("placement", "--nodes=6", "--memory-per-node=256m")) {
       String edges =
           IntStream.range(0, 3000)
               .mapToObj(vertex -> "%d,%d,%d\n".formatted(vertex, vertex + 1, 1 + vertex % 7))
@@ -35,7 +36,7 @@ class PlacementTest {
       cluster.getLauncher().stop();
       cluster.startNodes("--zones=3");
       cluster.run("cluster", "wait", "--timeout=3m").requireSuccess();
-      TestCluster.waitUntil(
+      waitUntil(
           "each blob has one copy in each zone",
           () ->
               listCopies(cluster).values().stream()
@@ -48,7 +49,7 @@ class PlacementTest {
       for (ClusterStatus.Node node : blob.getValue()) {
         Files.delete(Path.of(node.dataDirectory(), "blobs", blob.getKey()));
       }
-      TestCluster.waitUntil("the loss is reported", () -> cluster.getStatus().lostCount() == 1);
+      waitUntil("the loss is reported", () -> cluster.getStatus().lostCount() == 1);
       // The attempt at a repair makes the holders list their copies again.
       for (int poll = 0; poll < 50; poll++) {
         assertThat(cluster.run("cluster", "status").output()).contains("parts have no copy left");
@@ -60,7 +61,7 @@ class PlacementTest {
   }
 
   /** Returns the nodes that have each blob file. */
-  private static SortedMap<String, List<ClusterStatus.Node>> listCopies(TestCluster cluster) {
+  private static SortedMap<String, List<ClusterStatus.Node>> listCopies(ProcessCluster cluster) {
     SortedMap<String, List<ClusterStatus.Node>> copies = new TreeMap<>();
     for (ClusterStatus.Node node : cluster.getStatus().nodes()) {
       for (String name : Path.of(node.dataDirectory(), "blobs").toFile().list()) {

@@ -16,7 +16,7 @@ class PowerLossTest {
   @Test
   void keepsEverythingThatWasAcknowledged() throws Exception {
     LoopDisks.requireLoopDevices();
-    try (TestCluster cluster = new TestCluster("power-loss", "--memory-per-node=256m");
+    try (ProcessCluster cluster = new ProcessCluster("power-loss", "--memory-per-node=256m");
         LoopDisks disks = new LoopDisks(cluster.getLauncher())) {
       Path file = cluster.writeFile("");
       cluster.run("generate", "transport", "--scale=12", "--output", file).requireSuccess();

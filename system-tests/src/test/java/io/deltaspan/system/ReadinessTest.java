@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.cli.launcher.LocalNode;
@@ -17,7 +18,8 @@ import org.junit.jupiter.api.Timeout;
 class ReadinessTest {
   @Test
   void nodeWithoutLeaderIsHealthyButNotReady() {
-    try (TestCluster cluster = new TestCluster("readiness", "--nodes=3", "--fault-tolerance=1")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("readiness", "--nodes=3", "--fault-tolerance=1")) {
       List<LocalNode> nodes = cluster.getLauncher().getNodes();
       LocalNode survivor = nodes.getFirst();
       waitUntilReadyStatus(survivor, 200);
@@ -30,7 +32,7 @@ class ReadinessTest {
   }
 
   private static void waitUntilReadyStatus(LocalNode node, int expectedStatus) {
-    TestCluster.waitUntil(
+    waitUntil(
         "/v1/ready answers " + expectedStatus,
         () -> fetchStatus(node, "/v1/ready") == expectedStatus);
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,7 +76,7 @@ abstract class ReleasedClusterChecks {
   private final int resultCount;
   private FileChannel portLock;
   final Path directory;
-  TestCluster cluster;
+  ProcessCluster cluster;
   Expected expected;
   DeltaspanClient ada;
 
@@ -100,7 +101,7 @@ abstract class ReleasedClusterChecks {
             ClusterCredentials.read(launcher.getCredentialsFile()),
             tls)) {
       launcher.startNode(node);
-      TestCluster.waitUntil("the node exits", () -> !node.isRunning());
+      waitUntil("the node exits", () -> !node.isRunning());
     }
     assertThat(node.getLogFile()).content().contains("127.0.0.1:" + (basePort + 4), "full stop");
     assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
@@ -123,7 +124,7 @@ abstract class ReleasedClusterChecks {
     String output = new String(tar.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(tar.waitFor()).as(output).isZero();
     expected = Json.decode(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
-    cluster = new TestCluster(directory);
+    cluster = new ProcessCluster(directory);
     checkBeforeUpgrade(false);
     checkBeforeUpgrade(true);
     cluster.startNodes();

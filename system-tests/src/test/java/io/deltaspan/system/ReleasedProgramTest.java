@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
@@ -31,7 +32,7 @@ class ReleasedProgramTest {
 
   @TempDir static Path directory;
 
-  private static TestCluster cluster;
+  private static ProcessCluster cluster;
   private static HttpResponse<byte[]> releasedExport;
   private static HttpResponse<byte[]> upgradedExport;
   private static List<CommandResult> commandsBeforeUpgrade;
@@ -44,7 +45,7 @@ class ReleasedProgramTest {
   static void upgradeCluster() throws Exception {
     requireSuccess(startProcess(new ProcessBuilder("tar", "-xJf", ARCHIVE, "-C" + directory)));
     Path data = directory.resolve("cluster");
-    cluster = new TestCluster(data);
+    cluster = new ProcessCluster(data);
     requireSuccess(
         startRelease(
             "cluster start --nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=1",
@@ -163,7 +164,7 @@ class ReleasedProgramTest {
         IntStream.range(0, 80_000)
             .mapToObj(vertex -> (vertex + " " + (vertex + 1) + " 5000000000\n").repeat(32).strip())
             .toList());
-    try (TestCluster upgraded = new TestCluster(data)) {
+    try (ProcessCluster upgraded = new ProcessCluster(data)) {
       requireSuccess(
           startRelease(
               "cluster start --nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=8",
@@ -185,7 +186,7 @@ class ReleasedProgramTest {
     }
   }
 
-  private static CommandResult runSearch(TestCluster upgraded, String heap) {
+  private static CommandResult runSearch(ProcessCluster upgraded, String heap) {
     upgraded.getLauncher().kill();
     upgraded.startNodes("--memory-per-node=" + heap, "--threads-per-node=2");
     return upgraded.run("sssp", "g", "--source=0", "--no-index");
@@ -234,7 +235,7 @@ class ReleasedProgramTest {
             "--data-dir=" + node.getDataDirectory(),
             "--credentials=" + directory.resolve("cluster/credentials.json"));
     try {
-      TestCluster.waitUntil(
+      waitUntil(
           "the node serves or exits",
           () -> !process.isAlive() || readOutput().contains("serving at"));
       return readOutput().contains("serving at");

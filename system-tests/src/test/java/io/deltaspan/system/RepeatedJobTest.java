@@ -24,8 +24,8 @@ class RepeatedJobTest {
   @Test
   @Timeout(300)
   void readsTheNewResultOfAJobWhoseCompletionTheCatalogHasLost() throws Exception {
-    try (TestCluster cluster =
-        new TestCluster("repeated-job", "--nodes=2", "--fault-tolerance=0")) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("repeated-job", "--nodes=2", "--fault-tolerance=0")) {
       String snapshot = cluster.loadText("1,2,3\n2,3,4\n", "--undirected", "--wait-for-index");
       LocalNode voter = cluster.getLauncher().getNodes().getFirst();
       LocalNode reader = cluster.getLauncher().getNodes().getLast();
@@ -59,26 +59,26 @@ class RepeatedJobTest {
     }
   }
 
-  private static String exportForest(TestCluster cluster, LocalNode node, Job job)
+  private static String exportForest(ProcessCluster cluster, LocalNode node, Job job)
       throws IOException, InterruptedException {
     String path = "/v1/jobs/" + job.jobId() + "/export";
     HttpResponse<String> response;
     do {
       response =
           cluster.sendAsRoot(
-              TestCluster.createRequest(node.getHttpAddress(), "POST", path, "{}"),
+              ProcessCluster.createRequest(node.getHttpAddress(), "POST", path, "{}"),
               HttpResponse.BodyHandlers.ofString());
     } while (response.statusCode() == 503);
     return response.body();
   }
 
-  private static List<File> listBlobs(TestCluster cluster) {
+  private static List<File> listBlobs(ProcessCluster cluster) {
     return cluster.getLauncher().getNodes().stream()
         .flatMap(node -> Stream.of(node.getDataDirectory().resolve("blobs").toFile().listFiles()))
         .toList();
   }
 
-  private static DeltaspanClient createClient(TestCluster cluster, LocalNode node) {
+  private static DeltaspanClient createClient(ProcessCluster cluster, LocalNode node) {
     return new DeltaspanClient(
         new ClientConfig(List.of(node.getHttpAddress()), cluster.getClientConfig().token(), null));
   }

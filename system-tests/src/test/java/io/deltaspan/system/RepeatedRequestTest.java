@@ -20,8 +20,8 @@ class RepeatedRequestTest {
   private static final String REQUEST_ID = "Deltaspan-Request-Id";
   private static final String EDGES = "edge_id,source,target,weight\n1,1,2,5\n2,2,3,5\n3,1,3,20\n";
 
-  private final TestCluster cluster = TestCluster.getShared();
-  private final String name = TestCluster.createName();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
+  private final String name = ProcessCluster.createName();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

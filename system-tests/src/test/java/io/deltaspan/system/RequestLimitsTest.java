@@ -36,12 +36,12 @@ import org.junit.jupiter.api.Timeout;
 /** Heavy and half-sent requests, on one node of 512 MiB. */
 @Timeout(600)
 class RequestLimitsTest {
-  private static TestCluster cluster;
+  private static ProcessCluster cluster;
 
   @BeforeAll
   static void startCluster() {
     cluster =
-        new TestCluster(
+        new ProcessCluster(
             "request-limits", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=512m");
   }
 

@@ -51,7 +51,7 @@ class ResultQueriesTest {
   private static final long ISLAND = 2_000_000;
   private static final String HEADER = "source,vertex,distance";
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
   private final TestGraph graph = createGraph();
   private final SequentialDijkstra oracle = new SequentialDijkstra(graph);
   private final List<Long> sources = new ArrayList<>();
@@ -231,7 +231,7 @@ class ResultQueriesTest {
   private HttpResponse<byte[]> sendRequest(String address, String method, String path, String body)
       throws Exception {
     return cluster.sendAsRoot(
-        TestCluster.createRequest(address, method, path, body.replace('\'', '"')),
+        ProcessCluster.createRequest(address, method, path, body.replace('\'', '"')),
         HttpResponse.BodyHandlers.ofByteArray());
   }
 
@@ -260,7 +260,7 @@ class ResultQueriesTest {
     };
     ServerExport export = cluster.run(command).decodeJson(ServerExport.class);
     assertThat(export.partCount()).isEqualTo(cellCount);
-    assertThat(Arrays.mismatch(TestCluster.joinParts(export, TableFormat.PARQUET), streamed))
+    assertThat(Arrays.mismatch(ProcessCluster.joinParts(export, TableFormat.PARQUET), streamed))
         .isEqualTo(-1);
     assertThat(cluster.run(command).decodeJson(ServerExport.class)).isEqualTo(export);
     command[2] = "--max-distance=151";

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(400)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ResumptionTest {
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private DeltaspanClient client;
   private TestGraph graph;
   private List<String> depots;
@@ -43,7 +44,7 @@ class ResumptionTest {
 
   @BeforeAll
   void startCluster() throws IOException {
-    cluster = new TestCluster("resumption");
+    cluster = new ProcessCluster("resumption");
     client = new DeltaspanClient(cluster.getClientConfig());
     Path edgesFile = cluster.writeFile("");
     Path depotsFile = cluster.writeFile("");
@@ -78,7 +79,7 @@ class ResumptionTest {
     Job load = submitLoad(uploadNode);
     awaitLogLine("committed a checkpoint of " + load.jobId());
     uploadNode.kill();
-    TestCluster.waitUntil(
+    waitUntil(
         "the progress shows the restart",
         () -> {
           Job job = client.getJob(load.jobId());
@@ -111,22 +112,21 @@ class ResumptionTest {
     Job queued = submitLoad(uploadNode);
     assertThat(client.cancelJob(queued.jobId()).state()).isEqualTo("cancelled");
     client.cancelJob(running.jobId());
-    TestCluster.waitUntil(
-        "the uploads are deleted", () -> earlierNames.containsAll(List.of(directory.list())));
+    waitUntil("the uploads are deleted", () -> earlierNames.containsAll(List.of(directory.list())));
   }
 
   private Job submitLoad(LocalNode uploadNode) throws IOException, InterruptedException {
     byte[] response =
         cluster
             .sendAsRoot(
-                TestCluster.createRequest(
+                ProcessCluster.createRequest(
                     uploadNode.getHttpAddress(), "POST", "/v1/uploads?copies=1", edgeList),
                 HttpResponse.BodyHandlers.ofByteArray())
             .body();
     LoadRequest.InputFile file =
         new LoadRequest.InputFile("edges.wel", List.of(Json.decode(response, UploadedChunk.class)));
     return client.submitLoad(
-        LoadRequest.create(TestCluster.createName())
+        LoadRequest.create(ProcessCluster.createName())
             .withField("directed", false)
             .withField("files", List.of(file)));
   }
@@ -140,7 +140,7 @@ class ResumptionTest {
   }
 
   private void awaitLogLine(String text) {
-    TestCluster.waitUntil(
+    waitUntil(
         "a log contains " + text,
         () ->
             cluster.getLauncher().getNodes().stream()

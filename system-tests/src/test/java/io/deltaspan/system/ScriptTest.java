@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -209,7 +210,7 @@ class ScriptTest {
     Process secondNode = startService("second");
     try {
       runScript("cluster wait --timeout 3m", "").requireSuccess();
-      TestCluster.waitUntil(
+      waitUntil(
           "both nodes are up",
           () ->
               runScript("cluster status", "")

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Timeout;
 class SecretReplacementTest {
   @Test
   void acceptsExactlyTheListedTokens() throws IOException {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "new-secret", "--nodes=1", "--fault-tolerance=0", "--memory-per-node=128m")) {
       Path config = cluster.getLauncher().getDirectory().resolve("ada.json");
       cluster.run("token", "create", "ada", "--output", config).requireSuccess();

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The name, the owner, the failure and the cancellation of an unfinished server-side export. */
 class ServerExportCancellationTest {
-  private final TestCluster cluster = TestCluster.getShared();
-  private final String name = TestCluster.createName() + "-export";
+  private final ProcessCluster cluster = ProcessCluster.getShared();
+  private final String name = ProcessCluster.createName() + "-export";
   private String jobId;
 
   @BeforeEach
@@ -178,7 +179,7 @@ class ServerExportCancellationTest {
   }
 
   private void waitUntilInterrupted() {
-    TestCluster.waitUntil(
+    waitUntil(
         "the run has failed",
         () ->
             listExports()
@@ -232,7 +233,8 @@ class ServerExportCancellationTest {
   }
 
   private CommandResult cancelWithNewToken(boolean inherit) {
-    Path config = cluster.getImportDirectory().resolveSibling(TestCluster.createName() + ".json");
+    Path config =
+        cluster.getImportDirectory().resolveSibling(ProcessCluster.createName() + ".json");
     cluster.run("token", "revoke", name).requireSuccess();
     cluster
         .run("token", "create", name, "--inherit=" + inherit, "--output", config)
@@ -267,7 +269,7 @@ class ServerExportCancellationTest {
     String path = "/v1/jobs/" + jobId + "/server-export?wait_millis=" + waitMillis;
     HttpResponse<byte[]> response =
         cluster.sendAsRoot(
-            TestCluster.createRequest(address, "POST", path, Json.toTree(request).toString()),
+            ProcessCluster.createRequest(address, "POST", path, Json.toTree(request).toString()),
             HttpResponse.BodyHandlers.ofByteArray());
     return Json.decode(response.body(), JsonNode.class);
   }

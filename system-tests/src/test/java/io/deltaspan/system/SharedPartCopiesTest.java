@@ -20,13 +20,14 @@ import org.junit.jupiter.api.Timeout;
 /** A derived snapshot and its index survive two losses, whatever copies their base had lost. */
 @Timeout(400)
 class SharedPartCopiesTest {
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private TestGraph graph;
   private String base;
 
   @BeforeEach
   void loadBase(TestInfo test) throws IOException {
-    cluster = new TestCluster(test.getTestMethod().orElseThrow().getName(), "--threads-per-node=1");
+    cluster =
+        new ProcessCluster(test.getTestMethod().orElseThrow().getName(), "--threads-per-node=1");
     Path file = cluster.writeFile("");
     cluster.run("generate", "transport", "--scale=17", "--output", file).requireSuccess();
     graph = OracleAssertions.readGeneratedGraph(file);
@@ -69,7 +70,7 @@ class SharedPartCopiesTest {
   }
 
   private void assertDerivationSurvivesLossOf(List<LocalNode> nodes) {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     graph.edges().weights()[0]++;
     Path update = cluster.writeFile("edge_id,weight\n0," + graph.edges().weights()[0] + "\n");
     cluster

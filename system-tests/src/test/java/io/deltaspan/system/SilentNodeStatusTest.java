@@ -14,8 +14,8 @@ class SilentNodeStatusTest {
   @Timeout(300)
   void clusterWaitFailsAfterALossAlthoughTheFailureTimeoutIsLong() throws Exception {
     int threadCount = 6 * Runtime.getRuntime().availableProcessors();
-    try (TestCluster cluster =
-        new TestCluster("silent-node", "--nodes=6", "--threads-per-node=" + threadCount)) {
+    try (ProcessCluster cluster =
+        new ProcessCluster("silent-node", "--nodes=6", "--threads-per-node=" + threadCount)) {
       cluster.run("cluster", "wait").requireSuccess();
       LocalNode follower =
           cluster.getStatus().nodes().stream()
@@ -42,7 +42,7 @@ class SilentNodeStatusTest {
       // Longer than the 3 s after which the status doubts a node, and shorter than the timeout.
       Thread.sleep(4000);
       HttpRequest.Builder metrics =
-          TestCluster.createRequest(voterAddress, "GET", "/v1/metrics/cluster", "");
+          ProcessCluster.createRequest(voterAddress, "GET", "/v1/metrics/cluster", "");
       assertThat(cluster.sendAsRoot(metrics, HttpResponse.BodyHandlers.ofString()).body())
           .contains("deltaspan_nodes{state=\"down\"} 1");
       follower.setPaused(false);

@@ -19,8 +19,8 @@ class SmallHeapSpeedTest {
   @Test
   @ExpectedFailure("waves, each of which decodes every cell")
   void keepsItsSpeedNearTheLeastMemory() {
-    try (TestCluster cluster =
-        new TestCluster(
+    try (ProcessCluster cluster =
+        new ProcessCluster(
             "small-heap-speed",
             "--nodes=1",
             "--fault-tolerance=0",
@@ -42,7 +42,7 @@ class SmallHeapSpeedTest {
   }
 
   /** Restarts the node, so that every search includes the warm-up of the JVM. */
-  private static SearchCost measureSearch(TestCluster cluster, String heap) {
+  private static SearchCost measureSearch(ProcessCluster cluster, String heap) {
     cluster.getLauncher().kill();
     cluster.startNodes("--memory-per-node=" + heap);
     Path sources =

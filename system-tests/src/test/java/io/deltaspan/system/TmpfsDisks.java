@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.deltaspan.cli.launcher.LocalCluster;
@@ -25,7 +26,7 @@ final class TmpfsDisks implements AutoCloseable {
       throws IOException, InterruptedException {
     for (LocalNode node : voters) {
       Path reserve = node.getDataDirectory().resolve("reserve");
-      TestCluster.waitUntil(reserve + " is written", () -> reserve.toFile().length() > 16 << 20);
+      waitUntil(reserve + " is written", () -> reserve.toFile().length() > 16 << 20);
     }
     launcher.kill();
     namespace = new MountNamespace(launcher.getDirectory(), true);

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Named tokens, and what their users may do. */
 @Timeout(300)
 class TokenTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   @TempDir Path directory;
 
@@ -51,7 +52,7 @@ class TokenTest {
 
   @Test
   void writesTheClientConfigToStandardOutput() throws Exception {
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     CommandResult result = cluster.run("token", "create", name, "--output", "-");
     assertThat(Path.of("-")).doesNotExist();
     Files.write(getConfigFile(name), result.listLines());
@@ -64,7 +65,7 @@ class TokenTest {
     createToken("ada");
     createToken("bob");
     createToken("carol", "--admin");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     runAs("ada", "load", cluster.writeFile("0,1,2\n"), "--name", name, "--directed")
         .requireSuccess();
     Job job = runAs("bob", "sssp", name, "--source", "0", "--json").decodeJson(Job.class);
@@ -102,7 +103,7 @@ class TokenTest {
 
   private HttpResponse<String> sendRequest(String token, String method, String path, String body)
       throws Exception {
-    return TestCluster.HTTP.send(
+    return ProcessCluster.HTTP.send(
         cluster
             .createRequest(method, path, body)
             .header("Authorization", "Bearer " + token)
@@ -170,8 +171,7 @@ class TokenTest {
             (token, reason) -> {
               Path file = getConfigFile(reason);
               new ClientConfig(cluster.getClientConfig().addresses(), token, null).write(file);
-              TestCluster.waitUntil(
-                  reason, () -> runAs(reason, "job", "list").error().contains(reason));
+              waitUntil(reason, () -> runAs(reason, "job", "list").error().contains(reason));
             });
   }
 
@@ -180,7 +180,7 @@ class TokenTest {
     createToken("lena");
     createToken("nightly", "--max-priority", "high");
     createToken("batch", "--max-priority", "low");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     Path edges = cluster.writeFile("0,1,2\n");
     runAs("lena", "load", edges, "--name", name, "--directed", "--priority", "high")
         .requireFailure(2, "--max-priority high");
@@ -206,7 +206,7 @@ class TokenTest {
   @Test
   void inheritsARevokedUsersDataAndKeysOnlyOnRequest() throws IOException {
     createToken("kim");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     runAs("kim", "load", cluster.writeFile("0,1,2\n"), "--name", name, "--directed")
         .requireSuccess();
     MstRequest request = new MstRequest(name);
@@ -249,7 +249,7 @@ class TokenTest {
     cluster.run("token", "revoke", "dave").requireFailure(2, "does not exist");
     assertThat(cluster.run("token", "create", "dave").listLines()).doesNotContain(config.token());
     for (Path file : nodeConfigFiles) {
-      TestCluster.waitUntil(
+      waitUntil(
           "the node refuses the token",
           () ->
               CommandResult.runCommand("job", "list", "--config", file)
@@ -290,7 +290,7 @@ class TokenTest {
   void exitsAsBusyWhenTheUsersQueueIsFull() throws Exception {
     createToken("henry");
     createToken("irene");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     cluster.run("generate", "transport", "--scale", 16, "--name", name).requireSuccess();
     Path sourcesFile = directory.resolve("sources.txt");
     cluster

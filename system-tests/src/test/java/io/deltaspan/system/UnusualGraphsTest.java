@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 /** Valid graphs with rare degrees or weights. */
 @Timeout(400)
 class UnusualGraphsTest {
-  private final TestCluster cluster = TestCluster.getShared();
+  private final ProcessCluster cluster = ProcessCluster.getShared();
 
   /** Returns the rows of a square grid; {@code weightOfRow} maps a row's index to its weight. */
   private static String createGrid(int sideLength, IntFunction<Object> weightOfRow) {
@@ -112,7 +112,7 @@ class UnusualGraphsTest {
             .collect(Collectors.joining());
     assertThat(showSnapshot(cluster.loadText(grid + star, "--undirected")).hubCount()).isEqualTo(1);
     String base = cluster.loadText(grid, "--undirected");
-    String name = TestCluster.createName();
+    String name = ProcessCluster.createName();
     cluster
         .run("snapshot", "derive", base, "--name", name, "--add-edges", cluster.writeFile(star))
         .requireSuccess();
@@ -160,8 +160,8 @@ class UnusualGraphsTest {
             .mapToObj(
                 row -> row % 40 * (vertexCount / 40) + "," + random.nextInt(vertexCount) + ",0\n")
             .collect(Collectors.joining());
-    try (TestCluster own =
-        new TestCluster(
+    try (ProcessCluster own =
+        new ProcessCluster(
             "zero-region", "--nodes=3", "--fault-tolerance=0", "--memory-per-node=1g")) {
       String name =
           own.loadText(

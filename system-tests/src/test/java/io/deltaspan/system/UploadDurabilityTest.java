@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,12 +49,12 @@ class UploadDurabilityTest {
   private static final int BLOCKING_JOB_COUNT = 40;
 
   private final List<String> blockingJobIds = new ArrayList<>();
-  private TestCluster cluster;
+  private ProcessCluster cluster;
   private DeltaspanClient client;
 
   @BeforeAll
   void startCluster() {
-    cluster = new TestCluster("upload-durability", "--nodes=6", "--threads-per-node=1");
+    cluster = new ProcessCluster("upload-durability", "--nodes=6", "--threads-per-node=1");
     client = new DeltaspanClient(cluster.getClientConfig());
   }
 
@@ -79,7 +80,7 @@ class UploadDurabilityTest {
       node.kill();
       Files.delete(getFile(node, chunk).toPath());
     }
-    TestCluster.waitUntil("the chunk has three copies", () -> listHolders(chunk).size() >= 3);
+    waitUntil("the chunk has three copies", () -> listHolders(chunk).size() >= 3);
     cluster.startNodes();
     holders.get(2).kill();
     assertCompletes(load);
@@ -98,7 +99,7 @@ class UploadDurabilityTest {
           .forEach(node -> assertThat(getFile(node, each).setLastModified(pastMillis)).isTrue());
     }
     cluster.startNodes();
-    TestCluster.waitUntil("the other chunk is deleted", () -> listHolders(abandoned).isEmpty());
+    waitUntil("the other chunk is deleted", () -> listHolders(abandoned).isEmpty());
     assertCompletes(load);
     assertThat(listHolders(recent)).hasSize(1);
   }
@@ -127,7 +128,7 @@ class UploadDurabilityTest {
     Job load = submitLoad(chunk);
     client.cancelJob(cancelled.jobId());
     assertCompletes(load);
-    TestCluster.waitUntil("the chunk is deleted", () -> listHolders(chunk).isEmpty());
+    waitUntil("the chunk is deleted", () -> listHolders(chunk).isEmpty());
     assertThatThrownBy(() -> submitLoad(chunk))
         .isInstanceOfSatisfying(
             DeltaspanException.class,
@@ -148,7 +149,7 @@ class UploadDurabilityTest {
     CommandResult refusal =
         cluster.run("load", file, "--name=refused", "--directed", "--expected-edge-count=-1");
     assertThat(refusal.error()).contains("must not be negative");
-    TestCluster.waitUntil("its chunks are deleted", () -> earlierIds.containsAll(listChunkIds()));
+    waitUntil("its chunks are deleted", () -> earlierIds.containsAll(listChunkIds()));
     assertThat(listHolders(chunk)).hasSizeGreaterThanOrEqualTo(3);
     assertCompletes(load);
   }
@@ -208,7 +209,7 @@ class UploadDurabilityTest {
     for (LocalNode node : holders.subList(0, 2)) {
       makeUnreadable(node, chunk);
     }
-    TestCluster.waitUntil(
+    waitUntil(
         "the chunk has three readable copies",
         () ->
             listHolders(chunk).stream().filter(node -> getFile(node, chunk).isFile()).count() >= 3);
@@ -224,7 +225,7 @@ class UploadDurabilityTest {
     Job load = submitQueuedLoad(chunk);
     int nodeId = chunk.nodeIds().getFirst();
     client.drainNode(nodeId);
-    TestCluster.waitUntil("the node is drained", () -> getState(nodeId).equals("drained"));
+    waitUntil("the node is drained", () -> getState(nodeId).equals("drained"));
     LocalNode drained = cluster.getLauncher().getNodes().getFirst();
     drained.kill();
     assertThat(listHolders(chunk).stream().filter(node -> node.getIndex() != drained.getIndex()))
@@ -270,7 +271,7 @@ class UploadDurabilityTest {
 
   /** Uploads to the first node; empty lines extend the file to {@code minSizeBytes}. */
   private UploadedChunk uploadOneCopy(int minSizeBytes) throws IOException, InterruptedException {
-    TestCluster.waitUntil(
+    waitUntil(
         "all nodes are up",
         () ->
             client.getClusterStatus().nodes().stream().allMatch(node -> node.state().equals("up")));
@@ -283,7 +284,7 @@ class UploadDurabilityTest {
     do {
       response =
           cluster.sendAsRoot(
-              TestCluster.createRequest(address, "POST", "/v1/uploads?copies=1", content),
+              ProcessCluster.createRequest(address, "POST", "/v1/uploads?copies=1", content),
               HttpResponse.BodyHandlers.ofByteArray());
     } while (response.statusCode() == 503);
     return Json.decode(response.body(), UploadedChunk.class);
@@ -293,7 +294,7 @@ class UploadDurabilityTest {
   private Job submitQueuedLoad(UploadedChunk chunk) {
     for (int index = 0; index < BLOCKING_JOB_COUNT; index++) {
       Map<String, Object> request =
-          Map.of("name", TestCluster.createName(), "model", "transport", "scale", 20);
+          Map.of("name", ProcessCluster.createName(), "model", "transport", "scale", 20);
       blockingJobIds.add(
           client.submitJob("generate", request, UUID.randomUUID().toString()).jobId());
     }
@@ -302,7 +303,7 @@ class UploadDurabilityTest {
 
   private Job submitLoad(UploadedChunk chunk) {
     return client.submitLoad(
-        LoadRequest.create(TestCluster.createName())
+        LoadRequest.create(ProcessCluster.createName())
             .withField("directed", false)
             .withField("files", List.of(new LoadRequest.InputFile("edges.csv", List.of(chunk)))));
   }

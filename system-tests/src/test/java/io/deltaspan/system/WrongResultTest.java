@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class WrongResultTest {
-  private final TestCluster cluster =
-      new TestCluster("wrong-result", "--nodes=3", "--fault-tolerance=1");
+  private final ProcessCluster cluster =
+      new ProcessCluster("wrong-result", "--nodes=3", "--fault-tolerance=1");
 
   @AfterAll
   void stopCluster() {

@@ -17,10 +17,10 @@ final class ExchangeBenchmark {
   private static final int RECORDS_PER_WORKER = 8 << 20;
   private static final int TRIAL_COUNT = 4;
 
-  private final TestCluster cluster;
+  private final EndpointCluster cluster;
   private long epoch;
 
-  private ExchangeBenchmark(TestCluster cluster) {
+  private ExchangeBenchmark(EndpointCluster cluster) {
     this.cluster = cluster;
   }
 
@@ -28,7 +28,7 @@ final class ExchangeBenchmark {
     int nodeCount = Integer.parseInt(arguments[0]);
     int threadCount = Integer.parseInt(arguments[1]);
     try (var cluster =
-        new TestCluster(nodeCount, threadCount, Boolean.parseBoolean(arguments[2]))) {
+        new EndpointCluster(nodeCount, threadCount, Boolean.parseBoolean(arguments[2]))) {
       ExchangeBenchmark benchmark = new ExchangeBenchmark(cluster);
       benchmark.measureTask(
           "empty superstep, us", STEP_COUNT * 1e3, e -> runSteps(e, STEP_COUNT, 0));

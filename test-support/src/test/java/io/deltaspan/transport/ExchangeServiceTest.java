@@ -28,7 +28,7 @@ class ExchangeServiceTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void runsConcurrentGroupsOverSockets(boolean tls) {
-    try (TestCluster cluster = new TestCluster(3, 2, tls)) {
+    try (EndpointCluster cluster = new EndpointCluster(3, 2, tls)) {
       var bulkGroup =
           startTask(
               () -> cluster.runWorkers(1, e -> ExchangeChecks.checkSupersteps(e, 4, 800_000)));
@@ -42,7 +42,7 @@ class ExchangeServiceTest {
   @Test
   void connectsOnlyGridNeighborsAndBusyPairs() {
     int nodeCount = 70;
-    try (TestCluster cluster = new TestCluster(nodeCount, 1, false)) {
+    try (EndpointCluster cluster = new EndpointCluster(nodeCount, 1, false)) {
       cluster.runWorkers(1, exchange -> ExchangeChecks.checkSupersteps(exchange, 3, 1000));
       // The last node is a leaf of the barrier tree: a row, a column, a short row's relays, a
       // parent.
@@ -78,7 +78,7 @@ class ExchangeServiceTest {
   void deliversARecordLargerThanTheWindow() {
     byte[] record = new byte[30_000_000];
     new SplittableRandom(1).nextBytes(record);
-    try (TestCluster cluster = new TestCluster(2, 1, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(2, 1, true)) {
       List<Integer> mismatches =
           cluster.runWorkers(
               1,
@@ -97,7 +97,7 @@ class ExchangeServiceTest {
   @Test
   void limitsASenderUntilTheReceiverOpensTheGroup() throws InterruptedException {
     int recordCount = 2_000_000;
-    try (TestCluster cluster = new TestCluster(2, 1, true);
+    try (EndpointCluster cluster = new EndpointCluster(2, 1, true);
         ExchangeGroup sender = cluster.openGroup(0, 1)) {
       AtomicLong sentCount = new AtomicLong();
       var sending =
@@ -117,7 +117,7 @@ class ExchangeServiceTest {
               });
       Thread.sleep(Duration.ofSeconds(6));
       ExchangeTuning tuning =
-          ExchangeTuning.forMembers(cluster.getMembers(), TestCluster.WORKER_MEMORY_BYTES, 1);
+          ExchangeTuning.forMembers(cluster.getMembers(), EndpointCluster.WORKER_MEMORY_BYTES, 1);
       assertThat(sentCount.get() * Long.BYTES)
           .isBetween(1L, (long) tuning.windowBytes() + tuning.frameBytes());
       AtomicLong receivedBytes = new AtomicLong();
@@ -132,7 +132,7 @@ class ExchangeServiceTest {
 
   @Test
   void propagatesTheCauseOfAnAbort() {
-    try (TestCluster cluster = new TestCluster(3, 1, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(3, 1, true)) {
       var waiting = startReduction(cluster.openGroup(0, 1));
       ExchangeGroup aborted = cluster.openGroup(2, 1);
       aborted.abort(new DeltaspanException(ErrorCode.DISTANCE_OVERFLOW, "overflow"));
@@ -146,7 +146,7 @@ class ExchangeServiceTest {
 
   @Test
   void abortsWhenAMemberClosesEarly() {
-    try (TestCluster cluster = new TestCluster(2, 1, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(2, 1, true)) {
       var waiting = startReduction(cluster.openGroup(1, 1));
       cluster.openGroup(0, 1).close();
       assertThat(awaitFailure(waiting)).hasMessageContaining("closed the group before superstep 0");
@@ -155,7 +155,7 @@ class ExchangeServiceTest {
 
   @Test
   void namesAPeerThatIsNotRunning() {
-    try (TestCluster cluster = new TestCluster(2, 1, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(2, 1, true)) {
       var waiting = startReduction(cluster.openGroup(0, 1));
       cluster.getEndpoint(1).getNetwork().close();
       assertThat(awaitFailure(waiting))
@@ -167,7 +167,7 @@ class ExchangeServiceTest {
 
   @Test
   void abortsOnAOneWayCutAndRecoversAfterTheHeal() {
-    try (TestCluster cluster = new TestCluster(3, 1, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(3, 1, true)) {
       var groups = IntStream.range(0, 3).mapToObj(node -> cluster.openGroup(node, 1)).toList();
       groups.stream()
           .map(ExchangeServiceTest::startReduction)
@@ -202,7 +202,7 @@ class ExchangeServiceTest {
 
   @Test
   void losesNoFrameDuringShortCuts() throws InterruptedException {
-    try (TestCluster cluster = new TestCluster(3, 2, true)) {
+    try (EndpointCluster cluster = new EndpointCluster(3, 2, true)) {
       var run =
           startTask(
               () -> cluster.runWorkers(1, e -> ExchangeChecks.checkSupersteps(e, 20, 200_000)));

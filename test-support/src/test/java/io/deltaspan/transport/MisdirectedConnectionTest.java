@@ -21,7 +21,7 @@ class MisdirectedConnectionTest {
   private static final RpcMethod<byte[], byte[]> ECHO = RpcMethod.forBytes("echo");
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
 
-  @AutoClose private final TestCluster cluster = new TestCluster(2, 1, true);
+  @AutoClose private final EndpointCluster cluster = new EndpointCluster(2, 1, true);
   private final NettyEndpoint caller = cluster.getEndpoint(0);
   private final String otherName = "localhost:" + HostAndPort.parse(cluster.getAddress(1)).port();
   private final String reason = cluster.getAddress(1) + " responds at that address";
@@ -46,7 +46,7 @@ class MisdirectedConnectionTest {
     List<GroupMember> members =
         List.of(cluster.getMembers().getFirst(), new GroupMember(otherName, 1));
     try (ExchangeGroup group =
-        new ExchangeService(caller).openGroup(1, members, TestCluster.WORKER_MEMORY_BYTES)) {
+        new ExchangeService(caller).openGroup(1, members, EndpointCluster.WORKER_MEMORY_BYTES)) {
       assertThatThrownBy(
               () ->
                   group

@@ -52,8 +52,8 @@ class NettyEndpointTest {
     return bytes;
   }
 
-  private static TestCluster startCluster(boolean tls) {
-    TestCluster cluster = new TestCluster(2, 1, tls);
+  private static EndpointCluster startCluster(boolean tls) {
+    EndpointCluster cluster = new EndpointCluster(2, 1, tls);
     for (int node = 0; node < 2; node++) {
       cluster.getEndpoint(node).register(ECHO, request -> request);
       cluster.getEndpoint(node).register(GENERATE, NettyEndpointTest::generateBytes);
@@ -61,7 +61,7 @@ class NettyEndpointTest {
     return cluster;
   }
 
-  private static CompletableFuture<byte[]> callEcho(TestCluster cluster, int length) {
+  private static CompletableFuture<byte[]> callEcho(EndpointCluster cluster, int length) {
     return cluster.getEndpoint(0).call(cluster.getAddress(1), ECHO, generateBytes(length), TIMEOUT);
   }
 
@@ -75,7 +75,7 @@ class NettyEndpointTest {
   @ParameterizedTest
   @CsvSource({"true,1", "false,1", "true,0"})
   void transfersPayloadsOfEverySize(boolean tls, int destination) {
-    try (TestCluster cluster = startCluster(tls)) {
+    try (EndpointCluster cluster = startCluster(tls)) {
       NettyEndpoint caller = cluster.getEndpoint(0);
       String address = cluster.getAddress(destination);
       IdentityHashMap<CompletableFuture<byte[]>, Integer> lengths = new IdentityHashMap<>();
@@ -91,7 +91,7 @@ class NettyEndpointTest {
 
   @Test
   void reportsFailuresWithTheirCodes() {
-    try (TestCluster cluster = startCluster(true)) {
+    try (EndpointCluster cluster = startCluster(true)) {
       NettyEndpoint caller = cluster.getEndpoint(0);
       String address = cluster.getAddress(1);
       RpcMethod<byte[], byte[]> method = RpcMethod.forBytes("fail");
@@ -124,7 +124,7 @@ class NettyEndpointTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void freesTheLargeResponseOfACancelledCall(boolean callerDies) throws InterruptedException {
-    try (TestCluster cluster = startCluster(false)) {
+    try (EndpointCluster cluster = startCluster(false)) {
       RpcMethod<byte[], byte[]> method = RpcMethod.forBytes("block");
       CompletableFuture<Boolean> started = new CompletableFuture<>();
       CompletableFuture<Boolean> ended = new CompletableFuture<>();
@@ -162,7 +162,7 @@ class NettyEndpointTest {
 
   @Test
   void keepsASlowCallAliveAndTimesOutAnother() throws InterruptedException {
-    try (TestCluster cluster = startCluster(true)) {
+    try (EndpointCluster cluster = startCluster(true)) {
       RpcMethod<byte[], byte[]> method = RpcMethod.forBytes("block");
       CompletableFuture<byte[]> response = new CompletableFuture<>();
       cluster.getEndpoint(1).register(method, _ -> response.join());
@@ -179,7 +179,7 @@ class NettyEndpointTest {
 
   @Test
   void reconnectsToARestartedPeer() {
-    try (TestCluster cluster = startCluster(true)) {
+    try (EndpointCluster cluster = startCluster(true)) {
       String address = cluster.getAddress(1);
       assertThat(callEcho(cluster, 1).join()).hasSize(1);
       cluster.blockLink(1, 0);
@@ -187,7 +187,7 @@ class NettyEndpointTest {
       cluster.getEndpoint(1).close();
       assertFailure(pendingCall, ErrorCode.UNAVAILABLE, "cannot reach " + address);
       try (var restarted =
-          NettyEndpoint.start(address, address, TestCluster.CREDENTIALS, true, 1, 1)) {
+          NettyEndpoint.start(address, address, EndpointCluster.CREDENTIALS, true, 1, 1)) {
         restarted.register(ECHO, request -> request);
         assertThat(callEcho(cluster, 2).join()).hasSize(2);
       }
@@ -196,7 +196,7 @@ class NettyEndpointTest {
 
   @Test
   void dropsASilentConnectionAndRecoversAfterTheHeal(@TempDir Path directory) throws IOException {
-    try (TestCluster cluster = startCluster(true)) {
+    try (EndpointCluster cluster = startCluster(true)) {
       assertThat(callEcho(cluster, 1).join()).hasSize(1);
       Path file = Files.writeString(directory.resolve("faults"), cluster.getAddress(0) + "\n");
       LinkFaults.watchFile(cluster.getEndpoint(1), file);
@@ -209,7 +209,7 @@ class NettyEndpointTest {
 
   @Test
   void replacesAllConnectionsOnceOneIsFoundDropped() throws InterruptedException {
-    try (TestCluster cluster = startCluster(false)) {
+    try (EndpointCluster cluster = startCluster(false)) {
       int bulkLength = 1 << 20;
       callEcho(cluster, 1).join();
       callEcho(cluster, bulkLength).join();
@@ -227,7 +227,7 @@ class NettyEndpointTest {
   /** Node 2 shows that new connections work, while node 1 only gets no processor time. */
   @Test
   void keepsTheConnectionToAPausedPeerWhenAnotherPeerConnects() throws InterruptedException {
-    try (TestCluster cluster = new TestCluster(3, 1, false)) {
+    try (EndpointCluster cluster = new EndpointCluster(3, 1, false)) {
       cluster.getEndpoint(0).register(ECHO, request -> request);
       cluster.getEndpoint(1).register(ECHO, request -> request);
       callEcho(cluster, 1).join();
@@ -249,7 +249,7 @@ class NettyEndpointTest {
 
   @Test
   void urgentCallOvertakesQueuedCalls() {
-    try (TestCluster cluster = startCluster(false)) {
+    try (EndpointCluster cluster = startCluster(false)) {
       RpcMethod<byte[], byte[]> urgent =
           new RpcMethod<>(ECHO.name(), ECHO.requestCodec(), ECHO.responseCodec(), true, false);
       callEcho(cluster, 1).join();
@@ -264,7 +264,7 @@ class NettyEndpointTest {
 
   @Test
   void completesTheHandshakeOverADelayedLink() {
-    try (TestCluster cluster = startCluster(true)) {
+    try (EndpointCluster cluster = startCluster(true)) {
       Map<String, Duration> delays = Map.of(cluster.getAddress(1), Duration.ofMillis(100));
       cluster.getEndpoint(0).setLinkFaults(new LinkFaults(Set.of(), delays));
       assertThat(callEcho(cluster, 1).join()).hasSize(1);
@@ -273,7 +273,7 @@ class NettyEndpointTest {
 
   @Test
   void avoidsAConnectionThatDiedSilentlyOnceItIsRetired() throws IOException {
-    try (TestCluster cluster = startCluster(true);
+    try (EndpointCluster cluster = startCluster(true);
         PowerLossProxy proxy = new PowerLossProxy(cluster.getAddress(1))) {
       // The callee must advertise the address that is called.
       cluster.getEndpoint(1).getNetwork().listen("127.0.0.1:0", proxy.getAddress());
@@ -296,7 +296,7 @@ class NettyEndpointTest {
   @ParameterizedTest
   @CsvSource({"false,different cluster credentials", "true,SSL"})
   void refusesAPeerWithOtherCredentials(boolean hasOtherCertificate, String messagePart) {
-    ClusterCredentials own = TestCluster.CREDENTIALS;
+    ClusterCredentials own = EndpointCluster.CREDENTIALS;
     ClusterCredentials keys = hasOtherCertificate ? ClusterCredentials.generate() : own;
     ClusterCredentials other =
         new ClusterCredentials(
@@ -305,7 +305,7 @@ class NettyEndpointTest {
             own.clientToken(),
             keys.certificatePem(),
             keys.privateKeyPem());
-    try (TestCluster cluster = startCluster(true);
+    try (EndpointCluster cluster = startCluster(true);
         var foreignEndpoint =
             NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", other, true, 1, 1)) {
       assertFailure(
@@ -317,7 +317,7 @@ class NettyEndpointTest {
 
   @Test
   void closesOnlyTheConnectionThatSendsInvalidInput() throws IOException {
-    Message hello = new Handshake(TestCluster.CREDENTIALS).createHello("127.0.0.1:0");
+    Message hello = new Handshake(EndpointCluster.CREDENTIALS).createHello("127.0.0.1:0");
     byte[] requestHeader = new ByteWriter().putLong(1).putString("record").toByteArray();
     Message request = new Message(Message.Type.REQUEST, requestHeader, Message.EMPTY);
     Message wrongProof = new Message(Message.Type.PROOF, Message.EMPTY, new byte[32]);
@@ -328,7 +328,7 @@ class NettyEndpointTest {
             encodeMessages(request),
             encodeMessages(hello, request),
             encodeMessages(hello, wrongProof, request));
-    try (TestCluster cluster = startCluster(false)) {
+    try (EndpointCluster cluster = startCluster(false)) {
       AtomicInteger invocationCount = new AtomicInteger();
       cluster
           .getEndpoint(1)

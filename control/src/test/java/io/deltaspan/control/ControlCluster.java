@@ -1,5 +1,6 @@
 package io.deltaspan.control;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -32,13 +33,11 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Nodes in one JVM, each on its own machine, with real disks and a real log. */
-final class TestCluster implements AutoCloseable {
+final class ControlCluster implements AutoCloseable {
   /** A running node. */
   record Node(ControlNode control, RpcEndpoint endpoint, BlobStore store, TaskExecutor executor) {}
 
@@ -69,7 +68,7 @@ final class TestCluster implements AutoCloseable {
   private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
   private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
 
-  TestCluster(Path directory, int faultTolerance, ControlTimings timings) {
+  ControlCluster(Path directory, int faultTolerance, ControlTimings timings) {
     this.directory = directory;
     this.faultTolerance = faultTolerance;
     this.timings = timings;
@@ -77,9 +76,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Starts {@code nodeCount} nodes and waits until all are up and writes are accepted. */
-  static TestCluster start(
+  static ControlCluster start(
       Path directory, int nodeCount, int faultTolerance, ControlTimings timings) {
-    TestCluster cluster = new TestCluster(directory, faultTolerance, timings);
+    ControlCluster cluster = new ControlCluster(directory, faultTolerance, timings);
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     cluster.waitUntilHealthy();
     return cluster;
@@ -91,16 +90,6 @@ final class TestCluster implements AutoCloseable {
 
   static int getIndex(String address) {
     return Integer.parseInt(address.replaceAll("node|:1", ""));
-  }
-
-  static void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(System.nanoTime() - deadlineNanos)
-          .as("timeout waiting until " + description)
-          .isNegative();
-      LockSupport.parkNanos(20_000_000);
-    }
   }
 
   void setHook(FakeStepDriver.Hook newHook) {

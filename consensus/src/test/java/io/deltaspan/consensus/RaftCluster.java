@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
@@ -32,12 +33,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Nodes with real Ratis servers in one JVM. Their state is the list of applied command ids. */
-final class TestCluster implements AutoCloseable {
+final class RaftCluster implements AutoCloseable {
   static final String CATALOG_ID = "catalog";
 
   private static final LogSettings FAST_SETTINGS =
@@ -118,7 +118,7 @@ final class TestCluster implements AutoCloseable {
   private LogSettings settings = FAST_SETTINGS;
   private volatile List<String> seedAddresses = List.of();
 
-  TestCluster(Path root) {
+  RaftCluster(Path root) {
     this.root = root;
   }
 
@@ -127,17 +127,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static List<String> getAddresses(int... indexes) {
-    return Arrays.stream(indexes).mapToObj(TestCluster::getAddress).toList();
-  }
-
-  static void waitUntil(String description, BooleanSupplier condition) {
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() > deadline) {
-        throw new AssertionError("timeout while waiting until " + description);
-      }
-      LockSupport.parkNanos(5_000_000);
-    }
+    return Arrays.stream(indexes).mapToObj(RaftCluster::getAddress).toList();
   }
 
   /** Starts {@code nodeCount} nodes, of which the first five become the voters. */

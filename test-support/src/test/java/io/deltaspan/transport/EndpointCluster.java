@@ -15,14 +15,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Endpoints on loopback, in this JVM. */
-final class TestCluster implements AutoCloseable {
+final class EndpointCluster implements AutoCloseable {
   static final long WORKER_MEMORY_BYTES = 256 << 20;
   static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
 
   private final List<NettyEndpoint> endpoints;
   private final List<GroupMember> members;
 
-  TestCluster(int nodeCount, int threadCount, boolean tls) {
+  EndpointCluster(int nodeCount, int threadCount, boolean tls) {
     endpoints =
         Stream.generate(
                 () ->

@@ -6,7 +6,6 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.cli.launcher.LocalCluster;
-import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.format.WeightFormat;
@@ -26,24 +25,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
  * A cluster of real processes, driven through the CLI. Its logs stay in {@code target/clusters}.
  */
-final class TestCluster implements AutoCloseable {
+final class ProcessCluster implements AutoCloseable {
   static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final AtomicInteger NAME_COUNTER = new AtomicInteger();
-  private static TestCluster sharedCluster;
+  private static ProcessCluster sharedCluster;
 
   private final Path directory;
 
   /** Starts five nodes; {@code options} are added to {@code cluster start}. */
-  TestCluster(String name, Object... options) {
+  ProcessCluster(String name, Object... options) {
     this(Path.of("target", "clusters", name).toAbsolutePath());
     TemporaryCluster.deleteRecursively(directory);
     getImportDirectory().toFile().mkdirs();
@@ -58,25 +55,21 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Uses {@code directory} as it is, and starts no node. */
-  TestCluster(Path directory) {
+  ProcessCluster(Path directory) {
     this.directory = directory;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   /** Returns the cluster of this JVM's tests that do not disturb nodes. */
-  static synchronized TestCluster getShared() {
+  static synchronized ProcessCluster getShared() {
     if (sharedCluster == null) {
-      sharedCluster = new TestCluster("shared-" + System.getProperty("deltaspan.testFork"));
+      sharedCluster = new ProcessCluster("shared-" + System.getProperty("deltaspan.testFork"));
     }
     return sharedCluster;
   }
 
   static String createName() {
     return "graph-" + NAME_COUNTER.incrementAndGet();
-  }
-
-  static void waitUntil(String description, BooleanSupplier condition) {
-    assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
   }
 
   void startNodes(Object... options) {
