@@ -71,21 +71,6 @@ public record ExportRequest(
         fixedPoint);
   }
 
-  /** Returns the request with {@code value} as {@code edgesOnly}, unless it has that field. */
-  public ExportRequest withDefaultEdgesOnly(boolean value) {
-    return new ExportRequest(
-        sources,
-        targets,
-        maxDistance,
-        nearest,
-        format,
-        verbatimIds,
-        snapshotId,
-        edgesOnly == null ? Boolean.valueOf(value) : edgesOnly,
-        firstVertexRowId,
-        fixedPoint);
-  }
-
   /** Selects every row for each source, not only for the nearest. */
   public ExportRequest(
       @Nullable List<String> sources,

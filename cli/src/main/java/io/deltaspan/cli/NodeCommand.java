@@ -3,11 +3,11 @@ package io.deltaspan.cli;
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.NodeResources;
-import io.deltaspan.server.DataDirectory;
 import io.deltaspan.server.EssentialThreads;
 import io.deltaspan.server.NodeConfig;
 import io.deltaspan.server.NodeServer;
 import io.deltaspan.server.NonBlockingLog;
+import io.deltaspan.transport.tls.ClusterCredentials;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -118,9 +118,9 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   @Option(names = "--print-java-options", hidden = true)
   boolean printJavaOptions;
 
-  /** deploy/install-node asks whether the node would refuse to start. */
-  @Option(names = "--check-upgrade", hidden = true)
-  boolean checkUpgrade;
+  /** deploy/install-node validates the options and the credentials without starting the node. */
+  @Option(names = "--check-credentials", hidden = true)
+  boolean checkCredentials;
 
   @Override
   public Integer call() throws Exception {
@@ -128,8 +128,8 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     NodeConfig config = createConfig(resources);
     if (printJavaOptions) {
       commandSpec.commandLine().getOut().println(String.join(" ", resources.listJavaOptions()));
-    } else if (checkUpgrade) {
-      DataDirectory.checkUpgrade(config);
+    } else if (checkCredentials) {
+      var _ = ClusterCredentials.read(config.credentialsFile());
     } else {
       NonBlockingLog.install();
       EssentialThreads.installHandler();

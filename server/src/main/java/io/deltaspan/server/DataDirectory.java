@@ -56,9 +56,8 @@ public final class DataDirectory implements AutoCloseable {
     reserveThread = Thread.ofPlatform().name("reserve").daemon().start(this::maintainReserve);
   }
 
-  /** Creates or opens the directory; changes nothing if {@link #checkUpgrade} fails. */
+  /** Creates or opens the directory. */
   static DataDirectory open(NodeConfig config) throws IOException {
-    checkUpgrade(config);
     FileModes.restrictNewFiles();
     Path path = config.dataDirectory();
     DurableFiles.createDirectories(path);
@@ -73,11 +72,6 @@ public final class DataDirectory implements AutoCloseable {
     restrictModes(path);
     syncStoredFiles(path);
     return new DataDirectory(path, lockFile);
-  }
-
-  /** See {@link UpgradeGuard}. Writes nothing. */
-  public static void checkUpgrade(NodeConfig config) {
-    UpgradeGuard.checkUpgrade(config, Duration.ofSeconds(5L * config.timeoutScale()));
   }
 
   private static void restrictModes(Path path) {

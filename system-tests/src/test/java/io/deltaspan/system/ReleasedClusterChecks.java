@@ -1,13 +1,11 @@
 package io.deltaspan.system;
 
-import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
-import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
@@ -18,7 +16,6 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.faults.GraphOracle;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.transport.tls.ClusterCredentials;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -80,31 +77,13 @@ abstract class ReleasedClusterChecks {
   Expected expected;
   DeltaspanClient ada;
 
-  /** {@code releasedVersion} is that of the release's protocol and of its data directories. */
+  /** {@code releasedVersion} is that of the release's data directories. */
   ReleasedClusterChecks(String commit, int releasedVersion, int basePort, int resultCount) {
     this.releasedVersion = releasedVersion;
     archive = Path.of("src/test/resources/released-cluster-" + commit + ".tar.xz");
     directory = Path.of("target/clusters/released-" + commit).toAbsolutePath();
     this.basePort = basePort;
     this.resultCount = resultCount;
-  }
-
-  /** A node must refuse to start while the release runs, also if only that has {@code tls}. */
-  private void checkBeforeUpgrade(boolean tls) throws IOException {
-    LocalCluster launcher = cluster.getLauncher();
-    LocalNode node = launcher.getNodes().getFirst();
-    Map<Path, Object> files = readAttributes(node.getDataDirectory(), "unix:mode,ctime");
-    try (var _ =
-        new ReleasedNodeMock(
-            basePort + 4,
-            releasedVersion,
-            ClusterCredentials.read(launcher.getCredentialsFile()),
-            tls)) {
-      launcher.startNode(node);
-      waitUntil("the node exits", () -> !node.isRunning());
-    }
-    assertThat(node.getLogFile()).content().contains("127.0.0.1:" + (basePort + 4), "full stop");
-    assertThat(readAttributes(node.getDataDirectory(), "unix:mode,ctime")).isEqualTo(files);
   }
 
   @BeforeAll
@@ -125,8 +104,6 @@ abstract class ReleasedClusterChecks {
     assertThat(tar.waitFor()).as(output).isZero();
     expected = Json.decode(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
     cluster = new ProcessCluster(directory);
-    checkBeforeUpgrade(false);
-    checkBeforeUpgrade(true);
     cluster.startNodes();
     ada = createClient("ada");
   }

@@ -344,23 +344,15 @@ class ScriptTest {
     String credentials = Files.readString(directory.resolve("credentials.json"));
     installNode("service", options + " --memroy 2g", credentials).requireFailure(2, "--memory");
     installNode("service", options, "{}").requireFailure(2, "as cluster credentials");
-    try (var _ = new ReleasedNodeMock(port, 1, secrets)) {
-      installNode("service", options, credentials).requireFailure(2, "full stop");
-    }
     assertThat(listCalls()).isEmpty();
     assertThat(directory.resolve("service")).doesNotExist();
 
     installNode("service", options, credentials).requireSuccess();
     Path installedJar =
         Files.writeString(directory.resolve("service/opt/deltaspan/lib/deltaspan.jar"), "previous");
-    try (var _ = new ReleasedNodeMock(port, 1, secrets)) {
-      installNode("service", "--start", "").requireFailure(2, "full stop");
-      assertThat(installedJar).hasContent("previous");
-    }
-    // A node of another cluster is no obstacle.
-    try (var _ = new ReleasedNodeMock(port, 1, ClusterCredentials.generate())) {
-      installNode("service", "--start", "").requireSuccess();
-    }
+    installNode("service", "--start --memroy 2g", "").requireFailure(2, "--memory");
+    assertThat(installedJar).hasContent("previous");
+    installNode("service", "--start", "").requireSuccess();
     assertThat(listCalls())
         .filteredOn(call -> !call.matches("(id|runuser) .*"))
         .containsExactly(

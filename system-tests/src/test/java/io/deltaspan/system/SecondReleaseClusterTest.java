@@ -1,6 +1,7 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
@@ -36,9 +37,24 @@ class SecondReleaseClusterTest extends ReleasedClusterChecks {
   /** The derivation changes only the weight of a self-loop of one-way. */
   @Test
   @Order(3)
-  void finishesLoadsFromUploads() throws IOException {
+  void failsUnfinishedLoadsUntilTheyAreSubmittedAgain() throws IOException {
     for (Submission load : expected.unfinishedJobs().subList(3, 5)) {
-      String name = awaitCompletion(load.jobId()).snapshot();
+      assertThatThrownBy(() -> awaitCompletion(load.jobId()))
+          .hasMessageContaining("submit it again");
+    }
+    cluster
+        .run("load", directory.resolve("inputs/one-way.csv"), "--name=uploaded", "--directed")
+        .requireSuccess();
+    cluster
+        .run(
+            "snapshot",
+            "derive",
+            "one-way",
+            "--name=uploaded-change",
+            "--update-weights",
+            cluster.writeFile("edge_id,weight\n0,77\n"))
+        .requireSuccess();
+    for (String name : List.of("uploaded", "uploaded-change")) {
       OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), readGraph("one-way"));
     }
     assertThat(cluster.run("snapshot", "export", "uploaded-change", "--output=-").listLines())

@@ -316,8 +316,7 @@ public final class DeltaspanClient {
   public void exportSnapshot(
       String name, ExportRequest request, OutputStream output, ProgressListener listener)
       throws IOException {
-    createDownloader("/v1/snapshots/" + encode(name))
-        .download(request.withDefaultEdgesOnly(false), output, listener);
+    createDownloader("/v1/snapshots/" + encode(name)).download(request, output, listener);
   }
 
   /** Writes a result in the request's format; {@code file} appears only when it is whole. */

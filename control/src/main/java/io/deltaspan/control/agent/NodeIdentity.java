@@ -41,10 +41,10 @@ public final class NodeIdentity extends FileScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
   /** The version of the whole data directory: a release stops at a later one than its own. */
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** They have the same fields. */
-  private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2);
+  private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2, 3);
 
   private final Path file;
   private volatile Content content;
@@ -79,16 +79,6 @@ public final class NodeIdentity extends FileScrubber {
         LOG.warn("cannot convert {}: {}", file, String.valueOf(failure.getCause()));
       }
     }
-  }
-
-  /** Returns the voters that {@code file} names, if any, unless this release has written it. */
-  public static Optional<List<String>> findVotersIfUnconverted(Path file) {
-    Optional<Content> stored = readContent(file);
-    return stored.isEmpty()
-        ? Optional.of(List.of())
-        : stored
-            .filter(old -> RELEASED_VERSIONS.contains(old.version()))
-            .map(Content::voterAddresses);
   }
 
   public String getDiskId() {

@@ -124,7 +124,6 @@ public record ChangeReader(
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
     new ChangeValidator(base, ownRequest, input, notations).validateTable(change);
-    createUpgradeValidator(input).validateChange(change, ownRequest, resolver, base.schema());
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     ChangeTable table = new ChangeTable(change, format, exchange, input);
@@ -138,10 +137,6 @@ public record ChangeReader(
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
     return Optional.of(table);
-  }
-
-  private UpgradeValidator createUpgradeValidator(ParsedInput input) {
-    return new UpgradeValidator(worker.getExchange(), input, context.acceptedRules());
   }
 
   private ValueOptions parseOptions(Change change, LoadRequest request) {
@@ -254,7 +249,6 @@ public record ChangeReader(
     ArcCollector.Result rows =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
             .collectEdges(table.format, memory.store(), new WeightSpan(), notes);
-    createUpgradeValidator(input).validateSkippedRows(rows);
     rows.chunks().forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
     rows.skippedRows().stream()
         .flatMap(chunk -> chunk.columns().stream())
@@ -268,7 +262,6 @@ public record ChangeReader(
     VertexRange range =
         new DeclaredVertices(exchange, input)
             .selectRange(base.textIds() != null, () -> base.hasVertex(0), notes);
-    createUpgradeValidator(input).validateDeclaredVertices(range);
     String subject = "or more new vertices that a problem or size line declares";
     long budgetBytes = memory.budgetBytes() * exchange.getWorkerCount();
     requireCapacity(subject, range.vertexCount() - base.layout().vertexCount(), budgetBytes);

@@ -18,7 +18,6 @@ import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ValueOptions;
@@ -47,8 +46,7 @@ public final class InputReader {
       UploadedFile.UploadReader uploadReader,
       ImportDirectories importDirectories,
       int[] nodeIdOfRank,
-      ImportVersions importVersions,
-      InputRules acceptedRules) {
+      ImportVersions importVersions) {
 
     /** Creates the context of one attempt at a load. */
     public NodeContext(
@@ -56,18 +54,7 @@ public final class InputReader {
         UploadedFile.UploadReader uploadReader,
         ImportDirectories importDirectories,
         int[] nodeIdOfRank) {
-      this(
-          uploadStore,
-          uploadReader,
-          importDirectories,
-          nodeIdOfRank,
-          new ImportVersions(),
-          InputRules.CURRENT);
-    }
-
-    public NodeContext withAcceptedRules(InputRules rules) {
-      return new NodeContext(
-          uploadStore, uploadReader, importDirectories, nodeIdOfRank, importVersions, rules);
+      this(uploadStore, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
     }
   }
 
@@ -99,8 +86,6 @@ public final class InputReader {
     NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
     boolean hasDurations = notations.locateNotation(Notation.DURATION).isPresent();
-    UpgradeValidator upgrade = new UpgradeValidator(exchange, input, context.acceptedRules());
-    upgrade.validateLoad(resolver, hasDurations);
     boolean hasDecimalCommas =
         Reductions.matchAny(
             exchange,
@@ -108,18 +93,13 @@ public final class InputReader {
                 .anyMatch(chunk -> input.getLayout(chunk).decimalComma()));
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectLoadFormat(notes);
-    // Version 1 rounded every addition of doubles.
-    boolean roundsSums =
-        options.weights().float64() || context.acceptedRules() == InputRules.VERSION_1;
+    boolean roundsSums = options.weights().float64();
     if (roundsSums) {
       notes.replaceAll(note -> note.replace(WeightFormatSelector.EXACT_SUM_NOTE, ""));
     }
     NameDictionary names =
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
-    if (names == null) {
-      upgrade.validateIntegerIds(IdType.parse(request.idType()));
-    }
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
@@ -131,7 +111,6 @@ public final class InputReader {
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
             .collectEdges(format, memory.store(), span, notes);
-    upgrade.validateSkippedRows(rows);
     if (format.float64() && !roundsSums) {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }

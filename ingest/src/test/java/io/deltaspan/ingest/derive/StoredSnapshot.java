@@ -28,7 +28,6 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestWorkers;
 import java.io.IOException;
@@ -119,12 +118,7 @@ record StoredSnapshot(
 
   StoredSnapshot deriveFiles(
       List<LoadRequest.InputFile> files, Map<String, Object> options, long budgetBytes) {
-    Map<String, Object> fields = new TreeMap<>(options);
-    InputRules rules =
-        InputRules.valueOf(
-            Objects.requireNonNullElse(fields.remove("input_rules"), InputRules.CURRENT)
-                .toString());
-    LoadRequest request = createRequest(files, fields).withField("base", "base");
+    LoadRequest request = createRequest(files, options).withField("base", "base");
     LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
     int[] rankOfCell =
         IntStream.range(0, layout.countCells()).map(cell -> cell % WORKER_COUNT).toArray();
@@ -144,11 +138,7 @@ record StoredSnapshot(
             budgetBytes,
             (worker, memory) ->
                 SnapshotDeriver.deriveSnapshot(
-                    worker,
-                    memory,
-                    base,
-                    request,
-                    createContext(directory).withAcceptedRules(rules)));
+                    worker, memory, base, request, createContext(directory)));
     result.sharedParts().stream().forEach(part -> output.writePart(part, parts.readPart(part)));
     return new StoredSnapshot(
         directory, result.layout(), textIds, result.schema(), output, result.sharedParts());

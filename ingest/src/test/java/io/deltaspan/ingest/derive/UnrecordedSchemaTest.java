@@ -189,33 +189,6 @@ class UnrecordedSchemaTest {
     assertOutcome("u,v,cost,oneway 1,2,5,no", schema, changes, expected);
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-      u,v,km 1,2,5                        | update edge_id,km,name 0,7,a | 0:1>2:7
-      id,u,v,km 0,1,2,5 1,2,3,4           | remove id,u,v,km 0,1,2,5     | 1:2>3:4
-      id,u,v,km 0,1,2,5                   | add id,u,v,km 1,2,3,7        | 0:1>2:5 1:2>3:7
-      u,v,km 1,2,5                        | update edge_id,km,weight 0,7,8 | !column 'weight'
-      u,v,km 1,2,5 --weight_decimals=0    | update edge_id,km 0,7.5      | !now inherits
-      u,v,km,oneway 1,2,5,0 --direction_values=0=forward | add u,v,km,oneway 2,3,7,0 | !now inherits
-      from,to,km 1,2,5 --columns=source=to,target=from | add from,to,km 2,3,7 | !column 'from'
-      u,v,km,oneway 1,2,5,no --columns=direction=- | add u,v,km,oneway 2,3,7,no | !column 'oneway'
-      2,1,5 --columns=target,source,weight | add 3,2,7                   | !without a header
-      u,v,km 1,2,5 2,3, --skip_missing_weights | add u,v,km 3,4,7        | !ids of added edges
-      """)
-  void derivesAsTheAcceptingReleaseOrFails(String base, String change, String expected) {
-    ChangeScript script = new ChangeScript(directory);
-    StoredSnapshot snapshot = script.loadTable(base);
-    InputSchema recorded = snapshot.schema();
-    // Of a load that skipped no rows, no largest id is recovered.
-    InputSchema schema = base.contains("--skip") ? recorded : recorded.withMaxEdgeId(-1);
-    script.assertOutcome(
-        snapshot.withSchema(schema), change + " --input_rules=VERSION_2", expected);
-  }
-
   private void assertOutcome(String base, InputSchema schema, String changes, String expected) {
     ChangeScript script = new ChangeScript(directory);
     script.assertOutcome(script.loadTable(base).withSchema(schema), changes, expected);

@@ -18,7 +18,6 @@ import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.testing.LocalWorkers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -48,7 +47,6 @@ abstract class LoadFixture {
   private ImportDirectories imports;
   Map<Integer, UploadStore> stores;
   long budgetBytes = 1 << 30;
-  InputRules acceptedRules = InputRules.CURRENT;
   private final List<SpillStore> spillStores = Collections.synchronizedList(new ArrayList<>());
 
   record TestWorker(Exchange getExchange, long getMemoryBudgetBytes, List<byte[]> parts)
@@ -124,14 +122,13 @@ abstract class LoadFixture {
         worker,
         request,
         new InputReader.NodeContext(
-                store,
-                (chunk, offset, target) ->
-                    stores
-                        .getOrDefault(chunk.nodeIds().getFirst(), store)
-                        .readFully(chunk, offset, target),
-                imports,
-                NODE_ID_OF_RANK)
-            .withAcceptedRules(acceptedRules),
+            store,
+            (chunk, offset, target) ->
+                stores
+                    .getOrDefault(chunk.nodeIds().getFirst(), store)
+                    .readFully(chunk, offset, target),
+            imports,
+            NODE_ID_OF_RANK),
         createMemory(worker));
   }
 

@@ -17,9 +17,7 @@ import io.deltaspan.server.query.ExportPlanner;
 import io.deltaspan.server.query.ServerExports;
 import io.deltaspan.server.query.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
@@ -27,10 +25,6 @@ public record ResultRoutes(
     ExportPlanner planner,
     ServerExports serverExports,
     SnapshotExporter edges) {
-  private static final String FORMAT_MARKER_NOTE =
-      "a load of these rows would have another weight type than the snapshot; to keep it, upgrade the client, or send \"edges_only\"";
-  private static final String ISOLATED_VERTEX_NOTE =
-      "these rows omit the snapshot's isolated vertices; to export them too, upgrade the client, or send \"edges_only\": false";
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
@@ -80,7 +74,7 @@ public record ResultRoutes(
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
-                (request, export) -> planner.planDownload(request.getPathParameter(), export)),
+                (request, export) -> planner.planExport(request.getPathParameter(), export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-piece",
@@ -155,9 +149,8 @@ public record ResultRoutes(
         getContentType(export), output -> planner.pieces().writeExport(jobId, plan, output));
   }
 
-  private Route.Content exportPiece(ApiRequest request, ExportPiece planned) {
+  private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
     String jobId = request.getPathParameter();
-    ExportPiece piece = planner.decodePiece(jobId, planned);
     request.holdReservation(planner.pieces().reserveResponse(jobId, piece));
     return new Route.Content(
         getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
@@ -171,32 +164,8 @@ public record ResultRoutes(
         getContentType(export), output -> edges.writeExport(name, plan, output));
   }
 
-  /**
-   * Programs read Parquet pieces as a table of edges, where the row of an isolated vertex would be
-   * a false edge. So such a plan has these rows only if {@code edges_only} is false, and a format
-   * marker only if the client knows that field.
-   */
   private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {
-    ExportRequest export = applySnapshotId(request, body);
-    String name = request.getPathParameter();
-    ExportPlan whole = edges.planExport(name, export);
-    if (export.edgesOnly() != null || TableFormat.parse(export.format()) != TableFormat.PARQUET) {
-      return whole;
-    }
-    ExportPlan plan = edges.planExport(name, export.withDefaultEdgesOnly(true));
-    List<String> notes = new ArrayList<>();
-    if (whole.export().firstVertexRowId() != null) {
-      notes.add(ISOLATED_VERTEX_NOTE);
-    }
-    if (plan.export().fixedPoint() != null) {
-      notes.add(FORMAT_MARKER_NOTE);
-    }
-    long snapshotId = Objects.requireNonNull(plan.export().snapshotId());
-    return new ExportPlan(
-        plan.export().withSnapshot(snapshotId, null, null),
-        plan.cells(),
-        plan.pieceSizeBytes(),
-        notes);
+    return edges.planExport(request.getPathParameter(), applySnapshotId(request, body));
   }
 
   private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece body) {

@@ -37,16 +37,6 @@ public record ExportPlanner(
     return planExport(results.openResult(jobId), request);
   }
 
-  /** Returns a plan whose pieces a client passes to {@link #decodePiece}. */
-  public ExportPlan planDownload(String jobId, ExportRequest request) {
-    ResultCatalog.Result result = results.openResult(jobId);
-    return PlanCells.forResult(result, request).encodePlan(planExport(result, request));
-  }
-
-  public ExportPiece decodePiece(String jobId, ExportPiece piece) {
-    return PlanCells.forResult(results.loadResult(jobId), piece.export()).decodePiece(piece);
-  }
-
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();

@@ -304,9 +304,10 @@ public final class ServerExports {
   private static String computeFingerprint(ResultCatalog.Result result, ExportRequest export) {
     List<Object> identity =
         new ArrayList<>(List.of(result.job().jobId(), result.job().submittedAtMillis(), export));
-    TableFormat format = TableFormat.parse(export.format());
-    if (result.weightLength().changesCuts(format)) {
-      identity.add(result.weightLength().boundBytes(format));
+    // Long weights give smaller parts, so parts that were cut by another bound must not be reused.
+    int weightBytes = result.weightLength().boundBytes(TableFormat.parse(export.format()));
+    if (weightBytes > ExportSelection.MAX_NUMBER_BYTES) {
+      identity.add(weightBytes);
     }
     return UUID.nameUUIDFromBytes(Json.encode(identity)).toString();
   }

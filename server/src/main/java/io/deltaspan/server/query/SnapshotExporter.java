@@ -70,7 +70,7 @@ public final class SnapshotExporter {
   /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
   private record CellSize(int rowsPerPiece, Map<CsvIdNote, String> idNotes, CellSurvey survey) {}
 
-  private record Description(Source source, SnapshotLayout layout, PlanCells planCells) {}
+  private record Description(Source source, SnapshotLayout layout) {}
 
   private record DescriptionKey(long artifactId, TableFormat format) {}
 
@@ -183,11 +183,7 @@ public final class SnapshotExporter {
             survey.needsFormatMarker(source.weightFormat(), layout.edgeCount() + isolatedCount)
                 ? Boolean.valueOf(!source.weightFormat().float64())
                 : null);
-    return description
-        .planCells()
-        .encodePlan(
-            new ExportPlan(
-                export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes)));
+    return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
   }
 
   /** Reserves the memory in which a piece waits for its client. */
@@ -196,10 +192,9 @@ public final class SnapshotExporter {
   }
 
   /** Returns a client's piece as a whole file. */
-  public byte[] fetchPiece(String name, ExportPiece planned) {
-    ExportSelection.requireValid(planned.export() != null, "a piece needs the plan's export");
-    Description description = findPlanned(name, planned.export());
-    ExportPiece piece = description.planCells().decodePiece(planned);
+  public byte[] fetchPiece(String name, ExportPiece piece) {
+    ExportSelection.requireValid(piece.export() != null, "a piece needs the plan's export");
+    Description description = findPlanned(name, piece.export());
     ExportSelection.requireValid(
         piece.cell() >= 0 && piece.cell() < description.layout().countCells(),
         "the snapshot has no cell " + piece.cell());
@@ -219,7 +214,7 @@ public final class SnapshotExporter {
     TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
     try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * plan.pieceSizeBytes())) {
       OrderedWindow.runTasks(
-          plan.streamPieces().map(description.planCells()::decodePiece).iterator(),
+          plan.streamPieces().iterator(),
           () -> windowSize,
           piece -> read.scatterRequests(encoding, List.of(createRequest(source, piece))),
           tables -> joiner.appendTable(tables.getFirst()));
@@ -253,8 +248,7 @@ public final class SnapshotExporter {
             hasReverseWeights,
             Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow(),
             length.boundBytes(TableFormat.parse(export.format()))),
-        detail.layout(),
-        PlanCells.forWeights(length, export));
+        detail.layout());
   }
 
   private static Request<Task> createRequest(Source source, ExportPiece piece) {

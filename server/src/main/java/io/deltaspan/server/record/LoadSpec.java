@@ -3,11 +3,12 @@ package io.deltaspan.server.record;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,13 @@ public record LoadSpec(
     @Nullable Map<String, String> importVersions,
     @Nullable InputRules inputRules,
     @Nullable InputSchema baseSchema) {
-  /** The jobs of version 1 have no {@code requestDigest}. */
-  public InputRules resolveInputRules(long requestDigest) {
-    return Objects.requireNonNullElse(
-        inputRules, requestDigest == 0 ? InputRules.VERSION_1 : InputRules.VERSION_2);
+  /** Fails if the release that accepted the job could have read its files as another graph. */
+  public void requireCurrentInputRules() {
+    if (files != null && inputRules != InputRules.CURRENT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "an earlier release accepted the job, under other input rules; submit it again");
+    }
   }
 
   public List<UploadedChunk> listUploads() {

@@ -38,8 +38,7 @@ final class LoadProgram implements StepProgram {
     nodeContext =
         inputs
             .uploads()
-            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes())
-            .withAcceptedRules(spec.resolveInputRules(context.getJob().status().requestDigest()));
+            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
   }
 
   @Override
@@ -57,6 +56,7 @@ final class LoadProgram implements StepProgram {
   }
 
   private Outcome loadSnapshot(Worker worker, LoadMemory memory) {
+    spec.requireCurrentInputRules();
     LoadRequest files = spec.files();
     if (files != null && files.base() != null) {
       return deriveSnapshot(worker, memory, files);

@@ -26,7 +26,7 @@ public final class Handshake {
   static final int MAX_PAYLOAD_BYTES = 512;
 
   /** Raise it with every change of a message, or of the effect of a log entry, after a release. */
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final AtomicLong WARNED_MINUTE = new AtomicLong();
@@ -42,15 +42,11 @@ public final class Handshake {
     this.credentials = credentials;
   }
 
+  /** Every protocol version begins with these fields. */
   public Message createHello(String localAddress) {
-    return createHello(PROTOCOL_VERSION, localAddress);
-  }
-
-  /** Every version begins with these fields. */
-  Message createHello(int version, String localAddress) {
     byte[] hello =
         new ByteWriter()
-            .putByte(version)
+            .putByte(PROTOCOL_VERSION)
             .putString(localAddress)
             .putByteArray(generateNonce())
             .toByteArray();
@@ -65,7 +61,7 @@ public final class Handshake {
     ByteReader fields = new ByteReader(hello.payload());
     int version = fields.getByte();
     String address = fields.getString();
-    // A PreviousReleaseProbe has no address. The peer is not authenticated, and retries at once.
+    // The peer is not authenticated, and retries at once, so the warning is sanitized and limited.
     if (version != PROTOCOL_VERSION && address.matches("\\p{Graph}+")) {
       long minute = TimeUnit.MILLISECONDS.toMinutes(System.currentTimeMillis());
       if (WARNED_MINUTE.getAndSet(minute) != minute) {
@@ -80,7 +76,7 @@ public final class Handshake {
     return address;
   }
 
-  /** The advertised address follows the proof, which covers it. Versions 1 and 2 send none. */
+  /** The advertised address follows the proof, which covers it. */
   Message createChallenge(String localAddress) {
     byte[] nonce = generateNonce();
     byte[] address = localAddress.getBytes(StandardCharsets.UTF_8);
