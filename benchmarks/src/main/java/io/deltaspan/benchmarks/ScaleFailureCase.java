@@ -3,20 +3,24 @@ package io.deltaspan.benchmarks;
 import static io.deltaspan.benchmarks.Scenario.DEPOTS;
 import static io.deltaspan.benchmarks.Scenario.NO_INDEX;
 
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.testing.SkewedWorkload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job of {@link ScaleFailureCommand}. It runs with all remedies, and once without each of
- * {@code remedies}.
+ * One job of {@link ScaleFailureCommand}. It runs with all optimizations, and once without each of
+ * {@code optimizations}.
  *
  * @param model a generator's model, or the label of a {@link SkewedWorkload}
  * @param delta the user's Δ, or null for the automatic one
  */
 record ScaleFailureCase(
-    String failure, String model, Scenario job, @Nullable Long delta, List<Remedy> remedies) {
+    String failure,
+    String model,
+    Scenario job,
+    @Nullable Long delta,
+    List<Optimization> optimizations) {
 
   static List<ScaleFailureCase> listCases() {
     long smallDelta = SkewedWorkload.MEAN_WEIGHT / 1000;
@@ -27,16 +31,16 @@ record ScaleFailureCase(
             "F1",
             "transport",
             NO_INDEX,
-            Remedy.HUB_DELEGATION,
-            Remedy.INTERLEAVED_CELLS,
-            Remedy.WORK_BUDGET,
-            Remedy.LOOKAHEAD),
+            Optimization.HUB_DELEGATION,
+            Optimization.INTERLEAVED_CELLS,
+            Optimization.WORK_BUDGET,
+            Optimization.LOOKAHEAD),
         create("F1", "large-hubs", DEPOTS),
-        create("F1", "large-hubs", NO_INDEX, Remedy.HUB_DELEGATION),
-        create("F1", "medium-hubs", NO_INDEX, Remedy.HUB_DELEGATION),
+        create("F1", "large-hubs", NO_INDEX, Optimization.HUB_DELEGATION),
+        create("F1", "medium-hubs", NO_INDEX, Optimization.HUB_DELEGATION),
         create("F1", "one-district", DEPOTS),
-        create("F1", "one-district", NO_INDEX, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD),
-        create("F2", "transport", NO_INDEX, Remedy.DEFERRED_UPDATES),
+        create("F1", "one-district", NO_INDEX, Optimization.WORK_BUDGET, Optimization.LOOKAHEAD),
+        create("F2", "transport", NO_INDEX, Optimization.DEFERRED_UPDATES),
         create("F2", "kronecker", NO_INDEX),
         createWithDelta("medium-hubs", smallDelta),
         createWithDelta("medium-hubs", largeDelta),
@@ -49,8 +53,13 @@ record ScaleFailureCase(
         create("F2", "tied-weights", NO_INDEX),
         createForest("giant-component"),
         createForest("tied-giant-component"),
-        create("F3", "large-hubs", Scenario.MST, Remedy.HUB_DELEGATION),
-        create("F3", "kronecker", Scenario.MST, Remedy.COMBINED_CANDIDATES, Remedy.HUB_LEVELS),
+        create("F3", "large-hubs", Scenario.MST, Optimization.HUB_DELEGATION),
+        create(
+            "F3",
+            "kronecker",
+            Scenario.MST,
+            Optimization.COMBINED_CANDIDATES,
+            Optimization.HUB_LEVELS),
         create("F3", "long-chains", Scenario.MST),
         create("F3", "transport", Scenario.MST));
   }
@@ -60,17 +69,17 @@ record ScaleFailureCase(
         "F3",
         model,
         Scenario.MST,
-        Remedy.COMBINED_CANDIDATES,
-        Remedy.DEDUPLICATED_QUERIES,
-        Remedy.CYCLE_FILTER);
+        Optimization.COMBINED_CANDIDATES,
+        Optimization.DEDUPLICATED_QUERIES,
+        Optimization.CYCLE_FILTER);
   }
 
   private static ScaleFailureCase create(
-      String failure, String model, Scenario job, Remedy... remedies) {
-    return new ScaleFailureCase(failure, model, job, null, List.of(remedies));
+      String failure, String model, Scenario job, Optimization... optimizations) {
+    return new ScaleFailureCase(failure, model, job, null, List.of(optimizations));
   }
 
   private static ScaleFailureCase createWithDelta(String model, long delta) {
-    return new ScaleFailureCase("F2", model, NO_INDEX, delta, List.of(Remedy.ADAPTIVE_DELTA));
+    return new ScaleFailureCase("F2", model, NO_INDEX, delta, List.of(Optimization.ADAPTIVE_DELTA));
   }
 }

@@ -7,7 +7,7 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -25,15 +25,18 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** Runs every {@link ScaleFailureCase}, on one cluster per disabled remedy, and prints a table. */
+/**
+ * Runs every {@link ScaleFailureCase}, on one cluster per disabled optimization, and prints a
+ * table.
+ */
 @Command(
     name = "scale-failures",
     description =
-        "Provoke the failures that appear at scale, with all remedies and with each one off.",
+        "Provoke the failures that appear at scale, with all optimizations and with each one off.",
     sortOptions = false,
     footer = {"%nExample:", "  bin/benchmark scale-failures --nodes 64 --scale 22"})
 final class ScaleFailureCommand implements Callable<Integer> {
-  private static final String ALL_REMEDIES = "-";
+  private static final String ALL_OPTIMIZATIONS = "-";
 
   @Option(
       names = "--failures",
@@ -77,38 +80,40 @@ final class ScaleFailureCommand implements Callable<Integer> {
           "--failures %s and --models %s select no case".formatted(failures, models));
     }
     cases.forEach(each -> rowsByCase.put(each, new ArrayList<>()));
-    runCluster(ALL_REMEDIES, cases);
-    for (Remedy remedy : Remedy.values()) {
+    runCluster(ALL_OPTIMIZATIONS, cases);
+    for (Optimization optimization : Optimization.values()) {
       runCluster(
-          remedy.getLabel(),
-          cases.stream().filter(each -> each.remedies().contains(remedy)).toList());
+          optimization.getLabel(),
+          cases.stream().filter(each -> each.optimizations().contains(optimization)).toList());
     }
     printReport();
     return CommandLine.ExitCode.OK;
   }
 
-  private void runCluster(String disabledRemedy, List<ScaleFailureCase> cases) throws IOException {
+  private void runCluster(String disabledOptimization, List<ScaleFailureCase> cases)
+      throws IOException {
     if (cases.isEmpty()) {
       return;
     }
     List<String> javaOptions =
-        disabledRemedy.equals(ALL_REMEDIES)
+        disabledOptimization.equals(ALL_OPTIMIZATIONS)
             ? List.of()
-            : List.of("-D" + Remedy.PROPERTY + "=" + disabledRemedy);
+            : List.of("-D" + Optimization.PROPERTY + "=" + disabledOptimization);
     try (TemporaryCluster temporary =
         new TemporaryCluster(runOptions.workDirectory, clusterOptions, javaOptions)) {
       clusterDescription = temporary.getCluster().describeNodes();
       for (String model : cases.stream().map(ScaleFailureCase::model).distinct().toList()) {
         runModel(
             temporary.getCluster(),
-            disabledRemedy,
+            disabledOptimization,
             cases.stream().filter(each -> each.model().equals(model)).toList());
       }
     }
   }
 
   /** Loads the workload that {@code cases} share, runs them, and deletes it. */
-  private void runModel(LocalCluster cluster, String disabledRemedy, List<ScaleFailureCase> cases)
+  private void runModel(
+      LocalCluster cluster, String disabledOptimization, List<ScaleFailureCase> cases)
       throws IOException {
     Workload workload = new Workload();
     workload.model = cases.getFirst().model();
@@ -130,19 +135,19 @@ final class ScaleFailureCommand implements Callable<Integer> {
           each.job(),
           depots.subList(0, Math.min(count, depots.size())),
           each.delta() == null ? null : each.delta().toString());
-      addRow(each, disabledRemedy, measurements.getMetrics(each.job().getLabel()));
+      addRow(each, disabledOptimization, measurements.getMetrics(each.job().getLabel()));
     }
     runner.deleteResults();
     cluster.createClient().deleteSnapshot(Workload.SNAPSHOT);
   }
 
-  private void addRow(ScaleFailureCase each, String disabledRemedy, Job.Metrics metrics) {
+  private void addRow(ScaleFailureCase each, String disabledOptimization, Job.Metrics metrics) {
     Object[] row = {
       each.failure(),
       each.model(),
       each.job().getLabel(),
       Objects.toString(each.delta(), "auto"),
-      disabledRemedy,
+      disabledOptimization,
       Measurements.formatValue(metrics.workImbalance()),
       Measurements.formatValue(metrics.relaxationsPerArc()),
       metrics.superstepCount(),
@@ -161,7 +166,7 @@ final class ScaleFailureCommand implements Callable<Integer> {
         "workload",
         "job",
         "delta",
-        "remedy off",
+        "optimization off",
         "work_imbalance",
         "relaxations/arc",
         "supersteps",

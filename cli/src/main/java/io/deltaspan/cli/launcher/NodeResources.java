@@ -78,8 +78,8 @@ public record NodeResources(long heapBytes, int threadCount) {
               Stream.of(
                       "LevelDataflow",
                       "FutureCache",
-                      "IndexedWaveTasks",
-                      "WaveSweeper",
+                      "IndexedBatchTasks",
+                      "BatchSweeper",
                       "SweepTotals",
                       "SweepWarmUp")
                   .map(

@@ -11,19 +11,19 @@ package io.deltaspan.engine.deltastepping;
  * @param visitShare the share of the graph's arcs that a visit may always scan
  * @param minArcLimit an upper bound on those arcs
  */
-record BucketLimits(
+public record BucketLimits(
     double graphShare,
     double repeatShare,
     double targetWaste,
     double visitShare,
     long minArcLimit) {
   /** For one source, whose every repeated arc is lost time. */
-  static final BucketLimits SINGLE_SOURCE =
+  public static final BucketLimits SINGLE_SOURCE =
       new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096);
 
   /**
    * For lanes. Their supersteps send to all workers, and scanning a row again mostly serves other
    * lanes, so larger buckets add few relaxations (journal/plain-frames.md).
    */
-  static final BucketLimits LANES = new BucketLimits(1, 1.0 / 4, 2, 1, 100_000);
+  public static final BucketLimits LANES = new BucketLimits(1, 1.0 / 4, 2, 1, 100_000);
 }

@@ -4,7 +4,7 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 
 /**
  * Chooses one source's current bucket and adapts its Δ. Every worker runs an identical copy on the
@@ -19,7 +19,7 @@ import io.deltaspan.runtime.Remedy;
  * shrinks when a bucket holds more than a fixed share of the arcs, and the arcs scanned in one
  * visit of a cell may at most double per superstep. journal/adaptive-delta.md has each rule's gain.
  */
-final class BucketSchedule {
+public final class BucketSchedule {
   private static final int OPEN_BUCKET_COUNT = 3;
 
   /** The tolerated share of repeated arcs in the last supersteps. */
@@ -64,23 +64,23 @@ final class BucketSchedule {
   BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
     this.limits = limits;
     arithmetic = format.toDistanceLayout().getPriorityLayout();
-    adaptive = options.remedies().contains(Remedy.ADAPTIVE_DELTA);
-    defersUpdates = options.remedies().contains(Remedy.DEFERRED_UPDATES);
+    adaptive = options.optimizations().contains(Optimization.ADAPTIVE_DELTA);
+    defersUpdates = options.optimizations().contains(Optimization.DEFERRED_UPDATES);
     delta = arithmetic.toDouble(arithmetic.toKey(options.delta()));
     arcLimit = adaptive ? FIRST_ARC_LIMIT : Long.MAX_VALUE;
   }
 
-  boolean isFinished() {
+  public boolean isFinished() {
     return minimum == UNREACHABLE;
   }
 
   /** Returns a lower bound on the distances that the next superstep relaxes or sends. */
-  long getMinimum() {
+  public long getMinimum() {
     return minimum;
   }
 
   /** Returns the exclusive upper bound on the distances that the next superstep relaxes. */
-  long getThreshold() {
+  public long getThreshold() {
     return threshold;
   }
 
@@ -98,13 +98,13 @@ final class BucketSchedule {
    * Returns the distance below which a cell that has relaxed up to {@code largestDistance} must
    * send its updates at once. It is above the minimum, so no update is deferred forever.
    */
-  long getDueDistance(long largestDistance) {
+  public long getDueDistance(long largestDistance) {
     return defersUpdates
         ? addWidth(Math.max(threshold, largestDistance), DUE_BUCKET_COUNT * delta)
         : UNREACHABLE;
   }
 
-  long getArcLimit() {
+  public long getArcLimit() {
     return arcLimit;
   }
 
@@ -112,7 +112,7 @@ final class BucketSchedule {
    * Returns a number that changes whenever Δ has halved. Only arcs relaxed twice within one epoch
    * count as repeated: no smaller Δ can avoid correcting what an earlier, larger one relaxed.
    */
-  int getEpoch() {
+  public int getEpoch() {
     return epoch;
   }
 

@@ -21,7 +21,7 @@ import java.util.function.IntConsumer;
  * are final. The search is label-correcting, so neither these choices nor the order of messages
  * affect the result.
  */
-final class DeltaStepping {
+public final class DeltaStepping {
   private DeltaStepping() {}
 
   /**
@@ -30,7 +30,7 @@ final class DeltaStepping {
    *
    * @param progressListener receives the share of all searches' arcs that was reached
    */
-  static WorkCounters runSearch(
+  public static WorkCounters runSearch(
       Exchange exchange,
       DistanceTable table,
       WeightFormat format,
@@ -47,7 +47,7 @@ final class DeltaStepping {
    * @param finishListener receives each search in order, once it is finished on all workers, and
    *     starts the next search in its position
    */
-  static WorkCounters runQueue(
+  public static WorkCounters runQueue(
       Exchange exchange,
       DistanceTable table,
       WeightFormat format,

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * holds one or more <em>searches</em>, each with its own buckets: a single source, or sources that
  * are the lanes of one row per vertex.
  */
-interface DistanceTable {
+public interface DistanceTable {
   /** Returns the number of searches, which is equal on all workers. */
   int getSearchCount();
 

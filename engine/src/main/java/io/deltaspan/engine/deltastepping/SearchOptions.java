@@ -1,6 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import java.util.Set;
 
 /**
@@ -11,11 +11,11 @@ import java.util.Set;
  * @param minArcBudget the smallest {@link WorkBudget} of a superstep, in arcs per worker, with one
  *     search
  */
-public record SearchOptions(long delta, Set<Remedy> remedies, long minArcBudget) {
+public record SearchOptions(long delta, Set<Optimization> optimizations, long minArcBudget) {
   /** About 8 ms of scanning, a few times the cost of a barrier between machines. */
   private static final long DEFAULT_MIN_ARC_BUDGET = 400_000;
 
   public static SearchOptions withInitialDelta(long delta) {
-    return new SearchOptions(delta, Remedy.listEnabled(), DEFAULT_MIN_ARC_BUDGET);
+    return new SearchOptions(delta, Optimization.listEnabled(), DEFAULT_MIN_ARC_BUDGET);
   }
 }

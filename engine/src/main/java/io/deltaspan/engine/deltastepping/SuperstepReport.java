@@ -10,7 +10,7 @@ import java.util.Arrays;
  * hub distances. Hubs travel on the barrier so that one superstep both reduces and broadcasts them,
  * over a tree.
  */
-final class SuperstepReport {
+public final class SuperstepReport {
   private static final int TOTAL_WORK = 0;
   private static final int BUSIEST_WORK = 1;
   private static final int HEADER_LENGTH = 2;
@@ -42,31 +42,25 @@ final class SuperstepReport {
   }
 
   /** Records a distance that is pending here, or was sent to another cell. */
-  void addPendingDistance(int source, long distance) {
+  public void addPendingDistance(int source, long distance) {
     int offset = getSourceOffset(source) + MINIMUM;
     words[offset] = Math.min(words[offset], distance);
   }
 
   /** Reports the source as finished here unless a distance below {@code limit} is pending. */
-  void ignorePendingFrom(int source, long limit) {
+  public void ignorePendingFrom(int source, long limit) {
     if (getMinimum(source) >= limit) {
       words[getSourceOffset(source) + MINIMUM] = UNREACHABLE;
     }
   }
 
   /** {@code cellArcCount} includes the earlier visits of this cell and source in the superstep. */
-  void addVisit(int source, CellSearch visit, long cellArcCount) {
+  public void addCellArcCount(int source, long cellArcCount) {
     int offset = getSourceOffset(source) + LARGEST_VISIT;
     words[offset] = Math.max(words[offset], cellArcCount);
-    addVisit(
-        source,
-        visit.largestDistance,
-        visit.scannedArcCount,
-        visit.repeatedArcCount,
-        visit.reachedArcCount);
   }
 
-  void addVisit(
+  public void addVisit(
       int source,
       long largestDistance,
       long scannedArcCount,
@@ -112,7 +106,7 @@ final class SuperstepReport {
     };
   }
 
-  long getTotalWork() {
+  public long getTotalWork() {
     return words[TOTAL_WORK];
   }
 

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.deltastepping;
 
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 
 /**
  * The arcs that a worker scans in one superstep. Wavefronts cover some workers' cells far more than
@@ -8,7 +8,7 @@ import io.deltaspan.runtime.Remedy;
  * the rest of its buckets to the next superstep, and an idle one looks ahead into later buckets,
  * most of whose tentative distances are already final. journal/work-budget.md has the measurements.
  */
-final class WorkBudget {
+public final class WorkBudget {
   /** The distances beyond the threshold, in buckets, to which an idle worker looks in turn. */
   private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
 
@@ -42,25 +42,26 @@ final class WorkBudget {
   }
 
   /** Returns the number of passes per superstep. Pass 0 relaxes the open buckets. */
-  int getPassCount() {
-    return 1 + (options.remedies().contains(Remedy.LOOKAHEAD) ? LOOKAHEAD_BUCKETS.length : 0);
+  public int getPassCount() {
+    return 1
+        + (options.optimizations().contains(Optimization.LOOKAHEAD) ? LOOKAHEAD_BUCKETS.length : 0);
   }
 
   /** Returns the exclusive upper bound on the distances that {@code pass} relaxes. */
-  long getThreshold(int pass, BucketSchedule schedule) {
+  public long getThreshold(int pass, BucketSchedule schedule) {
     return pass == 0
         ? schedule.getThreshold()
         : schedule.getLookaheadThreshold(LOOKAHEAD_BUCKETS[pass - 1]);
   }
 
   /** Returns the arcs scanned in this superstep at which {@code pass} stops. */
-  long getArcLimit(int pass) {
+  public long getArcLimit(int pass) {
     return pass == 0 ? arcLimit : lookaheadArcLimit;
   }
 
   /** Moves on after a superstep. */
   void updateLimits(SuperstepReport report) {
-    if (options.remedies().contains(Remedy.WORK_BUDGET)) {
+    if (options.optimizations().contains(Optimization.WORK_BUDGET)) {
       double meanWork = (double) report.getTotalWork() * largestShare;
       arcLimit =
           Math.min(Math.max(minArcLimit, (long) (MEAN_WORK_FACTOR * meanWork)), MAX_ARC_LIMIT);

@@ -1,2 +1,2 @@
-/** Bulk-synchronous Δ-stepping on a snapshot's cells. */
+/** The superstep loop of Δ-stepping. Each subpackage has one distance table for it. */
 package io.deltaspan.engine.deltastepping;

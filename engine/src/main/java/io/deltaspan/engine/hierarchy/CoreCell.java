@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;

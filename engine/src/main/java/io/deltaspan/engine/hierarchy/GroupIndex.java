@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.FormatVersion;
-import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
@@ -13,7 +13,7 @@ import java.util.List;
 
 /**
  * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
- * also has the graph that remains, for a wave that searches it with distributed Δ-stepping.
+ * also has the graph that remains, for a batch that searches it with distributed Δ-stepping.
  *
  * @param memberPositions per member and core index, the position in {@code program}; mirrors follow
  *     the last position

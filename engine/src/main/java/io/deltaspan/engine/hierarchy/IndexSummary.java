@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.FormatVersion;
-import io.deltaspan.engine.deltastepping.MergedGraph;
+import io.deltaspan.engine.deltastepping.single.MergedGraph;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import java.util.ArrayList;
@@ -64,8 +64,8 @@ public final class IndexSummary {
   }
 
   /**
-   * Merges the whole top graph, once for all of a node's waves. They share it for as long as one of
-   * them holds the returned supplier.
+   * Merges the whole top graph, once for all of a node's batches. They share it for as long as one
+   * of them holds the returned supplier.
    */
   public Supplier<MergedGraph> loadMergedGraph(PartSource indexParts) {
     MergedEntry entry;

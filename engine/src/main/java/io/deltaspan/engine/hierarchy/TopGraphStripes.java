@@ -2,8 +2,8 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.deltastepping.MergedGraph;
-import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.deltastepping.single.MergedGraph;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.runtime.Worker;

@@ -2,7 +2,7 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** One distributed round: every component merges along its lightest edge. */
@@ -25,7 +25,7 @@ final class BoruvkaRound {
         new OwnedComponents(
             exchange,
             owners,
-            options.isEnabled(Remedy.DEDUPLICATED_QUERIES),
+            options.isEnabled(Optimization.DEDUPLICATED_QUERIES),
             graph.getComponentCount() / 2);
   }
 
@@ -46,7 +46,7 @@ final class BoruvkaRound {
           }
         });
     graph.relabelComponents(newLabels);
-    graph.dropRedundantEdges(options.isEnabled(Remedy.CYCLE_FILTER));
+    graph.dropRedundantEdges(options.isEnabled(Optimization.CYCLE_FILTER));
   }
 
   OwnedComponents getOwnedComponents() {
@@ -60,7 +60,7 @@ final class BoruvkaRound {
 
   /** The edges are sorted, so a component's first edge is its lightest on this worker. */
   private void sendCandidates(Exchange.Outbox outbox) {
-    boolean combinesCandidates = options.isEnabled(Remedy.COMBINED_CANDIDATES);
+    boolean combinesCandidates = options.isEnabled(Optimization.COMBINED_CANDIDATES);
     boolean[] proposed = new boolean[graph.getComponentCount()];
     for (int endpoint = 0; endpoint < 2 * graph.getEdgeCount(); endpoint++) {
       int component = graph.getComponent(endpoint);

@@ -6,8 +6,8 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -73,8 +73,10 @@ final class FilterBoruvka {
     this.exchange = exchange;
     this.marks = marks;
     this.rounds = rounds;
-    combinesCandidates = options.isEnabled(Remedy.COMBINED_CANDIDATES);
-    sets = new DistributedSets(exchange, snapshot, options.isEnabled(Remedy.DEDUPLICATED_QUERIES));
+    combinesCandidates = options.isEnabled(Optimization.COMBINED_CANDIDATES);
+    sets =
+        new DistributedSets(
+            exchange, snapshot, options.isEnabled(Optimization.DEDUPLICATED_QUERIES));
     cells = new PackedCell[snapshot.getCellsOfRank(exchange.getRank()).length];
     Arrays.setAll(cells, cellReader);
     offeredIndexes = new IntArrayList(sets.countIndexes());

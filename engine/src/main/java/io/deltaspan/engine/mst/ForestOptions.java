@@ -1,7 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import java.util.Set;
 
 /**
@@ -14,16 +14,16 @@ import java.util.Set;
  */
 public record ForestOptions(
     int baseCaseComponentCount,
-    Set<Remedy> remedies,
+    Set<Optimization> optimizations,
     long minMeasuredRoundBytes,
     double maxContractedCutShare) {
 
-  static ForestOptions createDefault(Set<Remedy> remedies) {
-    return new ForestOptions(16_384, remedies, 1 << 20, 0.25);
+  static ForestOptions createDefault(Set<Optimization> optimizations) {
+    return new ForestOptions(16_384, optimizations, 1 << 20, 0.25);
   }
 
   ForestOptions withMaxContractedCutShare(double share) {
-    return new ForestOptions(baseCaseComponentCount, remedies, minMeasuredRoundBytes, share);
+    return new ForestOptions(baseCaseComponentCount, optimizations, minMeasuredRoundBytes, share);
   }
 
   /** Returns whether contracting the cells would leave most edges undecided. */
@@ -32,7 +32,7 @@ public record ForestOptions(
         && !HubLevels.isWorthwhile(layout);
   }
 
-  boolean isEnabled(Remedy remedy) {
-    return remedies.contains(remedy);
+  boolean isEnabled(Optimization optimization) {
+    return optimizations.contains(optimization);
   }
 }

@@ -5,8 +5,8 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
@@ -72,7 +72,9 @@ public final class ForestRunner {
   /** Collective: writes one {@link ForestPart} per cell and returns the forest's totals. */
   public static ForestOutput runForest(Worker worker, AssignedSnapshot snapshot) {
     return runForest(
-        worker, snapshot, ForestOptions.createDefault(Remedy.collectEnabled(worker.getExchange())));
+        worker,
+        snapshot,
+        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange())));
   }
 
   public static ForestOutput runForest(
@@ -105,7 +107,7 @@ public final class ForestRunner {
 
   private void runPasses() {
     HubLevels levels =
-        options.isEnabled(Remedy.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
+        options.isEnabled(Optimization.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
             ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
             : HubLevels.createEmpty();
     do {
@@ -122,7 +124,7 @@ public final class ForestRunner {
     }
     rounds.endRound(limits.countScannedEdges() - scannedCount);
     worker.reportProgress("merging components", CONTRACTION_FRACTION * limits.getProgress());
-    graph.dropRedundantEdges(options.isEnabled(Remedy.CYCLE_FILTER));
+    graph.dropRedundantEdges(options.isEnabled(Optimization.CYCLE_FILTER));
     runRounds(graph);
     BaseCase baseCase = new BaseCase(exchange, graph);
     baseCase.markEdges(graph, marks);

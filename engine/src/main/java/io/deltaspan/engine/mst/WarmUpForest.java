@@ -2,8 +2,8 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.runtime.DiscardingWorker;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import java.util.Set;
 
@@ -63,7 +63,7 @@ public final class WarmUpForest {
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
         new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell),
-        ForestOptions.createDefault(Remedy.collectEnabled(worker.getExchange()))
+        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange()))
             .withMaxContractedCutShare(1));
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.ExpectedFailure;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Asserts the work counters on small versions of the workloads that provoke work imbalance and
- * re-relaxation, and that each failure appears when its remedy is switched off.
+ * re-relaxation, and that each failure appears when its optimization is switched off.
  */
 class ScaleFailureTest {
   private static final int SIDE_LENGTH = 160;
@@ -84,7 +84,7 @@ class ScaleFailureTest {
   @Test
   void fixedLargeDeltaRelaxesArcsRepeatedly() {
     Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
-    assertThat(getRelaxationsPerArc(scenario.runSearch(LARGE_DELTA, Remedy.values())))
+    assertThat(getRelaxationsPerArc(scenario.runSearch(LARGE_DELTA, Optimization.values())))
         .isGreaterThan(2);
   }
 
@@ -92,7 +92,7 @@ class ScaleFailureTest {
   void fixedSmallDeltaMultipliesSuperstepsAndFrames() {
     Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
     WorkCounters adaptive = scenario.runSearch(SMALL_DELTA);
-    WorkCounters fixed = scenario.runSearch(SMALL_DELTA, Remedy.values());
+    WorkCounters fixed = scenario.runSearch(SMALL_DELTA, Optimization.values());
     assertThat(fixed.superstepCount()).isGreaterThan(10 * adaptive.superstepCount());
     assertThat(fixed.frameCount()).isGreaterThan(10 * adaptive.frameCount());
   }
@@ -114,11 +114,12 @@ class ScaleFailureTest {
     WorkCounters counters = scenario.runSearch(0);
     assertThat(getImbalance(counters)).isLessThan(1.5);
     assertThat(getRelaxationsPerArc(counters)).isLessThan(1.3);
-    double withoutBudget = getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET));
-    double withoutLookahead = getImbalance(scenario.runSearch(0, Remedy.LOOKAHEAD));
+    double withoutBudget = getImbalance(scenario.runSearch(0, Optimization.WORK_BUDGET));
+    double withoutLookahead = getImbalance(scenario.runSearch(0, Optimization.LOOKAHEAD));
     assertThat(withoutBudget).isGreaterThan(getImbalance(counters));
     assertThat(withoutLookahead).isGreaterThan(1.5);
-    assertThat(getImbalance(scenario.runSearch(0, Remedy.WORK_BUDGET, Remedy.LOOKAHEAD)))
+    assertThat(
+            getImbalance(scenario.runSearch(0, Optimization.WORK_BUDGET, Optimization.LOOKAHEAD)))
         .isGreaterThan(Math.max(withoutBudget, withoutLookahead));
   }
 
@@ -138,7 +139,7 @@ class ScaleFailureTest {
             List.of(grid.edges(), TestGraph.fromTriples(false, triples).edges()));
     long[] sourceIds = SkewedWorkload.UNIFORM.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1);
     Scenario scenario = createScenario(graph, sourceIds, PartitionOptions.AUTOMATIC, 32);
-    long immediateCount = scenario.runSearch(0, Remedy.DEFERRED_UPDATES).frameCount();
+    long immediateCount = scenario.runSearch(0, Optimization.DEFERRED_UPDATES).frameCount();
     assertThat(scenario.runSearch(0).frameCount()).isLessThan(immediateCount * 9 / 10);
   }
 
@@ -178,10 +179,10 @@ class ScaleFailureTest {
       List<long[]> expectedDistances) {
 
     /** Runs the kernel, checks all distances, and prints and returns the counters. */
-    WorkCounters runSearch(long delta, Remedy... disabledRemedies) {
-      Set<Remedy> remedies = EnumSet.allOf(Remedy.class);
-      List.of(disabledRemedies).forEach(remedies::remove);
-      SearchOptions options = new SearchOptions(delta, remedies, MIN_ARC_BUDGET);
+    WorkCounters runSearch(long delta, Optimization... disabledOptimizations) {
+      Set<Optimization> optimizations = EnumSet.allOf(Optimization.class);
+      List.of(disabledOptimizations).forEach(optimizations::remove);
+      SearchOptions options = new SearchOptions(delta, optimizations, MIN_ARC_BUDGET);
       long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
       WorkCounters counters =
           TestJobs.searchSources(
@@ -194,7 +195,7 @@ class ScaleFailureTest {
           "%d edges, delta %d, without %s: %d supersteps, %.2f relaxations per arc, imbalance %.2f%n",
           snapshot.layout().edgeCount(),
           delta,
-          List.of(disabledRemedies),
+          List.of(disabledOptimizations),
           counters.superstepCount(),
           getRelaxationsPerArc(counters),
           getImbalance(counters));

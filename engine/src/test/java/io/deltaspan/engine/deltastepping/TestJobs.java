@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.batch.SourceTotals;
+import io.deltaspan.engine.deltastepping.single.CellTable;
+import io.deltaspan.engine.deltastepping.single.SourceBatchReader;
+import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.engine.plan.SourceBatchRunner;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -25,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Runs waves on a test snapshot and compares the stored result with sequential Dijkstra. */
+/** Runs batches on a test snapshot and compares the stored result with sequential Dijkstra. */
 public final class TestJobs {
   private TestJobs() {}
 
@@ -65,8 +72,10 @@ public final class TestJobs {
     return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
   }
 
-  /** Runs all waves of a job, checks every distance and total, and returns the summed counters. */
-  static WorkCounters runAndVerifyJob(
+  /**
+   * Runs all batches of a job, checks every distance and total, and returns the summed counters.
+   */
+  public static WorkCounters runAndVerifyJob(
       TestGraph graph,
       TestSnapshot snapshot,
       long[] sourceIds,
@@ -77,29 +86,29 @@ public final class TestJobs {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     long[] addresses = findAddresses(snapshot, sourceIds);
     WorkCounters counters = WorkCounters.ZERO;
-    WaveOutput output = null;
+    SourceBatchOutput output = null;
     for (int first = 0; first < sourceIds.length; first += output.sources().size()) {
-      // A slow previous wave makes the later waves as narrow as they can be, unless many remain.
-      long previousWaveMillis = sourceIds.length - first > 32 ? 1 : 3_600_000;
-      WaveRequest request =
-          new WaveRequest(
+      // A slow previous batch makes the later batches as narrow as they can be, unless many remain.
+      long previousBatchMillis = sourceIds.length - first > 32 ? 1 : 3_600_000;
+      SourceBatchRequest request =
+          new SourceBatchRequest(
               Arrays.copyOfRange(addresses, first, addresses.length),
               delta,
               output,
-              previousWaveMillis);
-      MemoryArtifact wave = new MemoryArtifact();
+              previousBatchMillis);
+      MemoryArtifact batch = new MemoryArtifact();
       output =
           TestWorkers.runWorkers(
                   workerCount,
                   orderSeed,
-                  wave,
-                  worker -> WaveRunner.runWave(worker, assigned, request))
+                  batch,
+                  worker -> SourceBatchRunner.runBatch(worker, assigned, request))
               .getFirst();
-      assertThat(wave.getPartCount()).isEqualTo(snapshot.layout().countCells());
+      assertThat(batch.getPartCount()).isEqualTo(snapshot.layout().countCells());
       assertThat(output.sources()).isNotEmpty();
       for (int source = 0; source < output.sources().size(); source++) {
         long[] expected = oracle.computeDistances(sourceIds[first + source]);
-        assertThat(readDistances(snapshot, wave, source, oracle.getVertexIds()))
+        assertThat(readDistances(snapshot, batch, source, oracle.getVertexIds()))
             .as("distances from %d", sourceIds[first + source])
             .isEqualTo(expected);
         verifyTotals(graph.weightFormat(), output.sources().get(source), expected);
@@ -110,7 +119,7 @@ public final class TestJobs {
   }
 
   /** Runs a {@link CellTable}, and stores the rounded distances by source and cell in output. */
-  static WorkCounters searchSources(
+  public static WorkCounters searchSources(
       TestSnapshot snapshot,
       long[] sourceIds,
       int workerCount,
@@ -140,15 +149,16 @@ public final class TestJobs {
         .getFirst();
   }
 
-  static long[] readDistances(
-      TestSnapshot snapshot, MemoryArtifact wave, int source, long[] vertexIds) {
-    WaveReader reader = new WaveReader(wave, snapshot.parts(), snapshot.layout());
+  public static long[] readDistances(
+      TestSnapshot snapshot, MemoryArtifact batch, int source, long[] vertexIds) {
+    SourceBatchReader reader = new SourceBatchReader(batch, snapshot.parts(), snapshot.layout());
     long[][] distancesByCell = new long[snapshot.layout().countCells()][];
     Arrays.setAll(distancesByCell, cell -> reader.readDistances(cell, source));
     return selectDistances(snapshot, distancesByCell, vertexIds);
   }
 
-  static long[] selectDistances(TestSnapshot snapshot, long[][] distancesByCell, long[] vertexIds) {
+  public static long[] selectDistances(
+      TestSnapshot snapshot, long[][] distancesByCell, long[] vertexIds) {
     return Arrays.stream(findAddresses(snapshot, vertexIds))
         .map(
             address ->

@@ -97,7 +97,7 @@ class DerivedIndexTest {
               graph.directed(),
               graph.weightFormat());
       jobs = jobs.deriveIndex(graph, snapshot, WORKER_COUNT, BUDGET_BYTES, sharedParts);
-      jobs.verifyWave(graph.drawVertexIds(5, random), 2, 1, random.nextBoolean());
+      jobs.verifyBatch(graph.drawVertexIds(5, random), 2, 1, random.nextBoolean());
       prunedIds.removeAll(closedIds);
     }
     if (model.matches("express|skips") && variant != Variant.ONE_WAY) {

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs waves in which most sources of every cell take its entry program. */
+/** Runs batches in which most sources of every cell take its entry program. */
 class EntryProgramTest {
   /** The weights of {@code layers} have ties and zeros, and those of {@code transport} hubs. */
   @ParameterizedTest
@@ -41,6 +41,6 @@ class EntryProgramTest {
     SweepProgram program = CellIndex.loadPart(jobs.index(), 1).program();
     assertThat(Objects.requireNonNull(program.entry()).program().inArcs().getArcCount())
         .isLessThan(program.inArcs().getArcCount());
-    jobs.verifyWave(graph.drawVertexIds(70, random), 3, seed, false);
+    jobs.verifyBatch(graph.drawVertexIds(70, random), 3, seed, false);
   }
 }

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.deltastepping.WaveOutput;
-import io.deltaspan.engine.deltastepping.WaveRequest;
-import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
+import io.deltaspan.engine.hierarchy.query.CoreBatchRunner;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -30,28 +30,28 @@ class IndexBalanceTest {
     TestSnapshot snapshot =
         TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 2400));
     MemoryArtifact index = buildIndex(graph, snapshot, WORKER_COUNT, LARGE_BUDGET_BYTES).index();
-    WaveRequest request =
-        new WaveRequest(
+    SourceBatchRequest request =
+        new SourceBatchRequest(
             TestJobs.findAddresses(snapshot, generator.drawDepots(SOURCE_COUNT)), 0, null, 0);
 
-    WorkCounters counters = runWave(snapshot.assignCells(WORKER_COUNT), index, request);
+    WorkCounters counters = runBatch(snapshot.assignCells(WORKER_COUNT), index, request);
     assertThat(counters.busiestWork() / counters.meanWork()).isBetween(1.0, 1.5);
     assertThat(counters.superstepCount()).isLessThan(50);
 
     // The counter must notice an assignment that leaves half of the workers without cells.
-    WorkCounters skewed = runWave(snapshot.assignCells(WORKER_COUNT / 2), index, request);
+    WorkCounters skewed = runBatch(snapshot.assignCells(WORKER_COUNT / 2), index, request);
     assertThat(skewed.busiestWork() / skewed.meanWork()).isGreaterThan(1.5);
   }
 
-  private static WorkCounters runWave(
-      AssignedSnapshot snapshot, MemoryArtifact index, WaveRequest request) {
-    WaveOutput output =
+  private static WorkCounters runBatch(
+      AssignedSnapshot snapshot, MemoryArtifact index, SourceBatchRequest request) {
+    SourceBatchOutput output =
         TestWorkers.runWorkers(
                 WORKER_COUNT,
                 0,
                 new MemoryArtifact(),
                 worker ->
-                    CoreWaveRunner.runWave(worker, snapshot, index, request, true).orElseThrow())
+                    CoreBatchRunner.runBatch(worker, snapshot, index, request, true).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
     return output.counters();

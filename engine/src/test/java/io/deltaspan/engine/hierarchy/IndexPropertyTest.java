@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares indexed waves with sequential Dijkstra where the index has its rare branches. */
+/** Compares indexed batches with sequential Dijkstra where the index has its rare branches. */
 class IndexPropertyTest {
   private static final int INTEGER_STYLE_COUNT = 6;
   private static final int EXACT_STYLE_COUNT = 6;
@@ -51,7 +51,7 @@ class IndexPropertyTest {
     assertThat(jobs.countLevels()).isGreaterThanOrEqualTo(3);
     long[] sourceIds = graph.drawVertexIds(new int[] {2, 17, 67}[random.nextInt(3)], random);
     sourceIds[0] = Arrays.stream(graph.listVertexIds()).max().orElseThrow();
-    jobs.verifyWave(sourceIds, random.nextInt(1, 20), seed, false);
+    jobs.verifyBatch(sourceIds, random.nextInt(1, 20), seed, false);
   }
 
   /** The first level leaves thousands of arcs in many groups, and every hub has mirrors. */
@@ -69,7 +69,7 @@ class IndexPropertyTest {
     assertThat(first.remainingArcCount()).isGreaterThan(2000);
     long[] sourceIds = graph.drawVertexIds(new int[] {2, 17, 70}[random.nextInt(3)], random);
     sourceIds[0] = Arrays.stream(graph.listVertexIds()).max().orElseThrow();
-    jobs.verifyWave(sourceIds, random.nextInt(1, 12), seed, true);
+    jobs.verifyBatch(sourceIds, random.nextInt(1, 12), seed, true);
   }
 
   /**
@@ -108,7 +108,7 @@ class IndexPropertyTest {
     }
     TestGraph graph = TestGraph.fromTriples(true, triples.toLongArray());
     buildIndex(graph, TestSnapshots.createSnapshot(graph, 6, NO_HUBS, 0), 2, LARGE_BUDGET_BYTES)
-        .verifyWave(sourceIds, 2, 0, false);
+        .verifyBatch(sourceIds, 2, 0, false);
   }
 
   /**
@@ -127,7 +127,7 @@ class IndexPropertyTest {
       }
       TestGraph graph = TestGraph.fromTriples(false, triples.toLongArray());
       buildIndex(graph, TestSnapshots.createSnapshot(graph, 1, NO_HUBS, 0), 1, LARGE_BUDGET_BYTES)
-          .verifyWave(LongStream.range(0, 165).toArray(), 1, 0, false);
+          .verifyBatch(LongStream.range(0, 165).toArray(), 1, 0, false);
     }
   }
 

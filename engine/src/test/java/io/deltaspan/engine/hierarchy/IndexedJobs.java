@@ -9,22 +9,22 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.deltastepping.MemoryBackoff;
+import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.deltastepping.WaveOutput;
-import io.deltaspan.engine.deltastepping.WaveRequest;
 import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
-import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
-import io.deltaspan.engine.hierarchy.query.IndexedWaveReader;
-import io.deltaspan.engine.hierarchy.query.IndexedWaveTasks;
+import io.deltaspan.engine.hierarchy.query.CoreBatchRunner;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
 import io.deltaspan.engine.hierarchy.query.SweepTotals;
-import io.deltaspan.engine.hierarchy.query.WavePlan;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.testing.MemoryArtifact;
@@ -43,7 +43,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds an index, runs waves on it, and compares all results with sequential Dijkstra. */
+/** Builds an index, runs batches on it, and compares all results with sequential Dijkstra. */
 public record IndexedJobs(
     TestGraph graph, TestSnapshot snapshot, MemoryArtifact index, IndexOutput output) {
   public static final long LARGE_BUDGET_BYTES = 1L << 31;
@@ -100,9 +100,9 @@ public record IndexedJobs(
     return IndexSummary.load(index, snapshot.layout().countCells()).levels.size();
   }
 
-  public WavePlan planWave(long[] sourceAddresses, int workerCount) {
+  public IndexedBatchPlan planBatch(long[] sourceAddresses, int workerCount) {
     IndexSummary summary = IndexSummary.load(index, snapshot.layout().countCells());
-    return WavePlan.create(
+    return IndexedBatchPlan.create(
         snapshot.layout(),
         summary,
         sourceAddresses,
@@ -111,47 +111,48 @@ public record IndexedJobs(
         MemoryBackoff.NONE);
   }
 
-  public WaveOutput runTasks(WavePlan plan, int nodeCount, long orderSeed, MemoryArtifact wave) {
+  public SourceBatchOutput runTasks(
+      IndexedBatchPlan plan, int nodeCount, long orderSeed, MemoryArtifact batch) {
     byte[] totals =
         TestTasks.runTasks(
             nodeCount,
             orderSeed,
-            wave,
-            node -> new IndexedWaveTasks(node, snapshot.layout(), index, plan));
-    return SweepTotals.decodeWave(snapshot.layout(), plan, List.of(totals));
+            batch,
+            node -> new IndexedBatchTasks(node, snapshot.layout(), index, plan));
+    return SweepTotals.decodeBatch(snapshot.layout(), plan, List.of(totals));
   }
 
-  private WaveOutput runCoreWave(
-      long[] sourceAddresses, int workerCount, long orderSeed, MemoryArtifact wave) {
+  private SourceBatchOutput runCoreBatch(
+      long[] sourceAddresses, int workerCount, long orderSeed, MemoryArtifact batch) {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-    WaveRequest request = new WaveRequest(sourceAddresses, 0, null, 0);
+    SourceBatchRequest request = new SourceBatchRequest(sourceAddresses, 0, null, 0);
     boolean usesLanes = (orderSeed + sourceAddresses.length) % 3 != 0;
     return TestWorkers.runWorkers(
             workerCount,
             orderSeed,
-            wave,
+            batch,
             worker ->
-                CoreWaveRunner.runWave(worker, assigned, index, request, usesLanes).orElseThrow())
+                CoreBatchRunner.runBatch(worker, assigned, index, request, usesLanes).orElseThrow())
         .getFirst();
   }
 
   /**
-   * Runs one wave and checks it. Returns its counters, or zeros if a distance overflows.
+   * Runs one batch and checks it. Returns its counters, or zeros if a distance overflows.
    *
    * @param distributed whether to search the top graph with distributed Δ-stepping
    */
-  public WorkCounters verifyWave(
+  public WorkCounters verifyBatch(
       long[] sourceIds, int workerCount, long orderSeed, boolean distributed) {
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     long[][] expected =
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
-    MemoryArtifact wave = new MemoryArtifact();
+    MemoryArtifact batch = new MemoryArtifact();
     long[] sourceAddresses = findAddresses(snapshot, sourceIds);
-    Supplier<WaveOutput> job =
+    Supplier<SourceBatchOutput> job =
         () ->
             distributed
-                ? runCoreWave(sourceAddresses, workerCount, orderSeed, wave)
-                : runTasks(planWave(sourceAddresses, workerCount), workerCount, orderSeed, wave);
+                ? runCoreBatch(sourceAddresses, workerCount, orderSeed, batch)
+                : runTasks(planBatch(sourceAddresses, workerCount), workerCount, orderSeed, batch);
     if (Arrays.stream(expected)
         .flatMapToLong(Arrays::stream)
         .anyMatch(distance -> distance == OVERFLOW)) {
@@ -161,34 +162,34 @@ public record IndexedJobs(
               error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISTANCE_OVERFLOW));
       return WorkCounters.ZERO;
     }
-    WaveOutput waveOutput = job.get();
-    assertThat(waveOutput.sources()).hasSize(sourceIds.length);
+    SourceBatchOutput batchOutput = job.get();
+    assertThat(batchOutput.sources()).hasSize(sourceIds.length);
     for (int source = 0; source < sourceIds.length; source++) {
       TestJobs.verifyTotals(
-          graph.weightFormat(), waveOutput.sources().get(source), expected[source]);
+          graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
     long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
-    IndexedWaveReader reader =
-        new IndexedWaveReader(wave, index, graph.weightFormat().toDistanceLayout());
+    IndexedBatchReader reader =
+        new IndexedBatchReader(batch, index, graph.weightFormat().toDistanceLayout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
           reader,
-          WavePart.readMinima(wave, cellIndex, expected.length),
+          SourceBatchPart.readMinima(batch, cellIndex, expected.length),
           cellIndex,
           addresses,
           expected);
     }
-    WaveReadAssertions.assertPartialReads(reader, index, snapshot.layout(), expected.length);
+    BatchReadAssertions.assertPartialReads(reader, index, snapshot.layout(), expected.length);
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));
     }
-    return waveOutput.counters();
+    return batchOutput.counters();
   }
 
   /** Checks the unrounded distances of the first source. */
   private static void verifyWords(
-      IndexedWaveReader reader,
+      IndexedBatchReader reader,
       WordScale scale,
       long[] addresses,
       @Nullable BigDecimal[] expected) {
@@ -217,7 +218,11 @@ public record IndexedJobs(
 
   /** Checks the scalar read of each source, and the SIMD read of all sources in reverse order. */
   private static void verifyCell(
-      IndexedWaveReader reader, long[] minima, int cellIndex, long[] addresses, long[][] expected) {
+      IndexedBatchReader reader,
+      long[] minima,
+      int cellIndex,
+      long[] addresses,
+      long[][] expected) {
     int[] vertices =
         IntStream.range(0, addresses.length)
             .filter(vertex -> VertexAddress.getCellIndex(addresses[vertex]) == cellIndex)

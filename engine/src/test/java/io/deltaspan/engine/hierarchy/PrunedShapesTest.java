@@ -79,7 +79,7 @@ class PrunedShapesTest {
   private static void verifyIndex(TestGraph graph, TestSnapshot snapshot) {
     SplittableRandom random = new SplittableRandom(graph.edges().getEdgeCount());
     IndexedJobs.buildIndex(graph, snapshot, 3, LARGE_BUDGET_BYTES)
-        .verifyWave(graph.drawVertexIds(9, random), 2, 1, random.nextBoolean());
+        .verifyBatch(graph.drawVertexIds(9, random), 2, 1, random.nextBoolean());
   }
 
   /** One-way skips form an acyclic graph, in which a walk over a seed rarely returns. */
@@ -136,7 +136,7 @@ class PrunedShapesTest {
     MemoryArtifact index = new MemoryArtifact();
     IndexOutput output = buildIfWorthwhile(snapshot, index).orElseThrow();
     new IndexedJobs(graph, snapshot, index, output)
-        .verifyWave(graph.drawVertexIds(3, new SplittableRandom(1)), 2, 1, false);
+        .verifyBatch(graph.drawVertexIds(3, new SplittableRandom(1)), 2, 1, false);
   }
 
   /** Some of the eight workers have no cell. */

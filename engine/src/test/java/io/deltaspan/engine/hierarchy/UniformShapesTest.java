@@ -61,7 +61,7 @@ class UniformShapesTest {
         TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 600));
     buildIndex(
             graph, snapshot, 3, random.nextBoolean() ? LARGE_BUDGET_BYTES : 10 * SMALL_BUDGET_BYTES)
-        .verifyWave(
+        .verifyBatch(
             graph.drawVertexIds(9, random), random.nextInt(1, 6), seed, random.nextBoolean());
   }
 

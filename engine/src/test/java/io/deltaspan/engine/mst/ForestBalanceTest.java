@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.util.stream.LongStream;
@@ -22,12 +22,14 @@ class ForestBalanceTest {
 
   @ParameterizedTest
   @CsvSource({"GIANT_COMPONENT", "TIED_GIANT_COMPONENT"})
-  void balancesAGiantComponentOnlyWithBothRemedies(SkewedWorkload workload) {
+  void balancesAGiantComponentOnlyWithBothOptimizations(SkewedWorkload workload) {
     TestGraph graph = workload.createGraph(SIDE_LENGTH, 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1);
     assertThat(measureImbalance(graph, snapshot)).isBetween(1.0, LIMIT);
-    assertThat(measureImbalance(graph, snapshot, Remedy.COMBINED_CANDIDATES)).isGreaterThan(4);
-    assertThat(measureImbalance(graph, snapshot, Remedy.DEDUPLICATED_QUERIES)).isGreaterThan(LIMIT);
+    assertThat(measureImbalance(graph, snapshot, Optimization.COMBINED_CANDIDATES))
+        .isGreaterThan(4);
+    assertThat(measureImbalance(graph, snapshot, Optimization.DEDUPLICATED_QUERIES))
+        .isGreaterThan(LIMIT);
   }
 
   @ParameterizedTest
@@ -36,7 +38,7 @@ class ForestBalanceTest {
     TestGraph graph = workload.createGraph(2 * SIDE_LENGTH, 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, WORKER_COUNT, NO_HUBS, 1);
     assertThat(measureImbalance(graph, snapshot, 0)).isBetween(1.0, LIMIT);
-    assertThat(measureImbalance(graph, snapshot, 0, Remedy.DEDUPLICATED_QUERIES))
+    assertThat(measureImbalance(graph, snapshot, 0, Optimization.DEDUPLICATED_QUERIES))
         .isGreaterThan(LIMIT);
   }
 
@@ -63,12 +65,12 @@ class ForestBalanceTest {
   }
 
   private static double measureImbalance(
-      TestGraph graph, TestSnapshot snapshot, Remedy... disabled) {
+      TestGraph graph, TestSnapshot snapshot, Optimization... disabled) {
     return measureImbalance(graph, snapshot, 1, disabled);
   }
 
   private static double measureImbalance(
-      TestGraph graph, TestSnapshot snapshot, double maxCutShare, Remedy... disabled) {
+      TestGraph graph, TestSnapshot snapshot, double maxCutShare, Optimization... disabled) {
     ForestOptions options =
         TestForests.createOptions(64, MIN_MEASURED_ROUND_BYTES, disabled)
             .withMaxContractedCutShare(maxCutShare);

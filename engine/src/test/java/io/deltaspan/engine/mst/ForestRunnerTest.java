@@ -7,7 +7,7 @@ import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.RandomGraphs;
@@ -36,9 +36,9 @@ class ForestRunnerTest {
           TestForests.createOptions(
               new int[] {0, 10, 4096}[random.nextInt(3)],
               random.nextBoolean() ? 1 : 1 << 20,
-              Stream.of(Remedy.values())
+              Stream.of(Optimization.values())
                   .filter(_ -> random.nextInt(5) == 0)
-                  .toArray(Remedy[]::new));
+                  .toArray(Optimization[]::new));
       int workerCount = random.nextInt(1, 7);
       // From one pass to about eight.
       long budgetBytes = (2048L * graph.edges().getEdgeCount() / workerCount) >> random.nextInt(5);
@@ -107,7 +107,7 @@ class ForestRunnerTest {
     TestGraph graph =
         TestGraph.fromTriples(false, new SplittableRandom(3).longs(90_000, 0, 300).toArray());
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 64, 1, 1);
-    ForestOptions unfiltered = TestForests.createOptions(0, 1, Remedy.HUB_LEVELS);
+    ForestOptions unfiltered = TestForests.createOptions(0, 1, Optimization.HUB_LEVELS);
     WorkCounters expected =
         TestForests.computeCheckedForest(graph, snapshot, 64, 0, unfiltered).output().counters();
     WorkCounters actual =

@@ -6,7 +6,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialKruskal;
 import io.deltaspan.testing.TestGraph;
@@ -28,11 +28,12 @@ final class TestForests {
     return computeCheckedForest(graph, snapshot, workerCount, seed, options, 1L << 31);
   }
 
-  /** Returns options with every remedy except {@code disabled}. */
-  static ForestOptions createOptions(int baseCaseCount, long minRoundBytes, Remedy... disabled) {
-    Set<Remedy> remedies = java.util.EnumSet.allOf(Remedy.class);
-    remedies.removeAll(List.of(disabled));
-    return new ForestOptions(baseCaseCount, remedies, minRoundBytes, 1);
+  /** Returns options with every optimization except {@code disabled}. */
+  static ForestOptions createOptions(
+      int baseCaseCount, long minRoundBytes, Optimization... disabled) {
+    Set<Optimization> optimizations = java.util.EnumSet.allOf(Optimization.class);
+    optimizations.removeAll(List.of(disabled));
+    return new ForestOptions(baseCaseCount, optimizations, minRoundBytes, 1);
   }
 
   static Computed computeCheckedForest(

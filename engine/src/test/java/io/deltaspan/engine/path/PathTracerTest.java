@@ -11,7 +11,7 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
@@ -74,7 +74,7 @@ class PathTracerTest {
         @Override
         public long getMinimum() {
           int count = snapshot.layout().cellVertexCounts()[cellIndex];
-          return WavePart.findMinimum(
+          return SourceBatchPart.findMinimum(
               arithmetic.roundDistances(distances[cellIndex], count), count);
         }
 

@@ -62,7 +62,7 @@ public record CellGroups(int[] firstMembers) {
   }
 
   /** A wave's parts are the cells, then the groups of the first level. */
-  public int getWavePartIndex(int group) {
+  public int getBatchPartIndex(int group) {
     return countMembers() + group;
   }
 }

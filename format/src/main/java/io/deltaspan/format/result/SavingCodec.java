@@ -7,10 +7,11 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.stream.IntStream;
 
 /**
- * Encodes a column of savings, the non-negative differences from a {@link WavePart}'s reference.
- * They mostly take a few small values, so each is coded as its rank by frequency in unary, which is
- * within about 0.2 bits of their entropy. Large values are escapes, and are bit-packed. A column
- * for which that does not pay consists of escapes only (journal/source-lanes.md).
+ * Encodes a column of savings, the non-negative differences from a {@link SourceBatchPart}'s
+ * reference. They mostly take a few small values, so each is coded as its rank by frequency in
+ * unary, which is within about 0.2 bits of their entropy. Large values are escapes, and are
+ * bit-packed. A column for which that does not pay consists of escapes only
+ * (journal/source-lanes.md).
  */
 public final class SavingCodec {
   /** The symbol of all savings from this value upwards; the other symbols are savings. */

@@ -3,7 +3,7 @@ package io.deltaspan.server.job;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
-import io.deltaspan.engine.hierarchy.query.WavePlan;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.format.WeightFormat;
@@ -225,7 +225,7 @@ record Footprint(long memoryBytes, long workerBytes, long diskBytes) {
   }
 
   private static long estimateSweepBytes(SnapshotLayout layout) {
-    return WavePlan.estimateSweepBytes(
+    return IndexedBatchPlan.estimateSweepBytes(
         layout, findMax(layout.cellVertexCounts()), findMax(layout.cellEdgeCounts()));
   }
 

@@ -7,7 +7,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
-import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.server.record.JobTotals;

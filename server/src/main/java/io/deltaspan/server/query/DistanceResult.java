@@ -4,11 +4,11 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.SsspDetail;
@@ -35,7 +35,7 @@ public final class DistanceResult {
   private final String jobId;
   private final SsspSpec spec;
   private final DistanceLayout arithmetic;
-  private final NavigableMap<Integer, StoredWave> waveOfFirstSource = new TreeMap<>();
+  private final NavigableMap<Integer, StoredBatch> waveOfFirstSource = new TreeMap<>();
   private final Map<String, Integer> indexOfName = new HashMap<>();
   private final List<SourceTotals> totals;
   private final long maxDistance;
@@ -56,7 +56,8 @@ public final class DistanceResult {
     maxDistance = totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
     int firstSource = 0;
     for (CommittedStep step : job.steps()) {
-      StoredWave wave = new StoredWave(step, artifacts, job.request().snapshotArtifactId(), layout);
+      StoredBatch wave =
+          new StoredBatch(step, artifacts, job.request().snapshotArtifactId(), layout);
       waveOfFirstSource.put(firstSource, wave);
       firstSource += wave.getSourceCount();
     }
@@ -94,7 +95,7 @@ public final class DistanceResult {
 
   /** Returns the source's smallest distance in the cell, without decoding the cell. */
   long readMinimum(int cellIndex, int sourceIndex) {
-    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    Map.Entry<Integer, StoredBatch> wave = findWave(sourceIndex);
     return wave.getValue().readMinima(cellIndex)[sourceIndex - wave.getKey()];
   }
 
@@ -122,10 +123,10 @@ public final class DistanceResult {
     return columns.toArray(long[][]::new);
   }
 
-  /** See {@link StoredWave#openColumn}. */
+  /** See {@link StoredBatch#openColumn}. */
   ColumnCache.Distances openColumn(
       int cellIndex, int sourceIndex, boolean isAnswer, ColumnCache cache) {
-    Map.Entry<Integer, StoredWave> wave = findWave(sourceIndex);
+    Map.Entry<Integer, StoredBatch> wave = findWave(sourceIndex);
     return wave.getValue()
         .openColumn(
             cellIndex,
@@ -136,7 +137,7 @@ public final class DistanceResult {
   }
 
   private static void verifyMinimum(long[] distances, long expected, int cellIndex) {
-    if (WavePart.findMinimum(distances, distances.length) != expected) {
+    if (SourceBatchPart.findMinimum(distances, distances.length) != expected) {
       throw new DeltaspanException(
           ErrorCode.DATA_LOST,
           "a stored minimum of cell %d does not match its distances".formatted(cellIndex));
@@ -230,7 +231,7 @@ public final class DistanceResult {
   }
 
   /** Returns those of {@code sourceIndexes} that are in the wave, as indexes within it. */
-  private static int[] selectWaveSources(int[] sourceIndexes, int firstSource, StoredWave wave) {
+  private static int[] selectWaveSources(int[] sourceIndexes, int firstSource, StoredBatch wave) {
     return Arrays.stream(sourceIndexes)
         .map(index -> index - firstSource)
         .filter(source -> source >= 0 && source < wave.getSourceCount())
@@ -261,7 +262,7 @@ public final class DistanceResult {
     return distances;
   }
 
-  private Map.Entry<Integer, StoredWave> findWave(int sourceIndex) {
+  private Map.Entry<Integer, StoredBatch> findWave(int sourceIndex) {
     return Objects.requireNonNull(waveOfFirstSource.floorEntry(sourceIndex));
   }
 }

@@ -1,8 +1,8 @@
 package io.deltaspan.server.record;
 
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.engine.deltastepping.SourceTotals;
-import io.deltaspan.engine.deltastepping.WaveOutput;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceTotals;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan of the whole job, as of this wave; null in a job of release 0.1.0
  */
 public record SsspDetail(
-    WaveOutput wave, long indexArtifactId, boolean indexMissing, @Nullable SearchPlan plan) {
+    SourceBatchOutput wave, long indexArtifactId, boolean indexMissing, @Nullable SearchPlan plan) {
   /** Returns the totals of the sources that {@code job} has committed, in order. */
   public static List<SourceTotals> listSourceTotals(JobRecord job) {
     return StepOutput.decodeDetails(job, SsspDetail.class).stream()

@@ -6,11 +6,11 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.deltastepping.WaveRunner;
 import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.mst.WarmUpForest;
+import io.deltaspan.engine.plan.SourceBatchRunner;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -131,7 +131,11 @@ final class IndexProgram implements StepProgram {
             .orElseGet(
                 () ->
                     new IndexOutput(
-                        0, 0, 0, WaveRunner.prepareLanes(worker, interleavedSnapshot), false));
+                        0,
+                        0,
+                        0,
+                        SourceBatchRunner.prepareLandmark(worker, interleavedSnapshot),
+                        false));
     return new Outcome(index, index.counters(), true);
   }
 

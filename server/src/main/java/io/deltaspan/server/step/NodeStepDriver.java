@@ -99,7 +99,7 @@ public final class NodeStepDriver implements StepDriver {
   public StagePlan planStage(StepAssignment draft) {
     return switch (draft.job().request().kind()) {
       case SSSP ->
-          IndexedWaveProgram.planStage(new StepContext(draft, blobs, cache, verifier), draft);
+          IndexedBatchProgram.planStage(new StepContext(draft, blobs, cache, verifier), draft);
       case INDEX -> IndexProgram.planStage(draft);
       case LOAD -> ResumableLoad.planStage(draft);
       case MST, VERIFY -> draft.plan();
@@ -131,7 +131,7 @@ public final class NodeStepDriver implements StepDriver {
     StepContext context = new StepContext(assignment, blobs, cache, verifier);
     return assignment.job().request().kind() == JobKind.INDEX
         ? new CellContractionProgram(context)
-        : new IndexedWaveProgram(context, assignment.plan());
+        : new IndexedBatchProgram(context, assignment.plan());
   }
 
   @Override
@@ -200,7 +200,7 @@ public final class NodeStepDriver implements StepDriver {
   @Override
   public double estimateOwnShare(StepAssignment draft, StagePlan plan) {
     return draft.job().request().kind() == JobKind.SSSP
-        ? new IndexedWaveProgram(new StepContext(draft, blobs, cache, verifier), plan)
+        ? new IndexedBatchProgram(new StepContext(draft, blobs, cache, verifier), plan)
             .estimateOwnShare(draft.participants())
         : plan.memoryShare();
   }

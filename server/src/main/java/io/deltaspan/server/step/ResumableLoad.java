@@ -17,8 +17,8 @@ import io.deltaspan.ingest.input.NameDictionary;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.runtime.Remedy;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.record.LoadDetail;
 import io.deltaspan.server.record.LoadSpec;
@@ -178,7 +178,7 @@ final class ResumableLoad {
           LoadCheckpoints.readCells(worker, stored.checkpoint().cellPartCount(), parts));
     }
     return builder.partitionAndWrite(
-        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.HUB_DELEGATION)
+        Optimization.collectEnabled(worker.getExchange()).contains(Optimization.HUB_DELEGATION)
             ? PartitionOptions.DEFAULT
             : new PartitionOptions(PartitionOptions.NO_HUBS, PartitionOptions.AUTOMATIC),
         share -> {

@@ -3,15 +3,15 @@ package io.deltaspan.server.step;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.SearchMethod;
-import io.deltaspan.engine.deltastepping.MemoryBackoff;
-import io.deltaspan.engine.deltastepping.RowWaveRunner;
-import io.deltaspan.engine.deltastepping.WaveOutput;
-import io.deltaspan.engine.deltastepping.WaveRequest;
-import io.deltaspan.engine.deltastepping.WaveRunner;
-import io.deltaspan.engine.hierarchy.query.CoreWaveRunner;
-import io.deltaspan.engine.hierarchy.query.WavePlan;
-import io.deltaspan.runtime.Remedy;
+import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceBatchRunner;
+import io.deltaspan.engine.hierarchy.query.CoreBatchRunner;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.engine.plan.SearchMethod;
+import io.deltaspan.engine.plan.SourceBatchRunner;
+import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.server.artifact.ArtifactReader;
 import io.deltaspan.server.record.IndexState;
@@ -24,7 +24,7 @@ import java.util.Optional;
 
 /**
  * Computes the next wave of a job's sources as a collective step: without an index, or with one
- * whose top graph is too large for the {@link IndexedWaveProgram}.
+ * whose top graph is too large for the {@link IndexedBatchProgram}.
  */
 final class SsspProgram implements StepProgram {
   private final SsspSpec.Search spec;
@@ -35,7 +35,7 @@ final class SsspProgram implements StepProgram {
   private final long indexArtifactId;
   private final boolean indexMissing;
   private final boolean haveLanesFailed;
-  private final WaveRequest request;
+  private final SourceBatchRequest request;
 
   SsspProgram(StepContext context) {
     JobRecord job = context.getJob();
@@ -60,8 +60,8 @@ final class SsspProgram implements StepProgram {
     MemoryBackoff backoff = createBackoff(job, context.getPlan().decodeHalvingCount());
     request =
         previous == null || previous.indexArtifactId() != indexArtifactId
-            ? new WaveRequest(remaining, spec.delta(), null, 0, halvingCount, backoff)
-            : new WaveRequest(
+            ? new SourceBatchRequest(remaining, spec.delta(), null, 0, halvingCount, backoff)
+            : new SourceBatchRequest(
                 remaining,
                 spec.delta(),
                 previous.wave(),
@@ -76,7 +76,7 @@ final class SsspProgram implements StepProgram {
 
   /** With the index, even a wave of one source is smaller once it replicates no top graph. */
   static boolean canHalveWave(MemoryBackoff backoff, boolean usesIndex) {
-    return backoff.canHalveWidth() || (usesIndex && WavePlan.canHalveMergeShare(backoff));
+    return backoff.canHalveWidth() || (usesIndex && IndexedBatchPlan.canHalveMergeShare(backoff));
   }
 
   static long[] listRemainingSources(JobRecord job) {
@@ -90,8 +90,8 @@ final class SsspProgram implements StepProgram {
     int sourceCount = spec.sourceAddresses().length;
     SearchPlan plan = SearchPlan.create(record, spec.noIndex(), false, sourceCount, workerCount);
     if (indexArtifactId != 0) {
-      Optional<WaveOutput> wave =
-          CoreWaveRunner.runWave(
+      Optional<SourceBatchOutput> wave =
+          CoreBatchRunner.runBatch(
               worker, snapshot, artifacts.openArtifact(indexArtifactId), request);
       if (wave.isPresent()) {
         return describeWave(wave.get(), indexArtifactId, plan);
@@ -101,12 +101,14 @@ final class SsspProgram implements StepProgram {
               snapshot.layout(), SearchPlan.Reason.LOW_MEMORY, sourceCount, workerCount);
     }
     AssignedSnapshot assigned =
-        Remedy.collectEnabled(worker.getExchange()).contains(Remedy.INTERLEAVED_CELLS)
+        Optimization.collectEnabled(worker.getExchange()).contains(Optimization.INTERLEAVED_CELLS)
             ? interleavedSnapshot
             : snapshot;
     if (plan.method() == SearchMethod.SOURCE_LANES) {
-      Optional<WaveOutput> wave =
-          haveLanesFailed ? Optional.empty() : RowWaveRunner.runWave(worker, assigned, request);
+      Optional<SourceBatchOutput> wave =
+          haveLanesFailed
+              ? Optional.empty()
+              : MultiSourceBatchRunner.runBatch(worker, assigned, request);
       if (wave.isPresent()) {
         return describeWave(wave.get(), 0, plan);
       }
@@ -118,10 +120,10 @@ final class SsspProgram implements StepProgram {
               sourceCount,
               workerCount);
     }
-    return describeWave(WaveRunner.runWave(worker, assigned, request), 0, plan);
+    return describeWave(SourceBatchRunner.runBatch(worker, assigned, request), 0, plan);
   }
 
-  private Outcome describeWave(WaveOutput wave, long usedIndexId, SearchPlan plan) {
+  private Outcome describeWave(SourceBatchOutput wave, long usedIndexId, SearchPlan plan) {
     boolean lastStep = wave.sources().size() == request.sourceAddresses().length;
     return new Outcome(
         new SsspDetail(wave, usedIndexId, indexMissing, plan), wave.counters(), lastStep);

@@ -4,7 +4,7 @@ import io.deltaspan.control.model.CommittedStep;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.deltastepping.SourceTotals;
+import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;

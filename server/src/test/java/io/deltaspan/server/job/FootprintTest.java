@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.engine.SearchMethod;
+import io.deltaspan.engine.plan.SearchMethod;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.snapshot.SnapshotLayout;

@@ -16,10 +16,10 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StepAssignment;
-import io.deltaspan.engine.deltastepping.MemoryBackoff;
+import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.query.WavePlan;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -107,8 +107,8 @@ class NodeStepDriverTest {
     MemoryArtifact index = new MemoryArtifact();
     index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top)));
     IndexSummary summary = IndexSummary.load(index, LAYOUT.countCells());
-    WavePlan wave =
-        WavePlan.create(
+    IndexedBatchPlan wave =
+        IndexedBatchPlan.create(
             LAYOUT,
             summary,
             new long[] {VertexAddress.pack(0, 0)},
@@ -120,7 +120,7 @@ class NodeStepDriverTest {
             StagePlan.Execution.TASKS,
             StagePlan.Output.RESULT,
             List.of(1L, INDEX_ID),
-            PackedJson.pack(new IndexedWaveProgram.Parameters(INDEX_ID, wave, 1, null)),
+            PackedJson.pack(new IndexedBatchProgram.Parameters(INDEX_ID, wave, 1, null)),
             wave.estimatePeakShare(LAYOUT, summary, 1, MEMORY_BYTES));
     NodeConfig config =
         new NodeConfig(

@@ -2,7 +2,7 @@ package io.deltaspan.server.step;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.engine.deltastepping.MemoryBackoff;
+import io.deltaspan.engine.batch.MemoryBackoff;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

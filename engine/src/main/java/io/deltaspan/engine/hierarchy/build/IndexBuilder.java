@@ -1,15 +1,15 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.SearchMethod;
-import io.deltaspan.engine.deltastepping.GhostValues;
-import io.deltaspan.engine.deltastepping.SearchGraph;
+import io.deltaspan.engine.graph.GhostValues;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupAssigner;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.plan.SearchMethod;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.hierarchy.prune;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.deltastepping.GhostValues;
+import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;

@@ -3,7 +3,7 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Futures;
-import io.deltaspan.engine.deltastepping.MergedGraph;
+import io.deltaspan.engine.deltastepping.single.MergedGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Everything of a wave above the cells, as values that nodes pull from each other
+ * Everything of a batch above the cells, as values that nodes pull from each other
  * (journal/depot-dataflow.md). There are two kinds:
  *
  * <ul>
@@ -86,7 +86,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final WeightFormat format;
   private final DistanceLayout layout;
   private final IndexSummary summary;
-  private final WavePlan plan;
+  private final IndexedBatchPlan plan;
   private final int topLevel;
   private final ValueFetcher fetcher;
   private final LongAdder sweptArcCount = new LongAdder();
@@ -98,7 +98,8 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
   private final FutureCache<Key, List<byte[]>> blocks = new FutureCache<>();
 
-  LevelDataflow(StageNode node, SnapshotLayout snapshot, PartSource indexParts, WavePlan plan) {
+  LevelDataflow(
+      StageNode node, SnapshotLayout snapshot, PartSource indexParts, IndexedBatchPlan plan) {
     this.node = node;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
@@ -246,7 +247,7 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private GroupIndex readGroup(int level, int group) {
     int blockWidth = plan.blockWidths()[level];
-    if (PartStripes.COUNT * blockWidth > WavePlan.FULL_WIDTH) {
+    if (PartStripes.COUNT * blockWidth > IndexedBatchPlan.FULL_WIDTH) {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
     return indexParts.getDerived(
@@ -325,7 +326,8 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenCompose(
             _ ->
                 node.submitWork(
-                    plan.computeReservation(WaveSweeper.estimateGroupBytes(group.join().program())),
+                    plan.computeReservation(
+                        BatchSweeper.estimateGroupBytes(group.join().program())),
                     () -> sweepGroup(level, group.join(), inputs.join(), seeds.join())));
   }
 
@@ -333,7 +335,7 @@ final class LevelDataflow implements ValueFetcher.Values {
       int level, GroupIndex group, List<byte[]> inputs, List<UpwardSearch> seeds) {
     SweepProgram program = group.program();
     sweptArcCount.add((long) program.inArcs().getArcCount() * seeds.size());
-    return WaveSweeper.getInstance(layout)
+    return BatchSweeper.getInstance(layout)
         .sweepGroup(
             group,
             rows -> RowCodec.decodeBlocks(inputs, plan.blockWidths()[level + 1], rows),

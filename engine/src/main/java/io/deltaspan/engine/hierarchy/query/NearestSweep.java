@@ -62,12 +62,12 @@ public final class NearestSweep {
         : coreIndex - program.ownedCoreCount() + program.getPositionCount();
   }
 
-  /** See {@link IndexedWaveReader#findNearest}. */
+  /** See {@link IndexedBatchReader#findNearest}. */
   static @Nullable Nearest sweepCell(
       StoredGroup group, int cellIndex, int[] sources, long maxDistance) {
     NearestSweep groupLabels =
         group
-            .waveParts()
+            .batchParts()
             .getDerived(
                 new GroupKey(group.groupIndex(), IntArrayList.wrap(sources)),
                 () -> sweepGroup(group, sources, maxDistance),
@@ -87,7 +87,7 @@ public final class NearestSweep {
           position,
           groupLabels.sources[position]);
     }
-    sweep.offerSeeds(StoredColumns.read(group.layout(), group.waveParts(), cellIndex, sources));
+    sweep.offerSeeds(StoredColumns.read(group.layout(), group.batchParts(), cellIndex, sources));
     sweep.runProgram(program, sources[sources.length - 1]);
     return sweep.isAmbiguous ? null : sweep.orderByVertex(program);
   }

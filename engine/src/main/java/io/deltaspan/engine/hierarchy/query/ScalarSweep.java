@@ -11,7 +11,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import java.util.Arrays;
 
 /** The sweep of one source, in the saturating arithmetic of any layout. It is always exact. */
@@ -82,7 +82,7 @@ final class ScalarSweep {
     }
     return new SweepSummary(
         reachedCount,
-        WavePart.findMinimum(distances, distances.length),
+        SourceBatchPart.findMinimum(distances, distances.length),
         maxDistance,
         sum.toInteger(),
         DistanceChecksum.computeChecksum(distances, distances.length));

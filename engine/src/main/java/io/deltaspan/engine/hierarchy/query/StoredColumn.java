@@ -1,19 +1,19 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import java.util.Arrays;
 
 /**
- * What the {@link WavePart} of a cell or group holds of one source: the core's distances (in a
- * group only), then the positions of the upward search, then their distances. A position is stored
- * as the first word of a distance.
+ * What the {@link SourceBatchPart} of a cell or group holds of one source: the core's distances (in
+ * a group only), then the positions of the upward search, then their distances. A position is
+ * stored as the first word of a distance.
  */
 final class StoredColumn {
   private StoredColumn() {}
 
   static void appendColumn(
-      DistanceLayout layout, WavePart part, SweepInput input, SweepSummary summary) {
+      DistanceLayout layout, SourceBatchPart part, SweepInput input, SweepSummary summary) {
     int wordCount = layout.getWordCount();
     int firstPosition = input.coreDistances().length;
     UpwardSearch search = input.upwardSearch();

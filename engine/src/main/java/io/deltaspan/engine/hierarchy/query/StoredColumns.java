@@ -4,15 +4,15 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * What the wave part of a cell or group stores of some sources, apart from a group's core rows.
+ * What the batch part of a cell or group stores of some sources, apart from a group's core rows.
  *
- * @param sources indexes in the wave
+ * @param sources indexes in the batch
  */
 record StoredColumns(int partIndex, int[] sources, int[] checksums, List<UpwardSearch> searches) {
   static final PartSource.Decoder<byte[]> CONTENT =
@@ -20,28 +20,28 @@ record StoredColumns(int partIndex, int[] sources, int[] checksums, List<UpwardS
 
   /** Reads a cell's part. */
   static StoredColumns read(
-      DistanceLayout layout, PartSource waveParts, int partIndex, int[] sources) {
-    return read(layout, waveParts, partIndex, sources, 0, new DistanceRows(layout));
+      DistanceLayout layout, PartSource batchParts, int partIndex, int[] sources) {
+    return read(layout, batchParts, partIndex, sources, 0, new DistanceRows(layout));
   }
 
   /** Reads a group's part, and stores its {@code coreCount} core rows in {@code coreRows}. */
   static StoredColumns read(
       DistanceLayout layout,
-      PartSource waveParts,
+      PartSource batchParts,
       int partIndex,
       int[] sources,
       int coreCount,
       DistanceRows coreRows) {
     // All cells of a group read the same part, which is on other nodes.
-    byte[] content = sources.length > 1 ? waveParts.getDecoded(partIndex, CONTENT) : null;
+    byte[] content = sources.length > 1 ? batchParts.getDecoded(partIndex, CONTENT) : null;
     int[] checksums = new int[sources.length];
     List<UpwardSearch> searches = new ArrayList<>();
     coreRows.resize(coreCount, sources.length);
     for (int lane = 0; lane < sources.length; lane++) {
-      WavePart.Column column =
+      SourceBatchPart.Column column =
           content == null
-              ? WavePart.readColumn(waveParts, partIndex, sources[lane])
-              : WavePart.readColumn(content, sources[lane]);
+              ? SourceBatchPart.readColumn(batchParts, partIndex, sources[lane])
+              : SourceBatchPart.readColumn(content, sources[lane]);
       checksums[lane] = column.checksum();
       coreRows.setColumn(lane, column.distances());
       searches.add(StoredColumn.decodeSearch(layout, column.distances(), coreCount));

@@ -7,10 +7,10 @@ import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 
-/** One first-level group of the index, with the distances that a wave stored for its core. */
+/** One first-level group of the index, with the distances that a batch stored for its core. */
 record StoredGroup(
     DistanceLayout layout,
-    PartSource waveParts,
+    PartSource batchParts,
     PartSource indexParts,
     IndexLevel level,
     int groupIndex,
@@ -18,12 +18,12 @@ record StoredGroup(
 
   /** Returns the group of a cell. */
   static StoredGroup find(
-      DistanceLayout layout, PartSource waveParts, PartSource indexParts, int cellIndex) {
+      DistanceLayout layout, PartSource batchParts, PartSource indexParts, int cellIndex) {
     int cellCount = CellIndex.loadPart(indexParts, cellIndex).cellCount();
     IndexLevel level = IndexSummary.load(indexParts, cellCount).levels.getFirst();
     int groupIndex = level.groups().findGroup(cellIndex);
     return new StoredGroup(
-        layout, waveParts, indexParts, level, groupIndex, level.loadGroup(indexParts, groupIndex));
+        layout, batchParts, indexParts, level, groupIndex, level.loadGroup(indexParts, groupIndex));
   }
 
   int getIndexPart() {
@@ -38,8 +38,8 @@ record StoredGroup(
   StoredColumns readColumns(int[] sources, DistanceRows coreRows) {
     return StoredColumns.read(
         layout,
-        waveParts,
-        level.groups().getWavePartIndex(groupIndex),
+        batchParts,
+        level.groups().getBatchPartIndex(groupIndex),
         sources,
         index.program().inputCount(),
         coreRows);

@@ -2,9 +2,9 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.deltastepping.SourceTotals;
-import io.deltaspan.engine.deltastepping.WaveOutput;
-import io.deltaspan.engine.deltastepping.WaveTotals;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.batch.SourceBatchTotals;
+import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.WorkCounters;
 import java.math.BigDecimal;
@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The totals of some parts of a wave. Each part stores its own, so that they are added once. */
+/** The totals of some parts of a batch. Each part stores its own, so that they are added once. */
 public final class SweepTotals {
   private final long[] reachedCounts;
   private final long[] maxDistances;
@@ -67,23 +67,24 @@ public final class SweepTotals {
     return output.toByteArray();
   }
 
-  void addTo(WaveTotals totals) {
+  void addTo(SourceBatchTotals totals) {
     for (int source = 0; source < sums.length; source++) {
       totals.addAggregate(source, reachedCounts[source], maxDistances[source], sums[source]);
     }
   }
 
   /**
-   * Returns the outcome of a wave from the totals of all its parts.
+   * Returns the outcome of a batch from the totals of all its parts.
    *
    * @throws io.deltaspan.common.DeltaspanException with {@code DISTANCE_OVERFLOW}
    */
-  public static WaveOutput decodeWave(SnapshotLayout layout, WavePlan plan, List<byte[]> operands) {
+  public static SourceBatchOutput decodeBatch(
+      SnapshotLayout layout, IndexedBatchPlan plan, List<byte[]> operands) {
     SweepTotals totals = addEncoded(plan.sourceAddresses().length, operands);
-    WaveTotals.checkOverflow(totals.maxDistances);
+    SourceBatchTotals.checkOverflow(totals.maxDistances);
     BigDecimal unit = layout.weightFormat().toExactDecimal(1);
     long arcCount = (layout.directed() ? 1 : 2) * layout.edgeCount();
-    return new WaveOutput(
+    return new SourceBatchOutput(
         IntStream.range(0, totals.sums.length)
             .mapToObj(
                 source ->

@@ -6,13 +6,13 @@ import com.sun.management.ThreadMXBean;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.VectorSupport;
-import io.deltaspan.engine.deltastepping.rows.RowWarmUp;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowWarmUp;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -114,7 +114,7 @@ public final class SweepWarmUp {
     for (int source = 0; source < sourceCount; source++) {
       searches.add(source % 128 == 5 ? search : UpwardSearch.EMPTY);
     }
-    WaveSweeper sweeper = WaveSweeper.getInstance(layout);
+    BatchSweeper sweeper = BatchSweeper.getInstance(layout);
     List<byte[]> blocks = new ArrayList<>();
     for (int first = 0; first < sourceCount; first += BLOCK_WIDTH) {
       int width = Math.min(BLOCK_WIDTH, sourceCount - first);
@@ -128,7 +128,8 @@ public final class SweepWarmUp {
                   .getFirst());
     }
     byte[] part = sweeper.sweepCell(program, blocks, searches, Long.MAX_VALUE, () -> {});
-    var _ = SweepTotals.addEncoded(sourceCount, List.of(WavePart.readTrailer(part))).encode();
+    var _ =
+        SweepTotals.addEncoded(sourceCount, List.of(SourceBatchPart.readTrailer(part))).encode();
   }
 
   /** Some sources reach no input, or only some. */

@@ -4,7 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.result.WavePart;
+import io.deltaspan.format.result.SourceBatchPart;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,7 +86,7 @@ final class TableSweep {
 
     long[][] sweepBlock(int[] block, DistanceRows coreRows) {
       StoredColumns stored =
-          StoredColumns.read(group.layout(), group.waveParts(), cellIndex, block);
+          StoredColumns.read(group.layout(), group.batchParts(), cellIndex, block);
       if (restricted == null) {
         return sweepWhole(stored, coreRows);
       }
@@ -106,9 +106,9 @@ final class TableSweep {
     private boolean hasDoubtfulSeeds(StoredColumns stored, int lane) {
       UpwardSearch seeds = stored.searches().get(lane);
       if (seeds.positions().length < 2) {
-        byte[] content = group.waveParts().getDecoded(cellIndex, StoredColumns.CONTENT);
+        byte[] content = group.batchParts().getDecoded(cellIndex, StoredColumns.CONTENT);
         return seeds.positions().length > 0
-            || WavePart.readMinimum(content, stored.sources()[lane]) == 0;
+            || SourceBatchPart.readMinimum(content, stored.sources()[lane]) == 0;
       }
       UpwardSearch.Start start =
           new UpwardSearch.Start(seeds.positions()[0], new long[group.layout().getWordCount()]);
@@ -134,7 +134,7 @@ final class TableSweep {
         if (!Arrays.equals(columns[lanes[index]], expected[index])) {
           throw new DeltaspanException(
               ErrorCode.INTERNAL,
-              "the restricted sweep of source %d of a wave in cell %d differs from the whole sweep"
+              "the restricted sweep of source %d of a batch in cell %d differs from the whole sweep"
                   .formatted(stored.sources()[lanes[index]], cellIndex));
         }
       }

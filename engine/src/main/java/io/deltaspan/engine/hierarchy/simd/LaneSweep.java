@@ -37,7 +37,7 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
   abstract int chooseLaneCount(SweepTask task, int remainingCount);
 
   /** Provides {@code slotCount} slots, and clears the summaries. */
-  abstract void prepareLanes(SweepTask task, int[] sources, int slotCount);
+  abstract void prepareLandmark(SweepTask task, int[] sources, int slotCount);
 
   abstract void loadDistance(int slot, int lane, long[] input, int index);
 
@@ -72,7 +72,7 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
 
   private boolean runPass(SweepTask task, int[] sources) {
     SweepProgram program = task.program();
-    prepareLanes(task, sources, program.slotCount() + 2);
+    prepareLandmark(task, sources, program.slotCount() + 2);
     for (int slot = 0; slot < program.inputCount(); slot++) {
       loadRow(task.coreRows(), slot, sources);
     }

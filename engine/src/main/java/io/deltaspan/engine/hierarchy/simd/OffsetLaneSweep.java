@@ -184,7 +184,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   }
 
   @Override
-  final void prepareLanes(SweepTask task, int[] sources, int slotCount) {
+  final void prepareLandmark(SweepTask task, int[] sources, int slotCount) {
     sourceCount = sources.length;
     isWide = sourceCount > NARROW_VECTOR_COUNT * vectorLength;
     rowStride = (isWide ? WIDE_ROW_BYTES / VECTOR_BYTES : NARROW_VECTOR_COUNT) * vectorLength;

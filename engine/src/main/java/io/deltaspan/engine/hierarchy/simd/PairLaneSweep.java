@@ -104,7 +104,7 @@ public final class PairLaneSweep extends WordLaneSweep {
   }
 
   @Override
-  void prepareLanes(SweepTask task, int[] sources, int slotCount) {
+  void prepareLandmark(SweepTask task, int[] sources, int slotCount) {
     laneCount = sources.length <= LENGTH ? LENGTH : LANE_COUNT;
     pairs =
         DoubleArrays.ensureCapacity(

@@ -74,7 +74,7 @@ public final class TripleLaneSweep extends WordLaneSweep {
   }
 
   @Override
-  void prepareLanes(SweepTask task, int[] sources, int slotCount) {
+  void prepareLandmark(SweepTask task, int[] sources, int slotCount) {
     words = LongArrays.ensureCapacity(words, Math.multiplyExact(slotCount, ROW_LENGTH), 0);
     totals = new Totals[sources.length];
     Arrays.setAll(totals, _ -> new Totals());

@@ -10,7 +10,7 @@ import io.deltaspan.testing.TestGraph;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every indexed wave of the tests compares its nearest sources; this adds a rare tie. */
+/** Every indexed batch of the tests compares its nearest sources; this adds a rare tie. */
 class NearestSweepTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
@@ -27,6 +27,6 @@ class NearestSweepTest {
             TestSnapshots.createSnapshot(graph, cellCount, NO_HUBS, 0),
             2,
             IndexedJobs.LARGE_BUDGET_BYTES)
-        .verifyWave(new long[] {0, 1}, 1, 0, false);
+        .verifyBatch(new long[] {0, 1}, 1, 0, false);
   }
 }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.deltastepping.MemoryBackoff;
+import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.testing.TestGraph;
 import java.util.SplittableRandom;
@@ -36,7 +36,7 @@ class TopReplicationTest {
     long topBytes = summary.levels.getLast().remainingBytes();
     assertThat(topBytes).isPositive();
     assertThat(
-            WavePlan.canReplicateTop(
+            IndexedBatchPlan.canReplicateTop(
                 snapshot.layout(),
                 summary,
                 500,

@@ -1,0 +1,2 @@
+/** What all searches of a batch of sources share: request, size and totals. */
+package io.deltaspan.engine.batch;

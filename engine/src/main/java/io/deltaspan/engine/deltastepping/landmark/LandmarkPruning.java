@@ -1,0 +1,189 @@
+package io.deltaspan.engine.deltastepping.landmark;
+
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds and caches each worker's {@link LandmarkGraph}, after one search from a landmark, the
+ * largest hub. In a small-world graph most edges are longer than the detour over it and lie on no
+ * shortest path, so that search makes all further ones cheaper (journal/landmark-pruning.md).
+ *
+ * <p>The argument regroups additions, so it is used only for fixed-point snapshots. A directed one
+ * needs a second search, on the reversed arcs.
+ */
+public final class LandmarkPruning {
+  /**
+   * @param graph null on all workers if the batch must search the snapshot's own graph
+   * @param work the cluster-wide work spent on the landmark's search
+   */
+  public record Result(@Nullable LandmarkGraph graph, WorkCounters work) {}
+
+  private record CacheKey(int rank, IntList rankOfCell) implements PartSource.DerivedKey<Result> {}
+
+  private static final Result NOT_PRUNED = new Result(null, WorkCounters.ZERO);
+
+  /** The fewest sources that repay the landmark's search. */
+  private static final int MIN_SOURCE_COUNT = 4;
+
+  /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
+  private static final int BOUNDARY_SHARE_DIVISOR = 8;
+
+  /**
+   * Lanes pay if at least this share of the edges that pruning keeps touch a hub or leave their
+   * cell. Otherwise paths have many hops, and the sources reach a vertex at different times.
+   */
+  private static final double MIN_NONLOCAL_SHARE = 0.5;
+
+  /** Before pruning the share is 0.94 on Kronecker graphs, and 0.64 on a grid with many hubs. */
+  private static final double MIN_UNPRUNED_NONLOCAL_SHARE = 0.75;
+
+  private static final int SAMPLE_STRIDE = 61;
+
+  private LandmarkPruning() {}
+
+  /**
+   * Collective: returns the graph from the cache, or builds it if {@code sourceCount} repays it.
+   */
+  public static Result loadGraph(Worker worker, AssignedSnapshot snapshot, int sourceCount) {
+    if (!isApplicable(snapshot.layout())) {
+      return NOT_PRUNED;
+    }
+    Exchange exchange = worker.getExchange();
+    CacheKey key = new CacheKey(exchange.getRank(), IntList.of(snapshot.rankOfCell()));
+    Result cached = snapshot.parts().findDerived(key);
+    // A worker keeps its entry when the others rebuild theirs with a different outcome.
+    long[] counts = {cached == null ? 1 : 0, cached != null && cached.graph() == null ? 1 : 0};
+    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    if (counts[1] > 0) {
+      return NOT_PRUNED;
+    }
+    if (counts[0] == 0) {
+      return Objects.requireNonNull(cached);
+    }
+    if (sourceCount < MIN_SOURCE_COUNT) {
+      return NOT_PRUNED;
+    }
+    Result result = buildGraph(worker, snapshot);
+    LandmarkGraph graph = result.graph();
+    snapshot
+        .parts()
+        .putDerived(
+            key, new Result(graph, WorkCounters.ZERO), graph == null ? 0 : graph.getMemoryBytes());
+    return result;
+  }
+
+  private static boolean isApplicable(SnapshotLayout layout) {
+    return layout.weightFormat().toDistanceLayout().isFixedPoint()
+        && layout.hubCount() > 0
+        && layout.boundaryVertexCount() > layout.vertexCount() / BOUNDARY_SHARE_DIVISOR;
+  }
+
+  private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
+    Exchange exchange = worker.getExchange();
+    worker.reportProgress("read", 0);
+    List<PackedCell> cells = new ArrayList<>();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      cells.add(PackedCell.openArcs(snapshot.parts().readPart(cellIndex)));
+    }
+    if (!lacksLocality(exchange, cells)) {
+      return NOT_PRUNED;
+    }
+    worker.reportProgress("filter", 0);
+    DetourFilter.Result filtered = DetourFilter.filterCells(exchange, snapshot, cells);
+    worker.reportProgress("landmark", 0);
+    LandmarkDistances potentials = LandmarkDistances.compute(exchange, snapshot, filtered.graphs());
+    LandmarkDistances offsets = potentials;
+    WorkCounters work = filtered.work().add(potentials.work());
+    if (snapshot.layout().directed()) {
+      offsets = LandmarkDistances.compute(exchange, snapshot, filtered.reverseGraphs());
+      work = work.add(offsets.work());
+      filtered.reverseGraphs().clear();
+    }
+    worker.reportProgress("prune", 0);
+    List<LandmarkGraph.CellInput> inputs = new ArrayList<>();
+    for (SearchGraph graph : filtered.graphs()) {
+      inputs.add(
+          new LandmarkGraph.CellInput(
+              graph, potentials.getDistances(graph), offsets.getDistances(graph)));
+    }
+    if (!potentials.isUsable()
+        || !offsets.isUsable()
+        || !decideOnLanes(worker, snapshot.layout(), inputs)) {
+      return new Result(null, work);
+    }
+    return new Result(
+        new LandmarkGraph(
+            snapshot.layout(), inputs, potentials.detachedDistance(), offsets.detachedDistance()),
+        work);
+  }
+
+  /** Collective: returns whether enough edges in a sample have a hub or a ghost as an end. */
+  private static boolean lacksLocality(Exchange exchange, List<PackedCell> cells) {
+    long[] counts = new long[2];
+    for (PackedCell cell : cells) {
+      for (int edge = 0; edge < cell.getEdgeCount(); edge += SAMPLE_STRIDE) {
+        long largerEnd =
+            Math.max(cell.edgeSources().getValue(edge), cell.edgeTargets().getValue(edge));
+        counts[0]++;
+        counts[1] += largerEnd >= cell.layout().firstHub() ? 1 : 0;
+      }
+    }
+    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
+    return counts[1] >= MIN_UNPRUNED_NONLOCAL_SHARE * counts[0];
+  }
+
+  /** Collective: returns whether lanes pay, and fit every worker's memory. */
+  private static boolean decideOnLanes(
+      Worker worker, SnapshotLayout layout, List<LandmarkGraph.CellInput> inputs) {
+    long keptCount = 0;
+    long nonlocalCount = 0;
+    long rowCount = layout.hubCount();
+    long inputBytes = 0;
+    for (LandmarkGraph.CellInput input : inputs) {
+      worker.getExchange().checkAborted();
+      SearchGraph graph = input.graph();
+      rowCount += graph.layout.firstHub();
+      inputBytes +=
+          graph.getMemoryBytes() + (layout.directed() ? 2 : 1) * graph.getBytesPerSource();
+      for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
+        for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
+          if (input.isArcKept(source, arc)) {
+            keptCount++;
+            nonlocalCount +=
+                Math.max(source, graph.getTarget(arc)) >= graph.layout.firstHub() ? 1 : 0;
+          }
+        }
+      }
+    }
+    long requiredBytes =
+        inputBytes
+            + rowCount
+                * (LandmarkGraph.BYTES_PER_ROW + LandmarkBatchRunner.MAX_ONE_SOURCE_BYTES_PER_ROW)
+            + keptCount * LandmarkGraph.BYTES_PER_ARC;
+    boolean fits =
+        requiredBytes <= worker.getMemoryBudgetBytes()
+            && rowCount <= LandmarkGraph.MAX_ROW_COUNT
+            && keptCount <= LandmarkGraph.MAX_ARC_COUNT;
+    record Counts(long overBudgetWorkers, long kept, long nonlocal) {}
+    Counts total =
+        Reductions.reduceRecord(
+            worker.getExchange(),
+            new Counts(fits ? 0 : 1, keptCount, nonlocalCount),
+            Exchange.Reducer.SUM);
+    return total.overBudgetWorkers() == 0
+        && total.nonlocal() >= MIN_NONLOCAL_SHARE * (double) total.kept();
+  }
+}

@@ -1,0 +1,2 @@
+/** Δ-stepping with one distance array per source and cell. */
+package io.deltaspan.engine.deltastepping.single;

@@ -1,0 +1,2 @@
+/** The decoded arcs of a cell, which the searches read. */
+package io.deltaspan.engine.graph;

@@ -1,0 +1,379 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The choices of one batch of {@link IndexedBatchTasks}.
+ *
+ * @param blockWidths the sources that are computed together on each level, and then in the top
+ *     graph: powers of two that do not increase
+ * @param workerMemoryBytes the smallest memory budget of any worker
+ * @param batchesSearches whether the upward searches of one cell run as one task, because the
+ *     caches may not keep its program from one search to the next
+ */
+public record IndexedBatchPlan(
+    long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, boolean batchesSearches) {
+  /** The lanes of the widest pass. A narrower batch leaves some idle. */
+  static final int FULL_WIDTH = 512;
+
+  /** Bounds the totals that each part stores. */
+  private static final int MAX_WIDTH = 1024;
+
+  /** A narrower block of an upper level costs as much as this one. */
+  private static final int MIN_BLOCK_WIDTH = 16;
+
+  /** Each searcher's node loads the top graph, so their number is bounded. */
+  private static final int MAX_SEARCHER_COUNT = 128;
+
+  /** A top graph with fewer arcs is searched where the last level needs its distances. */
+  private static final long SMALL_TOP_ARC_COUNT = 50_000;
+
+  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
+  private static final long SMALL_TOP_BYTES = 256 << 20;
+
+  /** The arcs of the merged graph are one array of ints. */
+  private static final long MAX_TOP_BYTES = 6L << 30;
+
+  /**
+   * A larger top graph is replicated if at least one worker in this many has a source to search.
+   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
+   */
+  private static final int DISTRIBUTED_IMBALANCE = 4;
+
+  /** Merging the top graph briefly takes this many times its size, once per node. */
+  private static final int MERGE_MEMORY_FACTOR = 3;
+
+  /**
+   * The merge reserves nothing and runs beside the upward searches and the loading of the groups,
+   * so it may take only this share of a node's memory.
+   */
+  private static final double MAX_MERGE_SHARE = 1.0 / 3;
+
+  /** Retries keep replicating a top graph whose merge takes at most this share. */
+  private static final double MIN_MERGE_SHARE = MAX_MERGE_SHARE / 4;
+
+  /** Per word, in a cell: its part, the decoded program and the rows of a sweep. */
+  private static final int SWEEP_BYTES_PER_VERTEX = 100;
+
+  private static final int SWEEP_BYTES_PER_EDGE = 35;
+
+  /** The node that sweeps a cell fetches its rows, and two more compute them if one is late. */
+  private static final int CELL_ROW_COPY_COUNT = 3;
+
+  /** The cores of cells have at least this many arcs per vertex. */
+  private static final int MIN_CORE_DEGREE = 8;
+
+  /** Per word and arc of a group's decoded program. */
+  private static final int GROUP_BYTES_PER_WORD = 12;
+
+  /** Sweeps may take this fraction of the memory. */
+  private static final int SWEEP_MEMORY_DIVISOR = 3;
+
+  /** So may the sources' rows and searches. A small heap loses the rest to fragmentation. */
+  private static final int SOURCE_MEMORY_DIVISOR = 3;
+
+  /** An upward search reaches this many times the root of a cell's vertices or a group's arcs. */
+  private static final int SEARCH_SIZE_FACTOR = 3;
+
+  /** Per word and vertex of an upward search: the search, its encoded forms and their copies. */
+  private static final int UPWARD_BYTES_PER_WORD = 48;
+
+  /**
+   * Returns whether nodes should search copies of the top graph. If not, a batch needs the {@link
+   * CoreBatchRunner}. Each halving of {@code backoff} halves the top graph's share of the memory.
+   */
+  public static boolean canReplicateTop(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      int sourceCount,
+      int workerCount,
+      long workerMemoryBytes,
+      long nodeMemoryBytes,
+      MemoryBackoff backoff) {
+    IndexLevel top = summary.levels.getLast();
+    int searcherCount = Math.min(sourceCount, MAX_SEARCHER_COUNT);
+    long maxBytes =
+        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES;
+    long searchBytes =
+        top.remainingVertexCount()
+            * layout.weightFormat().toDistanceLayout().getWordCount()
+            * LevelDataflow.SEARCH_BYTES_PER_WORD;
+    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
+    return !CoreBatchRunner.isFasterThanReplication(layout, summary)
+        && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
+        && top.remainingBytes() <= maxBytes
+        && mergeShare <= computeMaxMergeShare(backoff)
+        && mergeShare + (double) searchBytes / (double) workerMemoryBytes <= 1;
+  }
+
+  /** Returns whether a further halving lowers the share of a replicated top graph. */
+  public static boolean canHalveMergeShare(MemoryBackoff backoff) {
+    return computeMaxMergeShare(backoff) > MIN_MERGE_SHARE;
+  }
+
+  private static double computeMergeShare(IndexSummary summary, long nodeMemoryBytes) {
+    return (double) (MERGE_MEMORY_FACTOR * summary.levels.getLast().remainingBytes())
+        / (double) nodeMemoryBytes;
+  }
+
+  private static double computeMaxMergeShare(MemoryBackoff backoff) {
+    return Math.max(MIN_MERGE_SHARE, Math.scalb(MAX_MERGE_SHARE, -backoff.halvingCount()));
+  }
+
+  /**
+   * Plans a batch of a prefix of {@code sourceAddresses}, as wide as the memory allows.
+   *
+   * @throws DeltaspanException if one source exceeds the memory of all workers
+   */
+  public static IndexedBatchPlan create(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      long[] sourceAddresses,
+      int workerCount,
+      long workerMemoryBytes,
+      MemoryBackoff backoff) {
+    int maxWidth =
+        backoff.limitWidth(
+            findMaxWidth(layout, summary, sourceAddresses, workerCount, workerMemoryBytes));
+    // Full passes first: the last batch may be narrow.
+    int width =
+        sourceAddresses.length <= maxWidth
+            ? sourceAddresses.length
+            : Integer.highestOneBit(maxWidth);
+    List<IndexLevel> levels = summary.levels;
+    int[] blockWidths = new int[levels.size() + 1];
+    blockWidths[0] = DistanceRows.BLOCK_WIDTH;
+    for (int level = 1; level < levels.size(); level++) {
+      // A level with few groups is divided by sources, until half of the workers are busy.
+      long share = 2L * FULL_WIDTH * levels.get(level).groups().countGroups() / workerCount;
+      blockWidths[level] =
+          Integer.highestOneBit(Math.clamp(share, MIN_BLOCK_WIDTH, blockWidths[level - 1]));
+    }
+    int sourcesPerSearcher = Math.ceilDiv(width, Math.min(MAX_SEARCHER_COUNT, 4 * workerCount));
+    int maxTopWidth = blockWidths[levels.size() - 1];
+    blockWidths[levels.size()] =
+        levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
+            ? maxTopWidth
+            : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
+    boolean batchesSearches =
+        estimateSweepBytes(layout, layout.vertexCount(), layout.edgeCount())
+            > workerCount * workerMemoryBytes / 2;
+    return new IndexedBatchPlan(
+        Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, batchesSearches);
+  }
+
+  /**
+   * Returns the share of every node's budget, at most 1, in which the batch's unreserved values
+   * take no larger fractions than they may of the whole budget. Batches whose shares add up to 1
+   * therefore stay within the limits of a single batch.
+   */
+  public double estimateMemoryShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double indexShare =
+        computeMergeShare(summary, nodeMemoryBytes)
+            + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
+    return Math.min(
+        1,
+        Math.max(
+            SOURCE_MEMORY_DIVISOR * estimateSourceShare(layout, summary, workerCount),
+            indexShare / MAX_MERGE_SHARE));
+  }
+
+  /**
+   * Like {@link #estimateMemoryShare}, but for the peak of a batch with few sources: its merge runs
+   * beside one upward search per source only, and its sweeps begin after the merge.
+   */
+  public double estimatePeakShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double cellBytes =
+        (double)
+            estimateSweepBytes(
+                layout,
+                Arrays.stream(layout.cellVertexCounts()).max().orElse(0),
+                Arrays.stream(layout.cellEdgeCounts()).max().orElse(0));
+    double sweepShare = cellBytes / (double) workerMemoryBytes;
+    double searchShare =
+        Math.min(sweepShare, sourceAddresses.length * cellBytes / (double) nodeMemoryBytes);
+    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
+    double peakShare =
+        Math.max(
+            mergeShare + subtractGuaranteedShare(searchShare),
+            mergeShare / MERGE_MEMORY_FACTOR + subtractGuaranteedShare(sweepShare));
+    return Math.min(
+        estimateMemoryShare(layout, summary, workerCount, nodeMemoryBytes),
+        peakShare + estimateOwnShare(layout, summary, workerCount, nodeMemoryBytes));
+  }
+
+  /** Tasks have a part of the budget beside any stage. */
+  private static double subtractGuaranteedShare(double taskShare) {
+    return Math.max(0, taskShare - 1.0 / MemoryPool.GUARANTEED_DIVISOR);
+  }
+
+  /** Returns the share of the batch's rows and groups; batches on one index share the top graph. */
+  public double estimateOwnShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    return estimateSourceShare(layout, summary, workerCount)
+        + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
+  }
+
+  private double estimateSourceShare(SnapshotLayout layout, IndexSummary summary, int workerCount) {
+    return (double)
+            (sourceAddresses.length
+                * estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount))
+        / (double) (workerCount * workerMemoryBytes);
+  }
+
+  private double estimateGroupShare(
+      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
+    double memoryBytes = (double) (workerCount * workerMemoryBytes);
+    double share = 0;
+    int arcBytes = GROUP_BYTES_PER_WORD * layout.weightFormat().toDistanceLayout().getWordCount();
+    for (int level = 0; level < summary.levels.size(); level++) {
+      long levelBytes = arcBytes * Arrays.stream(summary.levels.get(level).groupArcCounts()).sum();
+      // The node of each block loads the group, at most once.
+      int blockCount = Math.ceilDiv(sourceAddresses.length, blockWidths[level]);
+      share += (double) levelBytes / Math.max(memoryBytes / blockCount, (double) nodeMemoryBytes);
+    }
+    return share;
+  }
+
+  /**
+   * Returns the reservation for work that allocates {@code bytes}. The rows are not reserved, so
+   * work that exceeds the sweeps' share of a worker's memory reserves a multiple of its size, and
+   * fewer threads run at once.
+   */
+  long computeReservation(long bytes) {
+    return bytes <= workerMemoryBytes / SWEEP_MEMORY_DIVISOR ? bytes : SWEEP_MEMORY_DIVISOR * bytes;
+  }
+
+  /** Returns the reservation for decoding the program of {@code cell} and searching it. */
+  long computeCellReservation(SnapshotLayout layout, int cell) {
+    return computeReservation(
+        estimateSweepBytes(layout, layout.cellVertexCounts()[cell], layout.cellEdgeCounts()[cell]));
+  }
+
+  /** Returns the memory for decoding and sweeping cells of this size. */
+  public static long estimateSweepBytes(SnapshotLayout layout, long vertexCount, long edgeCount) {
+    return (SWEEP_BYTES_PER_VERTEX * vertexCount + SWEEP_BYTES_PER_EDGE * edgeCount)
+        * layout.weightFormat().toDistanceLayout().getWordCount();
+  }
+
+  private static int findMaxWidth(
+      SnapshotLayout layout,
+      IndexSummary summary,
+      long[] sourceAddresses,
+      int workerCount,
+      long workerMemoryBytes) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    IndexLevel first = summary.levels.getFirst();
+    long memoryBytes = workerCount * workerMemoryBytes;
+    long sourceBytes = estimateSourceBytes(layout, summary, 1);
+    if (sourceBytes > memoryBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "a search from one source needs %d bytes on workers whose memory budget is %d bytes"
+              .formatted(sourceBytes, memoryBytes));
+    }
+    long memoryWidth =
+        memoryBytes
+            / SOURCE_MEMORY_DIVISOR
+            / estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount);
+    double largestShare =
+        first.groupArcCounts().length == 0
+            ? 1.0 / first.groups().countGroups()
+            : (double) Arrays.stream(first.groupArcCounts()).max().orElseThrow()
+                / (double) Math.max(1, Arrays.stream(first.groupArcCounts()).sum());
+    long partWidth =
+        SourceBatchPart.MAX_BYTES
+            / SourceBatchPart.getMaxColumnBytes(
+                (int) (largestShare * (double) first.remainingVertexCount() * wordCount));
+    return Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
+  }
+
+  /** Returns the memory of one of {@code sourceAddresses}, with all copies of its cells' rows. */
+  private static long estimateSourceBytesWithCopies(
+      SnapshotLayout layout, IndexSummary summary, long[] sourceAddresses, int workerCount) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    // The searches of one cell's sources are all on one node.
+    double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
+    long copyBytes =
+        CELL_ROW_COPY_COUNT
+            * estimateCoreVertexCount(layout, summary.levels.getFirst())
+            * getRowBytes(wordCount);
+    return estimateSourceBytes(layout, summary, skew) + copyBytes;
+  }
+
+  /**
+   * Returns what one source keeps until the stage ends: its rows, some fetched copies of them, and
+   * its upward searches. The result is positive.
+   */
+  private static long estimateSourceBytes(
+      SnapshotLayout layout, IndexSummary summary, double skew) {
+    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    long rowCount =
+        estimateCoreVertexCount(layout, summary.levels.getFirst())
+            + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();
+    double searchBytes =
+        UPWARD_BYTES_PER_WORD * wordCount * estimateUpwardVertexCount(layout, summary, skew);
+    return Math.max(1, rowCount * getRowBytes(wordCount) + (long) searchBytes);
+  }
+
+  private static int getRowBytes(int wordCount) {
+    return wordCount == 1 ? Integer.BYTES : Long.BYTES * wordCount;
+  }
+
+  /** Returns the largest share of the next batch's sources that start in one cell. */
+  private static double findLargestCellShare(long[] sourceAddresses) {
+    Int2IntOpenHashMap countOfCell = new Int2IntOpenHashMap();
+    int sourceCount = Math.min(sourceAddresses.length, MAX_WIDTH);
+    int maxCount = 0;
+    for (int source = 0; source < sourceCount; source++) {
+      int cell = VertexAddress.getCellIndex(sourceAddresses[source]);
+      maxCount = Math.max(maxCount, countOfCell.addTo(cell, 1) + 1);
+    }
+    return (double) maxCount / Math.max(1, sourceCount);
+  }
+
+  /**
+   * Returns the vertices of one source's upward searches and of their cores. Those in its cell
+   * count {@code skew} times; a group's are spread over the nodes by blocks of sources.
+   */
+  private static double estimateUpwardVertexCount(
+      SnapshotLayout layout, IndexSummary summary, double skew) {
+    int cellVertexCount = Arrays.stream(layout.cellVertexCounts()).max().orElse(0);
+    double coreCount = (double) layout.boundaryVertexCount();
+    double count =
+        skew * (SEARCH_SIZE_FACTOR * Math.sqrt(cellVertexCount) + coreCount / layout.countCells());
+    for (IndexLevel level : summary.levels) {
+      double arcCount = (double) Arrays.stream(level.groupArcCounts()).max().orElse(0);
+      count +=
+          SEARCH_SIZE_FACTOR * Math.sqrt(arcCount)
+              + (double) level.remainingVertexCount() / level.groups().countGroups();
+    }
+    return count;
+  }
+
+  /**
+   * The index does not record it. Pruning makes it much smaller than the snapshot's boundary. One
+   * or two groups leave few vertices, so a group's arcs count too.
+   */
+  private static long estimateCoreVertexCount(SnapshotLayout layout, IndexLevel first) {
+    long maxGroupArcCount = Arrays.stream(first.groupArcCounts()).max().orElse(0);
+    return Math.max(
+        first.remainingVertexCount(),
+        Math.min(
+            layout.boundaryVertexCount(),
+            Math.max(8 * first.remainingVertexCount(), maxGroupArcCount / MIN_CORE_DEGREE)));
+  }
+}

@@ -1,0 +1,178 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskContext;
+import io.deltaspan.runtime.TaskSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Computes and stores one batch of sources with an index, as one task stage. A task either sweeps
+ * one cell for all sources, or writes the rows of one group of the first level. Both pull their
+ * inputs from the {@link LevelDataflow}.
+ *
+ * <p>The sweeps compute every distance, but only the groups' rows and the checksums of all
+ * distances are stored; a read repeats the sweeps that it needs.
+ */
+public final class IndexedBatchTasks implements TaskSet {
+  private final SnapshotLayout snapshot;
+  private final PartSource indexParts;
+  private final IndexedBatchPlan plan;
+  private final LevelDataflow dataflow;
+  private final int groupCount;
+  private final LongAdder sweptArcCount = new LongAdder();
+
+  /** By task: a cell's rows or a group's columns, for each block of sources. */
+  private final FutureCache<Integer, List<byte[]>> inputs = new FutureCache<>();
+
+  /** By task: what it computes from its prepared inputs. */
+  private final FutureCache<Integer, PartEncoder> encoders = new FutureCache<>();
+
+  private interface PartEncoder {
+    byte[] encodePart(TaskContext context);
+  }
+
+  public IndexedBatchTasks(
+      StageNode node, SnapshotLayout snapshot, PartSource indexParts, IndexedBatchPlan plan) {
+    this.snapshot = snapshot;
+    this.indexParts = indexParts;
+    this.plan = plan;
+    dataflow = new LevelDataflow(node, snapshot, indexParts, plan);
+    groupCount = dataflow.getGroups(0).countGroups();
+  }
+
+  /** The groups come first, so that their large parts are replicated during the cells' sweeps. */
+  @Override
+  public List<Task> listTasks() {
+    CellGroups groups = dataflow.getGroups(0);
+    List<Task> tasks = new ArrayList<>();
+    for (int group = 0; group < groupCount; group++) {
+      int middleCell = (groups.firstMembers()[group] + groups.firstMembers()[group + 1]) / 2;
+      // Replicating the group's part takes about as long as sweeping a cell.
+      tasks.add(
+          new Task(
+              middleCell,
+              new int[] {groups.getBatchPartIndex(group)},
+              1L + snapshot.cellEdgeCounts()[middleCell]));
+    }
+    for (int cell = 0; cell < snapshot.countCells(); cell++) {
+      tasks.add(Task.forPart(cell, 1L + snapshot.cellEdgeCounts()[cell]));
+    }
+    return tasks;
+  }
+
+  @Override
+  public long estimateMemoryBytes(int taskIndex) {
+    return taskIndex < groupCount
+        ? 0
+        : plan.computeCellReservation(snapshot, taskIndex - groupCount);
+  }
+
+  /** Pulls all inputs at once: a value that is requested later would wait behind a cell. */
+  @Override
+  public void startStage(int[] ownTasks) {
+    for (int taskIndex : ownTasks) {
+      var _ = fetchInputs(taskIndex);
+    }
+  }
+
+  private CompletableFuture<List<byte[]>> fetchInputs(int taskIndex) {
+    return inputs.getFuture(
+        taskIndex,
+        _ ->
+            taskIndex < groupCount
+                ? dataflow.fetchColumns(taskIndex)
+                : dataflow.fetchCellRows(taskIndex - groupCount));
+  }
+
+  @Override
+  public CompletableFuture<?> prepareTask(int taskIndex) {
+    return getEncoder(taskIndex);
+  }
+
+  private CompletableFuture<PartEncoder> getEncoder(int taskIndex) {
+    return encoders.getFuture(
+        taskIndex, taskIndex < groupCount ? this::prepareGroup : this::prepareCell);
+  }
+
+  /** The first group's part also stores the totals of the top graph's searches. */
+  private CompletableFuture<PartEncoder> prepareGroup(int group) {
+    return fetchInputs(group)
+        .thenCombine(
+            group == 0
+                ? dataflow.fetchSearchTotals()
+                : CompletableFuture.completedFuture(List.<byte[]>of()),
+            (columns, totals) ->
+                _ ->
+                    SourceBatchPart.concatenate(
+                        columns, SweepTotals.addEncoded(0, totals).encode()));
+  }
+
+  private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
+    int cell = taskIndex - groupCount;
+    CompletableFuture<List<byte[]>> rows = fetchInputs(taskIndex);
+    CompletableFuture<List<UpwardSearch>> searches =
+        dataflow.listSearches(LevelDataflow.CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
+    return CompletableFuture.allOf(rows, searches)
+        .thenApply(_ -> context -> sweepCell(cell, rows.join(), searches.join(), context));
+  }
+
+  /** Holds the program only while the task runs, so an index may be larger than the caches. */
+  private byte[] sweepCell(
+      int cell, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
+    SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
+    sweptArcCount.add((long) program.inArcs().getArcCount() * searches.size());
+    return BatchSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
+        .sweepCell(program, rows, searches, plan.workerMemoryBytes(), context::checkCancelled);
+  }
+
+  @Override
+  public void runTask(int taskIndex, TaskContext context) {
+    int partIndex =
+        taskIndex < groupCount
+            ? dataflow.getGroups(0).getBatchPartIndex(taskIndex)
+            : taskIndex - groupCount;
+    context.writePart(partIndex, getEncoder(taskIndex).join().encodePart(context));
+  }
+
+  @Override
+  public void releaseTask(int taskIndex) {
+    inputs.removeFuture(taskIndex);
+    encoders.removeFuture(taskIndex);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleRequest(byte[] request) {
+    return dataflow.getFetcher().handleRequest(request);
+  }
+
+  @Override
+  public long countWork() {
+    return sweptArcCount.sum() + dataflow.countSweptArcs();
+  }
+
+  @Override
+  public void close() {
+    dataflow.close();
+    inputs.close();
+    encoders.close();
+  }
+
+  @Override
+  public byte[] readTotals(int partIndex, byte[] content) {
+    return SourceBatchPart.readTrailer(content);
+  }
+
+  @Override
+  public byte[] addTotals(List<byte[]> operands) {
+    return SweepTotals.addEncoded(plan.sourceAddresses().length, operands).encode();
+  }
+}

@@ -1,0 +1,222 @@
+package io.deltaspan.format.result;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.FormatVersion;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored result of one batch in one cell: a column of distances per source, behind an offset
+ * table. A column has all owned vertices, or far fewer from which a read restores them, and the
+ * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
+ *
+ * <p>A part may have a reference column. Columns that differ little from it, apart from an offset,
+ * then store only the differences.
+ */
+public final class SourceBatchPart {
+  /** The size that a batch's width keeps every part below. */
+  public static final int MAX_BYTES = 128 << 20;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private static final int DISTANCES = 0;
+  private static final int SAVINGS = 1;
+  private static final int WORDS = 2;
+
+  /** The offset table is cached in multiples of this size, which saves a read per column. */
+  private static final int TABLE_BYTES = 4096;
+
+  private record TableKey(int partIndex, int sizeBytes) implements PartSource.DerivedKey<byte[]> {}
+
+  /** Reads {@code length} bytes of one part, from {@code offset}. */
+  private interface RangeReader {
+    ByteReader readRange(int offset, int length);
+  }
+
+  /**
+   * The words of one source's stored distances, and the checksum of the distances of all owned
+   * vertices.
+   */
+  public record Column(long[] distances, int checksum) {}
+
+  private final int sourceCount;
+  private final ByteWriter header = new ByteWriter();
+  private final ByteWriter minima = new ByteWriter();
+  private final ByteWriter columns = new ByteWriter();
+
+  /** Starts a part, to which the caller appends {@code sourceCount} columns in order. */
+  public SourceBatchPart(int sourceCount) {
+    this(sourceCount, null);
+  }
+
+  /** Starts a part with the {@code reference} distances that {@link #appendSavings} needs. */
+  public SourceBatchPart(int sourceCount, long @Nullable [] reference) {
+    this.sourceCount = sourceCount;
+    if (reference != null) {
+      DistanceCodec.writeDistances(columns, reference, 0, reference.length);
+    }
+    header.putByte(FORMAT_VERSION).putInt(sourceCount);
+    appendOffset();
+  }
+
+  /** Returns an upper bound on the bytes that a column of {@code count} distances adds. */
+  public static long getMaxColumnBytes(int count) {
+    return 72 + 8L * count + count / 16;
+  }
+
+  /**
+   * Returns the smallest of the first {@code count} of {@code distances}, or {@code UNREACHABLE}.
+   */
+  public static long findMinimum(long[] distances, int count) {
+    long minimum = WeightFormat.UNREACHABLE;
+    for (int index = 0; index < count; index++) {
+      minimum = Math.min(minimum, distances[index]);
+    }
+    return minimum;
+  }
+
+  /**
+   * Appends the first {@code count} of {@code distances} as the next source's column. {@code
+   * checksum} and {@code minDistance} describe all owned vertices, stored or not.
+   */
+  public void appendColumn(long[] distances, int count, int checksum, long minDistance) {
+    appendColumn(distances, count, 1, checksum, minDistance);
+  }
+
+  /** Appends distances of {@code wordCount} words; the checksum and minimum are of rounded ones. */
+  public void appendColumn(
+      long[] distances, int count, int wordCount, int checksum, long minDistance) {
+    minima.putLong(minDistance);
+    columns.putInt(checksum).putByte(wordCount == 1 ? DISTANCES : WORDS);
+    if (wordCount > 1) {
+      columns.putByte(wordCount);
+    }
+    DistanceCodec.writeDistances(columns, distances, 0, count, wordCount);
+    appendOffset();
+  }
+
+  /** Appends the column that {@link SavingCodec#applySavings} derives from the reference. */
+  public void appendSavings(long offset, long[] savings, int checksum, long minDistance) {
+    minima.putLong(minDistance);
+    SavingCodec.writeSavings(columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset), savings);
+    appendOffset();
+  }
+
+  public byte[] toByteArray() {
+    return toByteArray(new byte[0]);
+  }
+
+  /** Returns the part, with a {@code trailer} after the last column that reads ignore. */
+  public byte[] toByteArray(byte[] trailer) {
+    if (header.getSize() != getOffsetPosition(sourceCount + 1)) {
+      throw new IllegalStateException("a batch part needs exactly " + sourceCount + " columns");
+    }
+    return new ByteWriter(header.getSize() + minima.getSize() + columns.getSize() + trailer.length)
+        .putBytes(header.getArray(), 0, header.getSize())
+        .putBytes(minima.getArray(), 0, minima.getSize())
+        .putBytes(columns.getArray(), 0, columns.getSize())
+        .putBytes(trailer, 0, trailer.length)
+        .getArray();
+  }
+
+  public static byte[] readTrailer(byte[] content) {
+    return Arrays.copyOfRange(
+        content, readOffset(content, readSourceCount(content)), content.length);
+  }
+
+  /** Returns one part with the columns of all {@code parts}, which have no reference. */
+  public static byte[] concatenate(List<byte[]> parts, byte[] trailer) {
+    SourceBatchPart joined =
+        new SourceBatchPart(parts.stream().mapToInt(SourceBatchPart::readSourceCount).sum());
+    for (byte[] content : parts) {
+      int count = readSourceCount(content);
+      joined.minima.putBytes(content, getOffsetPosition(count + 1), count * Long.BYTES);
+      for (int source = 0; source < count; source++) {
+        int start = readOffset(content, source);
+        joined.columns.putBytes(content, start, readOffset(content, source + 1) - start);
+        joined.appendOffset();
+      }
+    }
+    return joined.toByteArray(trailer);
+  }
+
+  /** Returns each source's smallest distance in the cell; queries skip cells by it. */
+  public static long[] readMinima(PartSource batchParts, int partIndex, int sourceCount) {
+    byte[] table = batchParts.readRange(partIndex, 0, getColumnsPosition(sourceCount));
+    Objects.checkIndex(sourceCount - 1, readSourceCount(table));
+    ByteReader input =
+        new ByteReader(table, getOffsetPosition(sourceCount + 1), sourceCount * Long.BYTES);
+    long[] minima = new long[sourceCount];
+    Arrays.setAll(minima, _ -> input.getLong());
+    return minima;
+  }
+
+  /** Returns one source's smallest distance, from the whole {@code content} of a part. */
+  public static long readMinimum(byte[] content, int sourceIndex) {
+    int position = getOffsetPosition(readSourceCount(content) + 1) + sourceIndex * Long.BYTES;
+    return new ByteReader(content, position, Long.BYTES).getLong();
+  }
+
+  /** Reads the start of the offset table, the column and, if it needs it, the reference. */
+  public static Column readColumn(PartSource batchParts, int partIndex, int sourceIndex) {
+    int tableBytes = Math.ceilDiv(getOffsetPosition(sourceIndex + 2), TABLE_BYTES) * TABLE_BYTES;
+    return readColumn(
+        batchParts.getDerived(
+            new TableKey(partIndex, tableBytes),
+            () -> batchParts.readRange(partIndex, 0, tableBytes),
+            table -> table.length),
+        sourceIndex,
+        (offset, length) -> new ByteReader(batchParts.readRange(partIndex, offset, length)));
+  }
+
+  /** Reads one column of a part whose whole {@code content} is in memory. */
+  public static Column readColumn(byte[] content, int sourceIndex) {
+    return readColumn(
+        content, sourceIndex, (offset, length) -> new ByteReader(content, offset, length));
+  }
+
+  private static Column readColumn(byte[] table, int sourceIndex, RangeReader part) {
+    int sourceCount = readSourceCount(table);
+    int start = readOffset(table, Objects.checkIndex(sourceIndex, sourceCount));
+    ByteReader input = part.readRange(start, readOffset(table, sourceIndex + 1) - start);
+    int checksum = input.getInt();
+    int kind = input.getByte();
+    if (kind != SAVINGS) {
+      int wordCount = kind == WORDS ? input.getByte() : 1;
+      return new Column(DistanceCodec.readDistances(input, wordCount), checksum);
+    }
+    int tableEnd = getColumnsPosition(sourceCount);
+    long[] reference =
+        DistanceCodec.readDistances(part.readRange(tableEnd, readOffset(table, 0) - tableEnd));
+    long offset = input.getVarLong();
+    long[] values = SavingCodec.readSavings(input);
+    SavingCodec.applySavings(reference, offset, values, values);
+    return new Column(values, checksum);
+  }
+
+  private static int readSourceCount(byte[] table) {
+    return FormatVersion.openPart(table, "batch part", FORMAT_VERSION).getInt();
+  }
+
+  private static int readOffset(byte[] table, int sourceIndex) {
+    return new ByteReader(table, getOffsetPosition(sourceIndex), Integer.BYTES).getInt();
+  }
+
+  private void appendOffset() {
+    header.putInt(Math.addExact(getColumnsPosition(sourceCount), columns.getSize()));
+  }
+
+  private static int getColumnsPosition(int sourceCount) {
+    return getOffsetPosition(sourceCount + 1) + sourceCount * Long.BYTES;
+  }
+
+  private static int getOffsetPosition(int sourceIndex) {
+    return HEADER_BYTES + sourceIndex * Integer.BYTES;
+  }
+}
