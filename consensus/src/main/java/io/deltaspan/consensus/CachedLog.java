@@ -50,7 +50,7 @@ record CachedLog(
   Path writeLog(StateAdapter.Progress last, ReplicatedState state) throws IOException {
     MemberDirectory target =
         new MemberDirectory(
-            getRestoredPath(directory.path()), directory.member(), directory.lineage(), committed);
+            getRestoredPath(directory.path()), directory.member(), directory.history(), committed);
     target.createDirectory();
     target.writeSnapshot(last.position(), last.configuration(), state);
     return target.path();

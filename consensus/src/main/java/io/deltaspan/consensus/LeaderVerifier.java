@@ -15,24 +15,24 @@ import java.util.List;
  */
 public final class LeaderVerifier {
   private final RpcEndpoint endpoint;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LogSettings settings;
-  private final NodeSurvey survey;
+  private final VoterStateCollector survey;
 
-  public LeaderVerifier(RpcEndpoint endpoint, Seeds seeds) {
-    this(endpoint, seeds, LogSettings.DEFAULT.scaleTimeouts(endpoint::getTimeoutScale));
+  public LeaderVerifier(RpcEndpoint endpoint, KnownClusterState knownState) {
+    this(endpoint, knownState, LogSettings.DEFAULT.scaleTimeouts(endpoint::getTimeoutScale));
   }
 
-  LeaderVerifier(RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
+  LeaderVerifier(RpcEndpoint endpoint, KnownClusterState knownState, LogSettings settings) {
     this.endpoint = endpoint;
-    this.seeds = seeds;
+    this.knownState = knownState;
     this.settings = settings;
-    survey = new NodeSurvey(endpoint, seeds, settings);
+    survey = new VoterStateCollector(endpoint, knownState, settings);
   }
 
   /** Returns the term of the leader that this node remembers, or 0. */
   public long getKnownTerm() {
-    return seeds.knownLeader().get().map(Seeds.KnownLeader::term).orElse(0L);
+    return knownState.knownLeader().get().map(KnownClusterState.KnownLeader::term).orElse(0L);
   }
 
   /**
@@ -75,7 +75,7 @@ public final class LeaderVerifier {
     }
     Collection<VoterReport> reports = surveyCatalog(local);
     for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
-      if (server.lineage().equals(request.lineage())
+      if (server.history().equals(request.history())
           && isSuperseded(server, local)
           && mayHaveLaterLog(request.term(), reports)) {
         throw new DeltaspanException(
@@ -113,7 +113,7 @@ public final class LeaderVerifier {
   }
 
   private boolean precedesRebuildOrRestore(long term) {
-    return getKnownTerm() - term >= Lineage.REBUILD_GAP;
+    return getKnownTerm() - term >= GenerationHistory.REBUILD_GAP;
   }
 
   private static String describeConflict(ServerStatus server, VoterReport local) {

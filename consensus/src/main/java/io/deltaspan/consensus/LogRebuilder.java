@@ -67,11 +67,11 @@ final class LogRebuilder {
             .filter(
                 report ->
                     report.hasLog()
-                        || best.lineage().findKnownVotersByWitness().containsKey(report.address()))
+                        || best.history().findKnownVotersByWitness().containsKey(report.address()))
             .map(VoterReport::address)
             .toList();
     List<VoterReport> sealed =
-        client.sealNodes(targets, new SealRequest(best.lineage().clusterId(), generation, true));
+        client.sealNodes(targets, new SealRequest(best.history().clusterId(), generation, true));
     Rebuild plan = planRebuild(sealed, reports);
     if (sealed.size() < targets.size() || !plan.sourceAddress().equals(endpoint.getAddress())) {
       throw new IOException("the logs changed, or one of " + targets + " failed");
@@ -79,7 +79,7 @@ final class LogRebuilder {
     // Any of these promises orders a later rebuild after this one, whatever its clock shows.
     List<String> others = new ArrayList<>(listAddresses(writable));
     others.removeAll(targets);
-    client.sealNodes(others, new SealRequest(best.lineage().clusterId(), generation, false));
+    client.sealNodes(others, new SealRequest(best.history().clusterId(), generation, false));
     LogSummary source = findBestLog(sealed);
     LOG.warn("rebuilding generation {} from {}: {}", generation, source.last(), plan);
     Map<String, List<String>> knownVotersByWitness =
@@ -87,14 +87,14 @@ final class LogRebuilder {
             ? sealed.stream()
                 .collect(Collectors.toMap(VoterReport::address, VoterReport::listKnownVoters))
             : null;
-    Lineage lineage =
+    GenerationHistory history =
         source
-            .lineage()
+            .history()
             .addFork(
-                new Lineage.Fork(
+                new GenerationHistory.Fork(
                     generation, source.last(), true, knownVotersByWitness, generation));
     client.installGeneration(
-        new Generation(lineage, List.of(Member.createAt(endpoint.getAddress()))),
+        new Generation(history, List.of(Member.createAt(endpoint.getAddress()))),
         List.of(endpoint.getAddress()),
         source,
         plan.complete() ? _ -> {} : ReplicatedState::recordPossibleLoss);
@@ -165,7 +165,7 @@ final class LogRebuilder {
     if (best == null || best.configuration().members().size() > 1) {
       return reports;
     }
-    List<String> missing = new ArrayList<>(best.lineage().findKnownVotersByWitness().keySet());
+    List<String> missing = new ArrayList<>(best.history().findKnownVotersByWitness().keySet());
     missing.removeAll(listAddresses(reports));
     Map<String, VoterReport> allResponses = new TreeMap<>(responses);
     allResponses.putAll(surveyAddresses(missing, WITNESS_TIMEOUT));
@@ -178,10 +178,10 @@ final class LogRebuilder {
    * none of which has seen a later generation or other voters since.
    */
   private static boolean isConfirmedByWitnesses(LogSummary log, List<VoterReport> reports) {
-    Map<String, List<String>> knownVotersByWitness = log.lineage().findKnownVotersByWitness();
+    Map<String, List<String>> knownVotersByWitness = log.history().findKnownVotersByWitness();
     List<VoterReport> confirmations =
         reports.stream()
-            .filter(report -> report.promisedGeneration() == log.lineage().computeGeneration())
+            .filter(report -> report.promisedGeneration() == log.history().computeGeneration())
             .filter(
                 report ->
                     report.listKnownVoters().equals(knownVotersByWitness.get(report.address()))
@@ -212,7 +212,7 @@ final class LogRebuilder {
     LogSummary best = findBestLog(reports);
     List<LogSummary> logs = RecoveryRules.streamAllLogs(reports).toList();
     List<VoterReport> holders = reports.stream().filter(VoterReport::hasLog).toList();
-    if (logs.stream().map(log -> log.lineage().clusterId()).distinct().count() > 1) {
+    if (logs.stream().map(log -> log.history().clusterId()).distinct().count() > 1) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
           "the logs on "
@@ -237,7 +237,7 @@ final class LogRebuilder {
             && RecoveryRules.listLogsWithLaterCommits(best, logs.stream()).isEmpty()
             && RecoveryRules.listReportsWithLaterLeader(best, reportsBeforeSeal).isEmpty()
             && !mayLackRebuild(best, reportsBeforeSeal)
-            && RecoveryRules.findConflict(best.lineage(), logs.stream()).isEmpty();
+            && RecoveryRules.findConflict(best.history(), logs.stream()).isEmpty();
     if (!complete) {
       checkReadable(reportsBeforeSeal);
       checkReadable(reports);
@@ -269,9 +269,9 @@ final class LogRebuilder {
     for (VoterReport holder : holders) {
       LogSummary log = findBestLog(List.of(holder));
       long generation = log.last().generation();
-      if ((best.lineage().hasRebuildAfter(generation) || best.lineage().hasRestoreAfter(generation))
-          && best.lineage().omitsEntry(log.last())
-          && best.lineage().omitsEntry(log.committed())) {
+      if ((best.history().hasRebuildAfter(generation) || best.history().hasRestoreAfter(generation))
+          && best.history().omitsEntry(log.last())
+          && best.history().omitsEntry(log.committed())) {
         addresses.add(holder.address());
         omittedLogs.add(log);
       }
@@ -282,7 +282,7 @@ final class LogRebuilder {
                 .anyMatch(log -> includesEveryCommit(omittedLogs, log.configuration()));
     if (hasMajority || (!omittedLogs.isEmpty() && best.configuration().members().size() == 1)) {
       String cause =
-          best.lineage().hasRebuildAfter(omittedLogs.getFirst().last().generation())
+          best.history().hasRebuildAfter(omittedLogs.getFirst().last().generation())
               ? "rebuild"
               : "restore";
       throw new DeltaspanException(

@@ -11,7 +11,7 @@ package io.deltaspan.consensus;
  */
 record LogSummary(
     Member member,
-    Lineage lineage,
+    GenerationHistory history,
     LogPosition last,
     LogPosition committed,
     Configuration configuration,
@@ -19,10 +19,10 @@ record LogSummary(
     boolean copied) {
   LogSummary(
       Member member,
-      Lineage lineage,
+      GenerationHistory history,
       LogPosition last,
       LogPosition committed,
       Configuration configuration) {
-    this(member, lineage, last, committed, configuration, false, false);
+    this(member, history, last, committed, configuration, false, false);
   }
 }

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.PageCache;
 import java.io.IOException;
@@ -20,18 +21,22 @@ import org.jspecify.annotations.Nullable;
  * @param committed present if the log was restored from memory: its snapshot then includes the
  *     uncommitted entries, and this is the last committed one
  */
-record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogPosition committed) {
+record MemberDirectory(
+    Path path, Member member, GenerationHistory history, @Nullable LogPosition committed) {
   /** Every generation uses this Ratis group id; {@link VoterHost} separates their messages. */
   static final UUID GROUP_ID = new UUID(0, 1);
 
   static final String CREATION_TIME_FILE = "creation-time";
   private static final String IDENTITY_FILE = "identity";
 
-  private record Identity(Member member, Lineage lineage, @Nullable LogPosition committed) {}
+  private record Identity(
+      Member member,
+      @JsonProperty("lineage") GenerationHistory history,
+      @Nullable LogPosition committed) {}
 
   void createDirectory() throws IOException {
     DurableFiles.createDirectories(getSnapshotDirectory());
-    CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, lineage, committed));
+    CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, history, committed));
     CheckedFile.writeFile(path.resolve(CREATION_TIME_FILE), readCreationMillis());
   }
 
@@ -62,7 +67,7 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
 
   static MemberDirectory openDirectory(Path path) throws IOException {
     Identity identity = CheckedFile.readFile(path.resolve(IDENTITY_FILE), Identity.class);
-    return new MemberDirectory(path, identity.member(), identity.lineage(), identity.committed());
+    return new MemberDirectory(path, identity.member(), identity.history(), identity.committed());
   }
 
   /** Makes the next {@link #openDirectory} read from the device. */
@@ -116,7 +121,7 @@ record MemberDirectory(Path path, Member member, Lineage lineage, @Nullable LogP
   }
 
   LogPosition createPosition(long term, long index) {
-    return new LogPosition(lineage.computeGeneration(), term, index);
+    return new LogPosition(history.computeGeneration(), term, index);
   }
 
   /** Starts the snapshot at {@code position}, under the name that Ratis expects. */

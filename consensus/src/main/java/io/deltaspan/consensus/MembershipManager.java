@@ -198,7 +198,7 @@ final class MembershipManager {
   private CompletableFuture<Member> requestJoin(RaftMember leader, String address) {
     VoterMethods.JoinRequest request =
         new VoterMethods.JoinRequest(
-            leader.getDirectory().lineage(),
+            leader.getDirectory().history(),
             leader.getTerm(),
             leader.getConfiguration().findMember(address).orElse(null));
     return endpoint

@@ -69,7 +69,7 @@ final class RaftMember {
     this.settings = settings;
     StorageSync storageSync = new StorageSync(directory, stalls, this::closeRpc);
     commitMark = new CommitMark(directory);
-    rpc = new EndpointRpc(endpoint, directory.lineage().computeGeneration(), settings, storageSync);
+    rpc = new EndpointRpc(endpoint, directory.history().computeGeneration(), settings, storageSync);
     adapter =
         new StateAdapter(
             directory,
@@ -136,7 +136,7 @@ final class RaftMember {
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build()) {
       storage.initialize();
-      long term = directory.lineage().computeStart().term();
+      long term = directory.history().computeStart().term();
       storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
     }
     DurableFiles.syncDirectory(directory.getGroupDirectory());
@@ -259,10 +259,10 @@ final class RaftMember {
 
   ServerStatus getStatus() {
     StateAdapter.Progress progress = adapter.getProgress();
-    boolean committed = progress.position().isAfter(directory.lineage().computeStart());
+    boolean committed = progress.position().isAfter(directory.history().computeStart());
     return new ServerStatus(
         directory.member(),
-        directory.lineage(),
+        directory.history(),
         division.getInfo().isLeader()
             || rpc.getTimeSinceLeaderContact().compareTo(settings.getLeaderTimeout()) < 0,
         committed ? progress.position() : LogPosition.ORIGIN,
@@ -282,7 +282,7 @@ final class RaftMember {
         ? Optional.empty()
         : Optional.of(
             new LogSummary(
-                directory.member(), directory.lineage(), last, committed, configuration));
+                directory.member(), directory.history(), last, committed, configuration));
   }
 
   private @Nullable TermIndex findLastEntry() {

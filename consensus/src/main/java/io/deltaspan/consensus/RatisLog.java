@@ -36,7 +36,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private final RpcEndpoint endpoint;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LogSettings settings;
   private final LeadershipEvents events;
   private final MembershipManager membership;
@@ -51,9 +51,12 @@ public final class RatisLog implements ReplicatedLog {
   private volatile String writeFailure = "";
 
   private RatisLog(
-      RpcEndpoint endpoint, Seeds seeds, LeadershipListener listener, LogSettings settings) {
+      RpcEndpoint endpoint,
+      KnownClusterState knownState,
+      LeadershipListener listener,
+      LogSettings settings) {
     this.endpoint = endpoint;
-    this.seeds = seeds;
+    this.knownState = knownState;
     this.settings =
         settings.withSpaceProvider(
             byteCount -> {
@@ -85,7 +88,7 @@ public final class RatisLog implements ReplicatedLog {
   public static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
-      Seeds seeds,
+      KnownClusterState knownState,
       ReplicatedState state,
       LeadershipListener listener,
       LongConsumer spaceProvider) {
@@ -93,17 +96,17 @@ public final class RatisLog implements ReplicatedLog {
         LogSettings.DEFAULT
             .scaleTimeouts(endpoint::getTimeoutScale)
             .withSpaceProvider(spaceProvider);
-    return start(directory, endpoint, seeds, state, listener, settings);
+    return start(directory, endpoint, knownState, state, listener, settings);
   }
 
   static ReplicatedLog start(
       Path directory,
       RpcEndpoint endpoint,
-      Seeds seeds,
+      KnownClusterState knownState,
       ReplicatedState state,
       LeadershipListener listener,
       LogSettings settings) {
-    RatisLog log = new RatisLog(endpoint, seeds, listener, settings);
+    RatisLog log = new RatisLog(endpoint, knownState, listener, settings);
     log.registerMethod(VoterMethods.SURVEY, VoterHost::handleSurvey);
     log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
     log.registerMethod(VoterMethods.CHECK_WRITE, (host, _) -> host.handleCheckWrite());
@@ -153,7 +156,7 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public void contactSeeds() {
     for (String address :
-        seeds.addresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT).toList()) {
+        knownState.seedAddresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT).toList()) {
       var _ =
           endpoint.call(
               address,
@@ -170,7 +173,8 @@ public final class RatisLog implements ReplicatedLog {
             ? loadedHost.resultNow().listContactAddresses()
             : List.of();
     return Stream.concat(
-            seeds.addresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT), contacts.stream())
+            knownState.seedAddresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT),
+            contacts.stream())
         .distinct()
         .toList();
   }
@@ -242,7 +246,7 @@ public final class RatisLog implements ReplicatedLog {
     VoterHost host;
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
-      host = new VoterHost(store, endpoint, state, events, settings, seeds, stalls);
+      host = new VoterHost(store, endpoint, state, events, settings, knownState, stalls);
       loadedHost.complete(host);
     } catch (RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
@@ -250,7 +254,7 @@ public final class RatisLog implements ReplicatedLog {
       loadedHost.completeExceptionally(failure);
       return;
     }
-    VoterClient client = new VoterClient(host, endpoint, seeds, settings);
+    VoterClient client = new VoterClient(host, endpoint, knownState, settings);
     rebuilder.complete(new LogRebuilder(host, endpoint, client));
     RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings);
     try {

@@ -64,7 +64,7 @@ final class RecoveryCoordinator {
             .toList();
     for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
       host.releaseIfRemoved(server);
-      if (RecoveryRules.findConflict(server.lineage(), local.logs().stream()).isPresent()) {
+      if (RecoveryRules.findConflict(server.history(), local.logs().stream()).isPresent()) {
         // A former voter gets no other request from the leader.
         client.callNodes(
             List.of(server.member().address()),
@@ -156,7 +156,7 @@ final class RecoveryCoordinator {
     List<VoterReport> sealed =
         client.sealNodes(
             participants,
-            new SealRequest(proposal.source().lineage().clusterId(), generation, false));
+            new SealRequest(proposal.source().history().clusterId(), generation, false));
     RecoveryRules.Decision decision = RecoveryRules.decideRecovery(sealed);
     if (decision instanceof Refuse) {
       List<String> unsealed = new ArrayList<>(participants);
@@ -186,16 +186,16 @@ final class RecoveryCoordinator {
             .filter(source.configuration().listAddresses()::contains)
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
-    Lineage lineage =
+    GenerationHistory history =
         source
-            .lineage()
+            .history()
             .addFork(
-                new Lineage.Fork(
+                new GenerationHistory.Fork(
                     generation, source.last(), false, null, mayLackCommits ? generation : null));
     failed = true;
     try {
       client.installGeneration(
-          new Generation(lineage, source.configuration().members()),
+          new Generation(history, source.configuration().members()),
           targets,
           source,
           mayLackCommits ? ReplicatedState::recordRecoveryFromCopies : _ -> {});

@@ -83,7 +83,7 @@ final class RecoveryRules {
       return new Refuse(
           "no node has a readable log that was written at its address" + describeDamage(reports));
     }
-    Optional<String> conflict = findConflict(best.lineage(), streamLogs(reports));
+    Optional<String> conflict = findConflict(best.history(), streamLogs(reports));
     if (conflict.isPresent()) {
       return new Refuse(
           "the latest generation is on %s, but %s"
@@ -140,7 +140,7 @@ final class RecoveryRules {
     }
     List<Member> running =
         streamServers(reports)
-            .filter(server -> server.lineage().equals(best.lineage()))
+            .filter(server -> server.history().equals(best.history()))
             .map(ServerStatus::member)
             .toList();
     return new Recover(
@@ -283,7 +283,7 @@ final class RecoveryRules {
               .formatted(neededCount, seeds, responses.keySet()));
     }
     Optional<LogSummary> rebuiltLog =
-        findBestLog(local.logs().stream()).filter(log -> log.lineage().hasRebuildAfter(0));
+        findBestLog(local.logs().stream()).filter(log -> log.history().hasRebuildAfter(0));
     boolean isRebuilt = rebuiltLog.filter(log -> !log.copied()).isPresent();
     // If most of those voters respond, their logs decide.
     List<String> readable =
@@ -332,7 +332,7 @@ final class RecoveryRules {
       known = Math.max(known, report.knownLeader() == null ? 0 : report.knownLeader().term());
     }
     long offset = nowMillis < known ? Math.floorMod(nowMillis, CLOCK_OFFSET_RANGE) : 0;
-    return Math.max(known + Lineage.REBUILD_GAP + offset, nowMillis);
+    return Math.max(known + GenerationHistory.REBUILD_GAP + offset, nowMillis);
   }
 
   /** Each generation is promised once, so two coordinators cannot both obtain a majority. */
@@ -366,10 +366,10 @@ final class RecoveryRules {
     }
     // After the loss of node.json, a node may register beside an unusable log of another cluster.
     Stream<LogSummary> logs = isSameCatalog ? streamLogs(both) : streamAllLogs(both);
-    Stream<Lineage> lineages =
+    Stream<GenerationHistory> histories =
         Stream.concat(
-            logs.map(LogSummary::lineage), streamServers(both).map(ServerStatus::lineage));
-    return lineages.map(Lineage::clusterId).distinct().count() <= 1;
+            logs.map(LogSummary::history), streamServers(both).map(ServerStatus::history));
+    return histories.map(GenerationHistory::clusterId).distinct().count() <= 1;
   }
 
   /** Returns whether a committed configuration, no older than any local entry, omits the node. */
@@ -381,7 +381,7 @@ final class RecoveryRules {
             .noneMatch(member -> member.address().equals(local.address()))
         && local.logs().stream().noneMatch(log -> log.last().isAfter(remote.applied()))
         && local.logs().stream().noneMatch(log -> mayBeStaged(log, remote))
-        && findConflict(remote.lineage(), local.logs().stream()).isEmpty();
+        && findConflict(remote.history(), local.logs().stream()).isEmpty();
   }
 
   /**
@@ -397,19 +397,19 @@ final class RecoveryRules {
   }
 
   /**
-   * Describes a committed entry of {@code logs} that {@code lineage} has forgotten. An operator who
+   * Describes a committed entry of {@code logs} that {@code history} has forgotten. An operator who
    * rebuilds the log accepts the loss of earlier entries.
    */
-  static Optional<String> findConflict(Lineage lineage, Stream<LogSummary> logs) {
-    return logs.filter(log -> lineage.omitsEntry(log.committed()))
-        .filter(log -> !lineage.hasRebuildAfter(log.committed().generation()))
+  static Optional<String> findConflict(GenerationHistory history, Stream<LogSummary> logs) {
+    return logs.filter(log -> history.omitsEntry(log.committed()))
+        .filter(log -> !history.hasRebuildAfter(log.committed().generation()))
         .findFirst()
         .map(
             log ->
                 ("node %s has the committed entry %s, which generation %d lacks: too many"
                         + " voters were absent or stale in a recovery; see docs/voter-recovery.md")
                     .formatted(
-                        log.member().address(), log.committed(), lineage.computeGeneration()));
+                        log.member().address(), log.committed(), history.computeGeneration()));
   }
 
   static Optional<LogSummary> findBestLog(Stream<LogSummary> logs) {

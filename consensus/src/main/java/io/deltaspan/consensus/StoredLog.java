@@ -137,7 +137,7 @@ final class StoredLog {
     long commitTerm = Objects.requireNonNull(termsByFirstIndex.floorEntry(commitIndex)).getValue();
     // A generation's first snapshot is only a proposal until a later entry commits.
     LogPosition committed =
-        commitIndex > directory.lineage().computeStart().index()
+        commitIndex > directory.history().computeStart().index()
             ? directory.createPosition(commitTerm, commitIndex)
             : LogPosition.ORIGIN;
     if (laterCommit.isAfter(committed)) {
@@ -145,7 +145,7 @@ final class StoredLog {
     }
     return new LogSummary(
         directory.member(),
-        directory.lineage(),
+        directory.history(),
         last,
         Objects.requireNonNullElse(directory.committed(), committed),
         configuration,

@@ -58,23 +58,24 @@ final class VoterClient {
       targets = listAcceptors(targets, VoterMethods.INSTALL, request, timeout);
       if (targets.isEmpty()) {
         throw new IOException(
-            "no node accepted generation " + generation.lineage().computeGeneration());
+            "no node accepted generation " + generation.history().computeGeneration());
       }
     }
   }
 
   private final VoterHost host;
   private final RpcEndpoint endpoint;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LogSettings settings;
-  private final NodeSurvey survey;
+  private final VoterStateCollector survey;
 
-  VoterClient(VoterHost host, RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
+  VoterClient(
+      VoterHost host, RpcEndpoint endpoint, KnownClusterState knownState, LogSettings settings) {
     this.host = host;
     this.endpoint = endpoint;
-    this.seeds = seeds;
+    this.knownState = knownState;
     this.settings = settings;
-    survey = new NodeSurvey(endpoint, seeds, settings);
+    survey = new VoterStateCollector(endpoint, knownState, settings);
   }
 
   /** Seals the nodes, and returns the reports of those that are still sealed after that. */
@@ -94,7 +95,7 @@ final class VoterClient {
       Consumer<ReplicatedState> stateUpdate)
       throws IOException {
     StateOutput output = new StateOutput(generation, targets);
-    host.replayLog(source, generation.lineage().computeGeneration(), stateUpdate, output);
+    host.replayLog(source, generation.history().computeGeneration(), stateUpdate, output);
     output.sendChunk(true);
   }
 
@@ -111,7 +112,7 @@ final class VoterClient {
   /** See {@link RecoveryRules#checkSoleVoter}; {@code responses} are those of the latest survey. */
   Optional<String> checkSoleVoter(VoterReport local, Map<String, VoterReport> responses)
       throws IOException {
-    Set<String> addresses = new TreeSet<>(seeds.addresses().get());
+    Set<String> addresses = new TreeSet<>(knownState.seedAddresses().get());
     addresses.add(local.address());
     return RecoveryRules.checkSoleVoter(local, addresses, responses, host.loadFaultTolerance());
   }

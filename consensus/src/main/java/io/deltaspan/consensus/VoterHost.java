@@ -45,7 +45,7 @@ final class VoterHost {
   private final ReplicatedState state;
   private final LeadershipListener listener;
   private final LogSettings settings;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LeaderVerifier verifier;
   private final StallDetector stalls;
   private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
@@ -63,16 +63,16 @@ final class VoterHost {
       ReplicatedState state,
       LeadershipListener listener,
       LogSettings settings,
-      Seeds seeds,
+      KnownClusterState knownState,
       StallDetector stalls) {
     this.store = store;
     this.endpoint = endpoint;
     this.state = state;
     this.listener = listener;
     this.settings = settings;
-    this.seeds = seeds;
+    this.knownState = knownState;
     this.stalls = stalls;
-    verifier = new LeaderVerifier(endpoint, seeds, settings);
+    verifier = new LeaderVerifier(endpoint, knownState, settings);
   }
 
   Optional<RaftMember> findMember() {
@@ -109,10 +109,10 @@ final class VoterHost {
           replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
           running.map(RaftMember::getStatus).orElse(null),
           List.copyOf(contactAddresses),
-          seeds.knownVoters().get(),
+          knownState.knownVoters().get(),
           sealFailed,
           store.getRebuildGeneration(),
-          seeds.knownLeader().get().orElse(null),
+          knownState.knownLeader().get().orElse(null),
           store.isLatestLogUnreadable());
     }
   }
@@ -126,7 +126,7 @@ final class VoterHost {
     RaftMember running = member;
     if (running == null
         || !running.getDirectory().member().id().equals(message.memberId())
-        || running.getDirectory().lineage().computeGeneration() != message.generation()) {
+        || running.getDirectory().history().computeGeneration() != message.generation()) {
       recordContact(message.senderAddress());
       throw new DeltaspanException(
           ErrorCode.NOT_FOUND,
@@ -139,7 +139,7 @@ final class VoterHost {
     RaftMember running = member;
     return running != null
         && running.getDirectory().member().equals(request.member())
-        && running.getDirectory().lineage().computeGeneration() == request.position().generation()
+        && running.getDirectory().history().computeGeneration() == request.position().generation()
         && running.verifyEntry(request.position());
   }
 
@@ -176,7 +176,7 @@ final class VoterHost {
 
   synchronized boolean handleInstall(InstallRequest request) throws IOException {
     if (!RecoveryRules.isSealed(
-        createReport(), request.generation().lineage().computeGeneration())) {
+        createReport(), request.generation().history().computeGeneration())) {
       return false;
     }
     installChunk(request);
@@ -191,17 +191,17 @@ final class VoterHost {
   }
 
   private synchronized Member joinLeader(JoinRequest request) throws IOException {
-    Lineage lineage = request.lineage();
-    checkCluster(lineage.clusterId());
+    GenerationHistory history = request.history();
+    checkCluster(history.clusterId());
     RaftMember running = member;
     if (running == null || !isReusable(running, request)) {
       checkNotReplaying();
-      checkSuccessor(lineage);
+      checkSuccessor(history);
       stopMember();
-      checkSuccessor(lineage);
+      checkSuccessor(history);
       provideSpace();
       Member joining = Member.createAt(endpoint.getAddress());
-      running = startMember(store.createMember(joining, lineage), List.of());
+      running = startMember(store.createMember(joining, history), List.of());
     }
     running.recordLeaderContact();
     return running.getDirectory().member();
@@ -209,7 +209,7 @@ final class VoterHost {
 
   /** Ratis fails if it sends a new member's first snapshot to a log that already has entries. */
   private static boolean isReusable(RaftMember running, JoinRequest request) {
-    if (!running.isAlive() || !running.getDirectory().lineage().equals(request.lineage())) {
+    if (!running.isAlive() || !running.getDirectory().history().equals(request.history())) {
       return false;
     }
     if (running.getTerm() > request.term()) {
@@ -221,9 +221,9 @@ final class VoterHost {
   /** Starts a new cluster with this node as its only voter, if the marker still asks for that. */
   synchronized void bootstrapCluster() throws IOException {
     if (isBootstrapPending()) {
-      Lineage lineage = Lineage.createCluster(UUID.randomUUID().toString());
+      GenerationHistory history = GenerationHistory.createCluster(UUID.randomUUID().toString());
       List<Member> members = List.of(Member.createAt(endpoint.getAddress()));
-      installChunk(new InstallRequest(new Generation(lineage, members), 0, new byte[0], true));
+      installChunk(new InstallRequest(new Generation(history, members), 0, new byte[0], true));
     }
   }
 
@@ -288,7 +288,7 @@ final class VoterHost {
 
   /** Returns the cluster's fault tolerance, and replays the best log if only that has it. */
   synchronized int loadFaultTolerance() throws IOException {
-    Optional<Integer> known = seeds.knownFaultTolerance().get().or(state::findFaultTolerance);
+    Optional<Integer> known = knownState.knownFaultTolerance().get().or(state::findFaultTolerance);
     if (known.isEmpty() && member == null && !store.getStoppedLogs().isEmpty()) {
       checkNotReplaying();
       MemberDirectory directory =
@@ -304,7 +304,7 @@ final class VoterHost {
         throw failure;
       }
     }
-    return known.or(state::findFaultTolerance).orElse(seeds.faultToleranceOption());
+    return known.or(state::findFaultTolerance).orElse(knownState.faultToleranceOption());
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */
@@ -328,7 +328,7 @@ final class VoterHost {
       if (RecoveryRules.isRemoved(createReport(), remote)) {
         LOG.info("{} is no longer a voter", endpoint.getAddress());
         sealedGeneration = 0;
-        store.removeMembers(null, remote.lineage());
+        store.removeMembers(null, remote.history());
       }
     }
   }
@@ -344,7 +344,7 @@ final class VoterHost {
       if (status.applied().isAfter(LogPosition.ORIGIN)
           && applied.previousMembers().isEmpty()
           && applied.members().contains(status.member())) {
-        store.removeMembers(running.getDirectory().path(), status.lineage());
+        store.removeMembers(running.getDirectory().path(), status.history());
         hasObsoleteLogs = false;
       }
     }
@@ -383,8 +383,8 @@ final class VoterHost {
     if (request.offset() == 0 && installation == null) {
       Configuration configuration = Configuration.of(generation.members());
       Member local = configuration.findMember(endpoint.getAddress()).orElseThrow();
-      MemberDirectory directory = store.createMember(local, generation.lineage());
-      LogPosition start = generation.lineage().computeStart();
+      MemberDirectory directory = store.createMember(local, generation.history());
+      LogPosition start = generation.history().computeStart();
       installation = new Installation(directory, directory.createSnapshot(start, configuration), 0);
     }
     Installation current = installation;
@@ -432,7 +432,7 @@ final class VoterHost {
       LOG.info(
           "started {} in generation {}",
           directory.member(),
-          directory.lineage().computeGeneration());
+          directory.history().computeGeneration());
       return started;
     } catch (IOException | RuntimeException failure) {
       store.loadLog(directory.path());
@@ -452,24 +452,24 @@ final class VoterHost {
     }
   }
 
-  /** Throws unless {@code lineage} supersedes or continues every local log. */
-  private void checkSuccessor(Lineage lineage) {
+  /** Throws unless {@code history} supersedes or continues every local log. */
+  private void checkSuccessor(GenerationHistory history) {
     List<LogSummary> logs = createReport().logs();
-    Optional<String> conflict = RecoveryRules.findConflict(lineage, logs.stream());
+    Optional<String> conflict = RecoveryRules.findConflict(history, logs.stream());
     if (conflict.isPresent()) {
       throw new DeltaspanException(ErrorCode.DATA_LOST, conflict.get());
     }
-    if (logs.stream().anyMatch(log -> log.last().generation() > lineage.computeGeneration())
-        || store.hasUnreadableLogAfter(lineage.computeGeneration())) {
+    if (logs.stream().anyMatch(log -> log.last().generation() > history.computeGeneration())
+        || store.hasUnreadableLogAfter(history.computeGeneration())) {
       throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "generation " + lineage.computeGeneration() + " is obsolete");
+          ErrorCode.UNAVAILABLE, "generation " + history.computeGeneration() + " is obsolete");
     }
   }
 
   private void checkCluster(String clusterId) throws IOException {
     checkOpen();
     if (RecoveryRules.streamAllLogs(List.of(createReport()))
-        .anyMatch(log -> !log.lineage().clusterId().equals(clusterId))) {
+        .anyMatch(log -> !log.history().clusterId().equals(clusterId))) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, endpoint.getAddress() + " is a voter of another cluster");
     }

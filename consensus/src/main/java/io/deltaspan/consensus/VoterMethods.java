@@ -14,10 +14,10 @@ final class VoterMethods {
   record SealRequest(String clusterId, long generation, boolean rebuild) {}
 
   /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
-  record JoinRequest(Lineage lineage, long term, @Nullable Member voter) {}
+  record JoinRequest(GenerationHistory history, long term, @Nullable Member voter) {}
 
   /** The members of a new generation. */
-  record Generation(Lineage lineage, List<Member> members) {}
+  record Generation(GenerationHistory history, List<Member> members) {}
 
   /**
    * The bytes of the initial state of {@code generation} from {@code offset}. The last chunk asks

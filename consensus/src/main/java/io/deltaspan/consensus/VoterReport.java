@@ -34,14 +34,14 @@ record VoterReport(
     @Nullable List<String> knownVoters,
     boolean sealFailed,
     long rebuildGeneration,
-    Seeds.@Nullable KnownLeader knownLeader,
+    KnownClusterState.@Nullable KnownLeader knownLeader,
     boolean logUnreadable) {
   boolean hasLog() {
     return !logs.isEmpty() || !movedLogs.isEmpty();
   }
 
   Optional<String> findCatalogId() {
-    return Optional.ofNullable(knownLeader).map(Seeds.KnownLeader::catalogId);
+    return Optional.ofNullable(knownLeader).map(KnownClusterState.KnownLeader::catalogId);
   }
 
   List<String> listKnownVoters() {
@@ -67,7 +67,7 @@ record VoterReport(
    */
   record ServerStatus(
       Member member,
-      Lineage lineage,
+      GenerationHistory history,
       boolean leaderActive,
       LogPosition applied,
       Configuration appliedConfiguration) {}

@@ -107,7 +107,7 @@ final class VoterStore {
             .max()
             .orElse(0);
     if (promise.getGeneration() < logGeneration) {
-      promise.assumeGeneration(logGeneration + Lineage.REBUILD_GAP);
+      promise.assumeGeneration(logGeneration + GenerationHistory.REBUILD_GAP);
     }
   }
 
@@ -157,7 +157,7 @@ final class VoterStore {
     return stoppedLogs.keySet().stream()
         .anyMatch(
             directory ->
-                directory.lineage().computeGeneration() > generation
+                directory.history().computeGeneration() > generation
                     || directory.path().equals(CachedLog.getRestoredPath(path)));
   }
 
@@ -248,18 +248,18 @@ final class VoterStore {
     return Collections.unmodifiableMap(stoppedLogs);
   }
 
-  MemberDirectory createMember(Member member, Lineage lineage) throws IOException {
+  MemberDirectory createMember(Member member, GenerationHistory history) throws IOException {
     deleteUnusedMember();
     if (!listed) {
       throw new IOException("cannot list " + root);
     }
     // A leader may add a node whose promise is unreadable, since that node accepts no seal.
     if (promise.isKnown()) {
-      promiseGeneration(lineage.computeGeneration());
+      promiseGeneration(history.computeGeneration());
     }
     uncheckedPaths.addAll(unreadablePaths);
-    Path path = root.resolve(MEMBER_PREFIX + lineage.computeGeneration() + "-" + member.id());
-    MemberDirectory directory = new MemberDirectory(path, member, lineage, null);
+    Path path = root.resolve(MEMBER_PREFIX + history.computeGeneration() + "-" + member.id());
+    MemberDirectory directory = new MemberDirectory(path, member, history, null);
     latestMember = directory;
     directory.createDirectory();
     RaftMember.formatStorage(directory);
@@ -367,14 +367,14 @@ final class VoterStore {
 
   /**
    * Removes every member directory except {@code running}. One that is damaged or unreadable, or
-   * was written at another address or before a rebuild in {@code lineage}, may hold commits that
+   * was written at another address or before a rebuild in {@code history}, may hold commits that
    * were lost, and is only set aside.
    */
-  void removeMembers(@Nullable Path running, Lineage lineage) throws IOException {
+  void removeMembers(@Nullable Path running, GenerationHistory history) throws IOException {
     retainMovedLogs();
     stoppedLogs.forEach(
         (directory, log) -> {
-          if (lineage.omitsEntry(log.committed())) {
+          if (history.omitsEntry(log.committed())) {
             LOG.warn(
                 "{} has the committed entry {}, which the rebuilt catalog lacks",
                 directory.path(),
@@ -387,7 +387,7 @@ final class VoterStore {
     unreadablePaths.clear();
     for (Path path : listMemberPaths(root)) {
       if (uncheckedPaths.contains(path)
-          || parseGeneration(path).filter(lineage::hasRebuildAfter).isPresent()) {
+          || parseGeneration(path).filter(history::hasRebuildAfter).isPresent()) {
         retainMember(path);
       } else if (!path.equals(running)) {
         MemberDirectory.deleteDirectory(path);
@@ -400,7 +400,7 @@ final class VoterStore {
     }
     if (!promise.isKnown() && running != null) {
       // A majority has committed since this process started, so no earlier seal has a majority.
-      promise.writeGeneration(lineage.computeGeneration());
+      promise.writeGeneration(history.computeGeneration());
     }
   }
 

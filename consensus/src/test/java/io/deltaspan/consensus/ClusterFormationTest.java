@@ -65,16 +65,16 @@ final class ClusterFormationTest {
 
   @Test
   void onlyAnotherTermOrConfigurationProvesThatAnAdditionWasAbandoned() {
-    Lineage lineage = Lineage.createCluster("cluster");
+    GenerationHistory history = GenerationHistory.createCluster("cluster");
     Member voter = Member.createAt(getAddress(0));
     Configuration sole = Configuration.of(List.of(voter));
     Configuration enlarged = Configuration.of(List.of(voter, Member.createAt(getAddress(2))));
     LogPosition last = new LogPosition(1, 2, 5);
-    LogSummary log = new LogSummary(Member.createAt(getAddress(1)), lineage, last, last, sole);
+    LogSummary log = new LogSummary(Member.createAt(getAddress(1)), history, last, last, sole);
     BiPredicate<LogPosition, Configuration> mayBeStaged =
         (applied, configuration) ->
             RecoveryRules.mayBeStaged(
-                log, new VoterReport.ServerStatus(voter, lineage, true, applied, configuration));
+                log, new VoterReport.ServerStatus(voter, history, true, applied, configuration));
 
     assertThat(mayBeStaged.test(new LogPosition(1, 2, 9), sole)).isTrue();
     assertThat(mayBeStaged.test(new LogPosition(1, 2, 9), enlarged)).isFalse();

@@ -79,7 +79,7 @@ final class ForeignVoterTest extends FormedClusterTest {
 
   private void rememberForeignLeader(int index) {
     cluster.knownVoters.put(index, getAddresses(20));
-    cluster.knownLeaders.put(index, new Seeds.KnownLeader("other", 1_000_000));
+    cluster.knownLeaders.put(index, new KnownClusterState.KnownLeader("other", 1_000_000));
   }
 
   private void assertRecovery() {

@@ -205,7 +205,7 @@ final class LogRebuilderTest extends FormedClusterTest {
 
   private LogPosition rebuildAfterKnownTerm(long term) {
     cluster.killNodes(VOTERS);
-    cluster.knownLeaders.put(5, new Seeds.KnownLeader(RaftCluster.CATALOG_ID, term));
+    cluster.knownLeaders.put(5, new KnownClusterState.KnownLeader(RaftCluster.CATALOG_ID, term));
     cluster.setSeeds(5);
     cluster.startNodes(0);
     awaitRebuild(0, false);
@@ -279,7 +279,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     IntStream.of(VOTERS).forEach(cluster::rememberLeader);
     cluster.killNodes(VOTERS);
     cluster.knownVoters.put(5, getAddresses(20));
-    cluster.knownLeaders.put(5, new Seeds.KnownLeader("other", 1_000_000));
+    cluster.knownLeaders.put(5, new KnownClusterState.KnownLeader("other", 1_000_000));
     cluster.setSeeds(5);
     cluster.startNodes(VOTERS);
     assertThat(cluster.electsLeader()).isTrue();
@@ -357,7 +357,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     // These are the files of a member that the source had not yet added to its configuration.
     MemberDirectory staged =
         new VoterStore(cluster.getDirectory(5), RaftCluster.getAddress(5))
-            .createMember(Member.createAt(RaftCluster.getAddress(5)), log.lineage());
+            .createMember(Member.createAt(RaftCluster.getAddress(5)), log.history());
     staged.writeSnapshot(log.last(), log.configuration(), state);
 
     cluster.startNodes(5);

@@ -53,7 +53,7 @@ final class LostPromiseTest extends FormedClusterTest {
     cluster.close();
     Path directory = cluster.getDirectory(1);
     VoterStore store = new VoterStore(directory, getAddress(1));
-    long generation = store.getPromisedGeneration() + Lineage.REBUILD_GAP;
+    long generation = store.getPromisedGeneration() + GenerationHistory.REBUILD_GAP;
     store.promiseGeneration(generation);
     store.promiseRebuild(generation);
     corruptFile(directory.resolve("rebuild-promise"));

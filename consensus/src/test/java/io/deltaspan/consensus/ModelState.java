@@ -74,7 +74,7 @@ final class ModelState {
       LogSummary summary =
           new LogSummary(
               members.get(index),
-              Lineage.createCluster("model"),
+              GenerationHistory.createCluster("model"),
               position,
               position,
               Configuration.of(members));

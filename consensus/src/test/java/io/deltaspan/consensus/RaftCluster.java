@@ -105,7 +105,7 @@ final class RaftCluster implements AutoCloseable {
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
   final Map<Integer, List<String>> knownVoters = new ConcurrentHashMap<>();
-  final Map<Integer, Seeds.KnownLeader> knownLeaders = new ConcurrentHashMap<>();
+  final Map<Integer, KnownClusterState.KnownLeader> knownLeaders = new ConcurrentHashMap<>();
   volatile Duration restoreDelay = Duration.ZERO;
   volatile int faultTolerance = 2;
 
@@ -158,7 +158,7 @@ final class RaftCluster implements AutoCloseable {
     Node leader = awaitLeader();
     VoterReport.ServerStatus server = surveyNode(leader.index()).server();
     knownVoters.put(index, leader.log().getVoterAddresses());
-    knownLeaders.put(index, new Seeds.KnownLeader(CATALOG_ID, server.applied().term()));
+    knownLeaders.put(index, new KnownClusterState.KnownLeader(CATALOG_ID, server.applied().term()));
   }
 
   /** Makes the nodes that start from now on wait for every voter, however slow the host is. */
@@ -198,7 +198,7 @@ final class RaftCluster implements AutoCloseable {
           RatisLog.start(
               getDirectory(index),
               endpoint,
-              new Seeds(
+              new KnownClusterState(
                   () -> seedAddresses,
                   () -> knownVoters.getOrDefault(index, List.of()),
                   () -> Optional.ofNullable(knownLeaders.get(index)),

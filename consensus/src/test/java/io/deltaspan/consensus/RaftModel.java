@@ -90,7 +90,7 @@ final class RaftModel {
     LogPosition position =
         new LogPosition(old.last().generation(), previous.currentTerm(), old.last().index() + 1);
     LogSummary summary =
-        new LogSummary(old.member(), old.lineage(), position, old.committed(), configuration);
+        new LogSummary(old.member(), old.history(), position, old.committed(), configuration);
     List<LogPosition> entries =
         Stream.concat(previous.entries().stream(), Stream.of(position)).toList();
     Log log = new Log(summary, previous.currentTerm(), entries);
@@ -122,7 +122,7 @@ final class RaftModel {
       LogSummary summary =
           new LogSummary(
               node.getLog().summary().member(),
-              old.lineage(),
+              old.history(),
               old.last(),
               index == leader ? old.last() : old.committed(),
               configuration);
@@ -141,13 +141,13 @@ final class RaftModel {
   /** Lists the minimal quorums with {@code leader}, and the largest, of members up to a term. */
   private static List<Integer> listQuorums(
       ModelState state, int leader, Configuration configuration, long maximumTerm) {
-    Lineage lineage = state.nodes[leader].getLog().summary().lineage();
+    GenerationHistory history = state.nodes[leader].getLog().summary().history();
     List<Member> available =
         Arrays.stream(state.nodes)
             .filter(node -> node.role() != Role.STOPPED)
             .map(Node::getLog)
             .filter(
-                log -> log.currentTerm() <= maximumTerm && log.summary().lineage().equals(lineage))
+                log -> log.currentTerm() <= maximumTerm && log.summary().history().equals(history))
             .map(log -> log.summary().member())
             .filter(member -> configuration.streamAllMembers().anyMatch(member::equals))
             .toList();
@@ -177,7 +177,7 @@ final class RaftModel {
   private static Log copyLog(Log log, Member member) {
     LogSummary old = log.summary();
     return new Log(
-        new LogSummary(member, old.lineage(), old.last(), old.committed(), old.configuration()),
+        new LogSummary(member, old.history(), old.last(), old.committed(), old.configuration()),
         log.currentTerm(),
         log.entries());
   }

@@ -124,7 +124,7 @@ final class ReadErrorTest {
             directory.resolve("member-1-" + "m".repeat(4075 - directory.toString().length()))));
     VoterStore store = new VoterStore(directory, getAddress(0));
     assertThat(store.isLatestLogUnreadable()).isTrue();
-    store.removeMembers(null, Lineage.createCluster("cluster"));
+    store.removeMembers(null, GenerationHistory.createCluster("cluster"));
     assertThat(new VoterStore(directory, getAddress(0)).isLatestLogUnreadable()).isFalse();
     assertThat(directory).isDirectoryNotContaining("glob:**/retained-*");
   }
@@ -150,7 +150,8 @@ final class ReadErrorTest {
   void restoreFromMemoryIsRetriedAndAppliesEachEntryOnce() throws IOException {
     VoterStore store = openStore();
     Member member = Member.createAt(getAddress(0));
-    MemberDirectory directory = store.createMember(member, Lineage.createCluster("cluster"));
+    MemberDirectory directory =
+        store.createMember(member, GenerationHistory.createCluster("cluster"));
     LogPosition applied = directory.createPosition(1, 8);
     LogEntryProto entry =
         LogEntryProto.newBuilder()

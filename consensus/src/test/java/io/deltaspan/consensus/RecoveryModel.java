@@ -73,7 +73,7 @@ record RecoveryModel(Defect defect) {
           log != null && log.committed().equals(log.last()) && index < CLUSTER_SIZE;
           index++) {
         ServerStatus status =
-            new ServerStatus(log.member(), log.lineage(), true, log.last(), log.configuration());
+            new ServerStatus(log.member(), log.history(), true, log.last(), log.configuration());
         Node node = state.nodes[index];
         if (!node.disk().logs().isEmpty()
             && RecoveryRules.isRemoved(state.createReport(index), status)) {
@@ -158,10 +158,10 @@ record RecoveryModel(Defect defect) {
           .ifPresent(
               source -> {
                 LogSummary log = source.summary();
-                Lineage lineage = log.lineage().addFork(generation, log.last());
+                GenerationHistory history = log.history().addFork(generation, log.last());
                 next.pendingInstall =
                     new PendingInstall(
-                        new Generation(lineage, log.configuration().members()), source.entries());
+                        new Generation(history, log.configuration().members()), source.entries());
                 installGeneration(next, sealedMask, successors);
                 deliverInstall(next, successors);
               });
@@ -211,16 +211,16 @@ record RecoveryModel(Defect defect) {
 
   private static void installGeneration(
       ModelState state, int mask, Consumer<ModelState> successors) {
-    Lineage lineage = state.pendingInstall.generation().lineage();
+    GenerationHistory history = state.pendingInstall.generation().history();
     Configuration configuration = Configuration.of(state.pendingInstall.generation().members());
-    LogPosition start = lineage.computeStart();
+    LogPosition start = history.computeStart();
     ModelState next = state.copyState(formatMask(mask) + " install " + start.generation());
     for (int index : listIndexes(mask)) {
       Optional<Member> member = configuration.findMember(ModelState.getAddress(index));
       if (member.isPresent()
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
         LogSummary summary =
-            new LogSummary(member.get(), lineage, start, LogPosition.ORIGIN, configuration);
+            new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration);
         List<LogPosition> entries = state.pendingInstall.entries();
         Damage damage =
             entries.containsAll(state.committedEntries) ? Damage.NONE : next.nodes[index].damage();

@@ -62,11 +62,11 @@ class RequestSemaphoreTest {
 
   private static RaftMember startSoleVoter(Path root) throws IOException {
     List<Member> members = List.of(Member.createAt(ADDRESS));
-    Lineage lineage = Lineage.createCluster("cluster");
+    GenerationHistory history = GenerationHistory.createCluster("cluster");
     ReplicatedState state = new RaftCluster.CommandList(Duration.ZERO);
     MemberDirectory directory =
-        new VoterStore(root, ADDRESS).createMember(members.getFirst(), lineage);
-    directory.writeSnapshot(lineage.computeStart(), Configuration.of(members), state);
+        new VoterStore(root, ADDRESS).createMember(members.getFirst(), history);
+    directory.writeSnapshot(history.computeStart(), Configuration.of(members), state);
     ReplicatedLog.LeadershipListener listener =
         new ReplicatedLog.LeadershipListener() {
           @Override

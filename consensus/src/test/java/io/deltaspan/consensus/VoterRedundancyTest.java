@@ -123,7 +123,7 @@ final class VoterRedundancyTest {
   /** A leader gives a new log a new member id; a recovery gives it a new generation. */
   private List<Object> identifyLog(int index) {
     VoterReport.ServerStatus server = cluster.surveyNode(index).server();
-    return List.of(server.member(), server.lineage());
+    return List.of(server.member(), server.history());
   }
 
   private void assertSurvivesRestartWithout(int first, int second) throws IOException {

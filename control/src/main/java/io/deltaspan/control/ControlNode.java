@@ -138,7 +138,7 @@ public final class ControlNode implements AutoCloseable {
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),
             endpoint,
-            leader.getSeeds(),
+            leader.getKnownState(),
             leaderService.getState(),
             leaderService,
             spaceProvider.andThen(_ -> store.getDiskMonitor().runWriteHook()));

@@ -3,8 +3,8 @@ package io.deltaspan.control.agent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
+import io.deltaspan.consensus.KnownClusterState;
 import io.deltaspan.consensus.LeaderVerifier;
-import io.deltaspan.consensus.Seeds;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
@@ -37,7 +37,7 @@ public final class LeaderClient {
   private final List<String> joinAddresses;
   private final ControlTimings timings;
   private final TaskGroup tasks;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LeaderVerifier verifier;
   private final Set<String> verifyingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal leaderChanges = new Signal();
@@ -78,19 +78,19 @@ public final class LeaderClient {
     this.joinAddresses = joinAddresses;
     this.timings = timings;
     this.tasks = tasks;
-    seeds =
-        new Seeds(
+    knownState =
+        new KnownClusterState(
             this::getSeedAddresses,
             identity::getVoterAddresses,
             identity::findKnownLeader,
             identity::findFaultTolerance,
             faultToleranceOption);
-    verifier = new LeaderVerifier(endpoint, seeds);
+    verifier = new LeaderVerifier(endpoint, knownState);
     discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
   }
 
-  public Seeds getSeeds() {
-    return seeds;
+  public KnownClusterState getKnownState() {
+    return knownState;
   }
 
   /** Runs {@code listener} before this process accepts a lower term than it has followed. */

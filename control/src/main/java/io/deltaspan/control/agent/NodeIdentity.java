@@ -5,7 +5,7 @@ import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
-import io.deltaspan.consensus.Seeds;
+import io.deltaspan.consensus.KnownClusterState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -94,10 +94,11 @@ public final class NodeIdentity extends FileScrubber {
     return content.voterAddresses();
   }
 
-  public Optional<Seeds.KnownLeader> findKnownLeader() {
+  public Optional<KnownClusterState.KnownLeader> findKnownLeader() {
     Content current = content;
     long term = Optional.ofNullable(current.leaderTerm()).orElse(0L);
-    return Optional.ofNullable(current.clusterId()).map(id -> new Seeds.KnownLeader(id, term));
+    return Optional.ofNullable(current.clusterId())
+        .map(id -> new KnownClusterState.KnownLeader(id, term));
   }
 
   public Optional<Integer> findFaultTolerance() {

@@ -7,14 +7,14 @@ import java.util.function.Supplier;
 /**
  * What a node knows about its cluster apart from its log.
  *
- * @param addresses a few nodes to survey besides the stored voters, ideally current voters
+ * @param seedAddresses a few nodes to survey besides the stored voters, ideally current voters
  * @param knownVoters the voters that a leader last named to this node, if any
  * @param knownLeader the leader that named them
  * @param knownFaultTolerance the machines that the cluster may lose, as that leader named them
  * @param faultToleranceOption applies if neither a leader nor the log gives that number
  */
-public record Seeds(
-    Supplier<List<String>> addresses,
+public record KnownClusterState(
+    Supplier<List<String>> seedAddresses,
     Supplier<List<String>> knownVoters,
     Supplier<Optional<KnownLeader>> knownLeader,
     Supplier<Optional<Integer>> knownFaultTolerance,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The identity and ancestry of a generation, which is one Raft group. Each recovery starts a new
  * generation from a position in an earlier one.
  */
-record Lineage(String clusterId, List<Fork> forks) {
+record GenerationHistory(String clusterId, List<Fork> forks) {
   /**
    * {@code generation} starts with the state that results from the log up to {@code base}.
    *
@@ -33,17 +33,18 @@ record Lineage(String clusterId, List<Fork> forks) {
 
   private static final int MAX_FORK_COUNT = 64;
 
-  static Lineage createCluster(String clusterId) {
-    return new Lineage(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
+  static GenerationHistory createCluster(String clusterId) {
+    return new GenerationHistory(
+        clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
   }
 
-  Lineage addFork(long generation, LogPosition base) {
+  GenerationHistory addFork(long generation, LogPosition base) {
     return addFork(new Fork(generation, base, false, null, null));
   }
 
-  Lineage addFork(Fork fork) {
+  GenerationHistory addFork(Fork fork) {
     Stream<Fork> retained = forks.stream().skip(Math.max(0, forks.size() + 1 - MAX_FORK_COUNT));
-    return new Lineage(clusterId, Stream.concat(retained, Stream.of(fork)).toList());
+    return new GenerationHistory(clusterId, Stream.concat(retained, Stream.of(fork)).toList());
   }
 
   /** Returns whether a rebuild has superseded {@code generation}. */

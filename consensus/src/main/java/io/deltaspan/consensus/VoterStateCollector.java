@@ -18,16 +18,16 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** Finds the other nodes of a cluster, and collects their reports. */
-final class NodeSurvey {
-  private static final Logger LOG = LoggerFactory.getLogger(NodeSurvey.class);
+final class VoterStateCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterStateCollector.class);
 
   private final RpcEndpoint endpoint;
-  private final Seeds seeds;
+  private final KnownClusterState knownState;
   private final LogSettings settings;
 
-  NodeSurvey(RpcEndpoint endpoint, Seeds seeds, LogSettings settings) {
+  VoterStateCollector(RpcEndpoint endpoint, KnownClusterState knownState, LogSettings settings) {
     this.endpoint = endpoint;
-    this.seeds = seeds;
+    this.knownState = knownState;
     this.settings = settings;
   }
 
@@ -43,7 +43,8 @@ final class NodeSurvey {
     while (true) {
       List<String> pending =
           Stream.concat(
-                  seeds.addresses().get().stream(), streamMentionedAddresses(reports.values()))
+                  knownState.seedAddresses().get().stream(),
+                  streamMentionedAddresses(reports.values()))
               .filter(surveyed::add)
               .toList();
       if (pending.isEmpty()) {
