@@ -27,6 +27,8 @@
     <module>storage</module>
     <module>consensus</module>
     <module>control</module>
+    <module>query</module>
+    <module>jobs</module>
     <module>server</module>
     <module>clients/java</module>
     <module>cli</module>

@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>deltaspan-server</artifactId>
-  <description>Node wiring, job steps, queries and the HTTP API.</description>
+  <description>Node wiring and the HTTP API.</description>
   <properties>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
@@ -33,27 +33,8 @@
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-api</artifactId>
+      <artifactId>deltaspan-jobs</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-control</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-engine</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.deltaspan</groupId>
-      <artifactId>deltaspan-ingest</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>

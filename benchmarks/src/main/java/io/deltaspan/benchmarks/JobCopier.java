@@ -9,16 +9,16 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
-import io.deltaspan.control.StepDriver;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.StageDriver;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.control.model.StepAssignment;
-import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.control.model.StageResult;
+import io.deltaspan.jobs.JobTotals;
 import io.deltaspan.runtime.TaskExecutor;
-import io.deltaspan.server.record.JobTotals;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -141,7 +141,7 @@ final class JobCopier implements AutoCloseable {
     List<StorageNode> holders =
         control.getClusterView().nodes().stream().map(NodeRecord::node).toList();
     List<List<byte[]>> partsOfStep =
-        control.getArtifacts(job.steps().stream().map(CommittedStep::artifactId).toList()).stream()
+        control.getArtifacts(job.steps().stream().map(CommittedStage::artifactId).toList()).stream()
             .map(
                 artifact ->
                     IntStream.range(0, artifact.partCount())
@@ -197,7 +197,7 @@ final class JobCopier implements AutoCloseable {
   }
 
   /** The first participant writes all parts of the step. */
-  private final class CopyingDriver implements StepDriver {
+  private final class CopyingDriver implements StageDriver {
     private final String address;
     private final BlobClient blobs;
 
@@ -207,7 +207,7 @@ final class JobCopier implements AutoCloseable {
     }
 
     @Override
-    public RunningStep startStep(StepAssignment assignment) {
+    public RunningStage startStage(StageAssignment assignment) {
       Original original =
           Objects.requireNonNull(originalOfSpec.get(assignment.job().request().spec()));
       int stepIndex = assignment.job().steps().size();
@@ -219,24 +219,24 @@ final class JobCopier implements AutoCloseable {
               part -> assignment.selectHolders(part, first.id()),
               assignment.participants().stream().map(NodeRecord::node).toList(),
               1 << 24);
-      CompletableFuture<StepResult> result =
+      CompletableFuture<StageResult> result =
           CompletableFuture.supplyAsync(
               () -> {
                 if (!first.address().equals(address)) {
-                  return new StepResult(List.of(), PackedJson.EMPTY_OBJECT, false);
+                  return new StageResult(List.of(), PackedJson.EMPTY_OBJECT, false);
                 }
                 List<byte[]> parts = original.partsOfStep().get(stepIndex);
                 IntStream.range(0, parts.size())
                     .forEach(part -> writer.writePart(part, parts.get(part)));
-                return new StepResult(
+                return new StageResult(
                     writer.awaitDurable(),
                     original.job().steps().get(stepIndex).output(),
                     stepIndex == original.partsOfStep().size() - 1);
               },
               Thread::startVirtualThread);
-      return new RunningStep() {
+      return new RunningStage() {
         @Override
-        public CompletableFuture<StepResult> getResult() {
+        public CompletableFuture<StageResult> getResult() {
           return result;
         }
 

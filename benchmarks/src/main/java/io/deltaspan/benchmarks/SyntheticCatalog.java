@@ -8,7 +8,7 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.catalog.Placements;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
@@ -96,7 +96,7 @@ final class SyntheticCatalog {
     applyCommand(
         new Command.CommitStage(
             jobId,
-            new CommittedStep(artifactId, 0, PackedJson.EMPTY_OBJECT),
+            new CommittedStage(artifactId, 0, PackedJson.EMPTY_OBJECT),
             true,
             ArtifactCommit.describeBlobs(table, parts, false)));
     return artifactId;

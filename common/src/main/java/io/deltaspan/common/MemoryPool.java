@@ -31,7 +31,7 @@ public final class MemoryPool {
    *
    * @param usableBytes less than the share if earlier responses hold some of it
    */
-  public record Withdrawal(long usableBytes, Runnable release) implements AutoCloseable {
+  public record StageReservation(long usableBytes, Runnable release) implements AutoCloseable {
     @Override
     public void close() {
       release.run();
@@ -54,7 +54,7 @@ public final class MemoryPool {
   private long reservedBytes;
   private long exactBytes;
   private volatile long responseBytes;
-  private volatile long withdrawnBytes;
+  private volatile long stageBytes;
 
   /** {@code purpose} completes "memory for" in a refusal. */
   public MemoryPool(long capacityBytes, String purpose) {
@@ -68,11 +68,11 @@ public final class MemoryPool {
   }
 
   private long getUnclaimedBytes() {
-    return Math.max(capacityBytes / GUARANTEED_DIVISOR, capacityBytes - withdrawnBytes);
+    return Math.max(capacityBytes / GUARANTEED_DIVISOR, capacityBytes - stageBytes);
   }
 
-  public boolean hasWithdrawals() {
-    return withdrawnBytes > 0;
+  public boolean hasStageReservations() {
+    return stageBytes > 0;
   }
 
   /** See {@link Reservation#resize}. */
@@ -102,7 +102,7 @@ public final class MemoryPool {
   }
 
   private boolean hasRoom(long sizeBytes) {
-    return !hasWithdrawals() || sizeBytes <= getUnclaimedBytes() - responseBytes;
+    return !hasStageReservations() || sizeBytes <= getUnclaimedBytes() - responseBytes;
   }
 
   private DeltaspanException createStageRefusal() {
@@ -113,10 +113,10 @@ public final class MemoryPool {
    * Lowers the limit by {@code sizeBytes}, and waits for the reservations to fall below it: up to
    * {@code timeout}, or longer while some are exact.
    */
-  public Withdrawal withdrawBytes(long sizeBytes, Duration timeout) {
+  public StageReservation reserveForStage(long sizeBytes, Duration timeout) {
     lock.lock();
     try {
-      addWithdrawnBytes(sizeBytes);
+      addStageBytes(sizeBytes);
       long startNanos = System.nanoTime();
       try {
         while (reservedBytes > getLimitBytes()) {
@@ -130,17 +130,17 @@ public final class MemoryPool {
       }
       long heldBytes =
           Math.clamp(responseBytes - getUnclaimedBytes(), 0, sizeBytes / RESPONSE_DIVISOR);
-      return new Withdrawal(sizeBytes - heldBytes, () -> addWithdrawnBytes(-sizeBytes));
+      return new StageReservation(sizeBytes - heldBytes, () -> addStageBytes(-sizeBytes));
     } finally {
       lock.unlock();
     }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate")
-  private void addWithdrawnBytes(long sizeBytes) {
+  private void addStageBytes(long sizeBytes) {
     lock.lock();
     try {
-      withdrawnBytes += sizeBytes;
+      stageBytes += sizeBytes;
       changed.signalAll();
     } finally {
       lock.unlock();

@@ -17,7 +17,7 @@ class MemoryPoolTest {
 
   @Test
   void limitsReservationsToWhatTheStagesLeave() {
-    MemoryPool.Withdrawal stage = pool.withdrawBytes(600, Duration.ZERO);
+    MemoryPool.StageReservation stage = pool.reserveForStage(600, Duration.ZERO);
     try (var _ = pool.reserveBytes(300, Duration.ZERO)) {
       assertRefuses(101);
       stage.close();
@@ -27,7 +27,7 @@ class MemoryPoolTest {
 
   @Test
   void runsAnOversizedReservationAloneBesideAStageThatTakesEverything() {
-    var _ = pool.withdrawBytes(1000, Duration.ZERO);
+    var _ = pool.reserveForStage(1000, Duration.ZERO);
     assertThat(pool.getLimitBytes()).isEqualTo(100);
     try (var _ = pool.reserveBytes(5000, Duration.ZERO)) {
       assertRefuses(1);
@@ -36,7 +36,7 @@ class MemoryPoolTest {
 
   @Test
   void refusesAnExactReservationOnlyWhileAStageHoldsItsMemory() {
-    try (var _ = pool.withdrawBytes(600, Duration.ZERO)) {
+    try (var _ = pool.reserveForStage(600, Duration.ZERO)) {
       assertThatThrownBy(() -> pool.reserveBytes(MemoryPool.Kind.EXACT, 401, Duration.ofDays(1)))
           .hasMessageContaining("a running job holds");
       pool.reserveBytes(MemoryPool.Kind.EXACT, 400, Duration.ZERO).close();
@@ -49,10 +49,10 @@ class MemoryPoolTest {
   void keepsAStageOutOfTheMemoryOfEarlierResponses() {
     var _ = pool.reserveBytes(MemoryPool.Kind.RESPONSE, 250, Duration.ZERO);
     assertThat(pool.getLimitBytes()).isEqualTo(750);
-    try (MemoryPool.Withdrawal stage = pool.withdrawBytes(500, Duration.ZERO)) {
+    try (MemoryPool.StageReservation stage = pool.reserveForStage(500, Duration.ZERO)) {
       assertThat(stage.usableBytes()).isEqualTo(500);
     }
-    assertThat(pool.withdrawBytes(1000, Duration.ZERO).usableBytes()).isEqualTo(850);
+    assertThat(pool.reserveForStage(1000, Duration.ZERO).usableBytes()).isEqualTo(850);
   }
 
   @Test

@@ -8,7 +8,7 @@ import io.deltaspan.control.agent.NodeAgent;
 import io.deltaspan.control.agent.NodeIdentity;
 import io.deltaspan.control.agent.RemoteControlPlane;
 import io.deltaspan.control.agent.ReplicaHost;
-import io.deltaspan.control.agent.StepHost;
+import io.deltaspan.control.agent.StageHost;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.leader.LeaderService;
 import io.deltaspan.control.model.NodeRecord;
@@ -55,7 +55,7 @@ public final class ControlNode implements AutoCloseable {
 
   private final TaskGroup tasks = new TaskGroup();
   private final RpcEndpoint endpoint;
-  private final StepHost steps;
+  private final StageHost steps;
   private final NodeAgent agent;
   private final LeaderService leaderService;
   private final ReplicatedLog log;
@@ -66,7 +66,7 @@ public final class ControlNode implements AutoCloseable {
       RpcEndpoint endpoint,
       BlobStore store,
       BlobClient blobClient,
-      StepDriver driver,
+      StageDriver driver,
       TaskExecutor executor,
       LongConsumer spaceProvider,
       ControlTimings timings) {
@@ -107,7 +107,7 @@ public final class ControlNode implements AutoCloseable {
             registration.incarnation(),
             driver,
             assignments::decodeAssignment);
-    steps = new StepHost(driver, assignments::decodeAssignment, taskHost);
+    steps = new StageHost(driver, assignments::decodeAssignment, taskHost);
     taskHost.registerHandlers(steps::updateFence);
     ReplicaHost blobs = new ReplicaHost(store, blobClient, registration.incarnation());
     HealthAgent health = new HealthAgent(endpoint, store.getDiskMonitor());
@@ -161,7 +161,7 @@ public final class ControlNode implements AutoCloseable {
       RpcEndpoint endpoint,
       BlobStore store,
       BlobClient blobClient,
-      StepDriver driver,
+      StageDriver driver,
       TaskExecutor executor,
       LongConsumer spaceProvider) {
     return new ControlNode(
@@ -213,7 +213,7 @@ public final class ControlNode implements AutoCloseable {
   public void close() {
     tasks.close();
     leaderService.close();
-    steps.abortSteps();
+    steps.abortStages();
     log.close();
   }
 }

@@ -8,7 +8,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.ClusterView;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
@@ -66,7 +66,7 @@ final class ControlCluster implements AutoCloseable {
   private final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
   private volatile int port = 1;
   private volatile FakeTasks.Hook taskHook = (_, _, _, _) -> {};
-  private volatile FakeStepDriver.Hook hook = (_, _, _) -> {};
+  private volatile FakeStageDriver.Hook hook = (_, _, _) -> {};
 
   ControlCluster(Path directory, int faultTolerance, ControlTimings timings) {
     this.directory = directory;
@@ -92,7 +92,7 @@ final class ControlCluster implements AutoCloseable {
     return Integer.parseInt(address.replaceAll("node|:1", ""));
   }
 
-  void setHook(FakeStepDriver.Hook newHook) {
+  void setHook(FakeStageDriver.Hook newHook) {
     hook = newHook;
   }
 
@@ -159,8 +159,8 @@ final class ControlCluster implements AutoCloseable {
             1,
             NODE_MEMORY_BYTES,
             faultToleranceOption);
-    StepDriver driver =
-        new FakeStepDriver(endpoint.getAddress(), blobClient, () -> hook, () -> taskHook);
+    StageDriver driver =
+        new FakeStageDriver(endpoint.getAddress(), blobClient, () -> hook, () -> taskHook);
     TaskExecutor executor = new TaskExecutor(1, new MemoryPool(NODE_MEMORY_BYTES, "tasks"));
     nodes.put(
         index,
@@ -267,7 +267,7 @@ final class ControlCluster implements AutoCloseable {
                               blobId -> actual.add(List.of(node.control().getNodeId(), blobId))));
           return actual.equals(expected)
               && actual.size()
-                  == (artifactIds.size() * (FakeStepDriver.PART_COUNT + 1L) + detailsCount)
+                  == (artifactIds.size() * (FakeStageDriver.PART_COUNT + 1L) + detailsCount)
                       * (faultTolerance + 1);
         });
   }
@@ -304,7 +304,7 @@ final class ControlCluster implements AutoCloseable {
   static List<Long> listArtifactIds(SnapshotRecord snapshot, JobRecord... jobs) {
     return Stream.concat(
             Stream.of(snapshot.load()), Arrays.stream(jobs).flatMap(job -> job.steps().stream()))
-        .map(CommittedStep::artifactId)
+        .map(CommittedStage::artifactId)
         .toList();
   }
 

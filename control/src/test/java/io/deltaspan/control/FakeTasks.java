@@ -4,7 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
@@ -16,11 +16,11 @@ import java.util.stream.IntStream;
  * The stage of a job of {@link #USER}: each task writes the part of its index, whose content and
  * total is one number. The stage's output is their sum.
  */
-record FakeTasks(StepAssignment assignment, String address, Supplier<Hook> hook)
+record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook)
     implements TaskProgram {
   /** Runs in each task. It may throw, or block until the task is cancelled. */
   interface Hook {
-    void interceptTask(StepAssignment assignment, int nodeIndex, int task, TaskContext context);
+    void interceptTask(StageAssignment assignment, int nodeIndex, int task, TaskContext context);
 
     default void interceptClose(StageNode node) {}
   }

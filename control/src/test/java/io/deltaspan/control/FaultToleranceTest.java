@@ -11,13 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
@@ -99,11 +99,11 @@ class FaultToleranceTest {
       waitUntil(
           "all voters are live",
           () -> getVoterIndexes().size() == 5 && survivors.containsAll(getVoterIndexes()));
-      StepGate gate = new StepGate(assignment -> assignment.job().steps().size() == 1);
+      StageGate gate = new StageGate(assignment -> assignment.job().steps().size() == 1);
       cluster.setHook(gate);
       JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 3));
       gate.waitUntilHeld(survivors.size());
-      CommittedStep firstStep = cluster.getControlPlane().getJob(job.jobId()).steps().getFirst();
+      CommittedStage firstStep = cluster.getControlPlane().getJob(job.jobId()).steps().getFirst();
       int leader = cluster.getLeaderIndex();
       int voter =
           getVoterIndexes().stream().filter(index -> index != leader).findFirst().orElseThrow();
@@ -129,11 +129,11 @@ class FaultToleranceTest {
             .orElseThrow();
     cluster.killNode(worker);
     waitUntil("the worker is down", () -> countUpNodes() == 3);
-    StepGate gate = new StepGate(_ -> true);
+    StageGate gate = new StageGate(_ -> true);
     cluster.setHook(
         (assignment, rank, isAborted) -> {
           if (assignment.participants().size() == 3) {
-            gate.interceptStep(assignment, rank, isAborted);
+            gate.interceptStage(assignment, rank, isAborted);
             throw new DeltaspanException(ErrorCode.INPUT_LOST, "the chunk is on the worker");
           }
         });
@@ -163,7 +163,7 @@ class FaultToleranceTest {
   @Test
   void routesAroundAnIsolatedLeaderAndCleansUpWhenItReturns() {
     startCluster(4, 1, TIMINGS);
-    StepGate gate = new StepGate(assignment -> assignment.participants().size() == 4);
+    StageGate gate = new StageGate(assignment -> assignment.participants().size() == 4);
     cluster.setHook(gate);
     int leader = cluster.getLeaderIndex();
     ControlPlane control = cluster.getNode((leader + 1) % 4).control().getControlPlane();
@@ -194,7 +194,7 @@ class FaultToleranceTest {
         .isEqualTo(JobState.COMPLETE);
     assertThat(cluster.getControlPlane().getClusterView().excludedNodeIds())
         .contains(cluster.getNode(2).control().getNodeId());
-    cluster.setHook(new StepGate(assignment -> listAddresses(assignment).contains(getAddress(3))));
+    cluster.setHook(new StageGate(assignment -> listAddresses(assignment).contains(getAddress(3))));
     cluster.network.setDeliveryHook(
         (destination, method) -> {
           if (destination.equals(getAddress(3)) && method.equals("control.probe")) {
@@ -311,7 +311,7 @@ class FaultToleranceTest {
   @Test
   void recoversFromARestartOfEveryNode() {
     startCluster(3, 1, TIMINGS);
-    StepGate gate = new StepGate(assignment -> assignment.job().steps().size() == 1);
+    StageGate gate = new StageGate(assignment -> assignment.job().steps().size() == 1);
     cluster.setHook(gate);
     JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 2));
     gate.waitUntilHeld(3);
@@ -340,7 +340,7 @@ class FaultToleranceTest {
             TIMINGS.exclusionDuration(),
             TIMINGS.inventoryInterval(),
             System::nanoTime));
-    cluster.setHook(new StepGate(assignment -> assignment.job().request().kind() == JobKind.LOAD));
+    cluster.setHook(new StageGate(assignment -> assignment.job().request().kind() == JobKind.LOAD));
     assertThat(cluster.runJob(createLoad("rail", null)).failure().message())
         .contains("no node reported progress");
     IntStream.range(0, 3)
@@ -374,7 +374,7 @@ class FaultToleranceTest {
         .toList();
   }
 
-  private static List<String> listAddresses(StepAssignment assignment) {
+  private static List<String> listAddresses(StageAssignment assignment) {
     return assignment.participants().stream()
         .map(participant -> participant.node().address())
         .toList();

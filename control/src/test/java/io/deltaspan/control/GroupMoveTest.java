@@ -45,7 +45,7 @@ class GroupMoveTest {
   void keepsEveryCopyWhenStepsAndADeletionRaceWithAMove() {
     startCluster(3);
     JobRecord deletedJob = cluster.runJob(createQuery("ana", snapshot, 1));
-    StepGate gate = new StepGate(assignment -> assignment.job().request().user().equals("early"));
+    StageGate gate = new StageGate(assignment -> assignment.job().request().user().equals("early"));
     cluster.setHook(gate);
     JobRecord earlyJob = cluster.getControlPlane().submitJob(createQuery("early", snapshot, 1));
     gate.waitUntilHeld(3);
@@ -140,8 +140,9 @@ class GroupMoveTest {
     ArtifactRecord artifact = getSnapshotArtifact();
     BlobId manifestId = new BlobId(artifact.artifactId(), artifact.partCount());
     List<Manifest.Entry> expected =
-        IntStream.range(0, FakeStepDriver.PART_COUNT)
-            .mapToObj(part -> FakeStepDriver.createContent(new BlobId(artifact.artifactId(), part)))
+        IntStream.range(0, FakeStageDriver.PART_COUNT)
+            .mapToObj(
+                part -> FakeStageDriver.createContent(new BlobId(artifact.artifactId(), part)))
             .map(
                 content ->
                     new Manifest.Entry(
@@ -161,7 +162,7 @@ class GroupMoveTest {
   @Test
   void writesTheManifestElsewhereWhenItsHolderFails() {
     startCluster(4);
-    int failingId = getSnapshotArtifact().findHolderIds(FakeStepDriver.PART_COUNT)[0];
+    int failingId = getSnapshotArtifact().findHolderIds(FakeStageDriver.PART_COUNT)[0];
     String failingAddress = ControlCluster.getAddress(findIndex(failingId));
     long partCount = getSnapshotArtifact().table().listPartsByNode().get(failingId).length - 1L;
     AtomicInteger writeCount = new AtomicInteger();

@@ -18,7 +18,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,9 +72,9 @@ class JobProgressTest {
   void boundsTheAttemptsThatFailBeforeTheStageOpens() {
     AtomicInteger failureCount = new AtomicInteger();
     cluster.setHook(
-        new FakeStepDriver.Hook() {
+        new FakeStageDriver.Hook() {
           @Override
-          public void interceptStep(StepAssignment step, int rank, BooleanSupplier isAborted) {}
+          public void interceptStage(StageAssignment step, int rank, BooleanSupplier isAborted) {}
 
           @Override
           public void interceptPlanning() {
@@ -93,7 +93,7 @@ class JobProgressTest {
 
   @Test
   void failsOnlyTheJobThatCannotBeScheduled() {
-    JobRecord broken = control.submitJob(createQuery(FakeStepDriver.UNREADABLE_USER, snapshot, 1));
+    JobRecord broken = control.submitJob(createQuery(FakeStageDriver.UNREADABLE_USER, snapshot, 1));
     assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
         .isEqualTo(JobState.COMPLETE);
     assertThat(cluster.awaitJob(broken).failure().message()).contains("the outputs are unreadable");
@@ -180,13 +180,13 @@ class JobProgressTest {
 
   /** Returns a snapshot whose index build waits for another load, which never ends. */
   private SnapshotRecord loadWithQueuedIndex() {
-    StepGate first = new StepGate(_ -> true);
+    StageGate first = new StageGate(_ -> true);
     cluster.setHook(first);
     JobRequest build = withPriority(createIndexBuild(), Priority.LOW);
     JobRecord load = control.submitJob(withPriority(createLoad("small", build), Priority.LOW));
     first.waitUntilHeld(1);
     control.submitJob(withPriority(createLoad("large", null), Priority.LOW));
-    StepGate second = new StepGate(step -> step.job().request().kind() == JobKind.LOAD);
+    StageGate second = new StageGate(step -> step.job().request().kind() == JobKind.LOAD);
     cluster.setHook(second);
     first.openGate();
     second.waitUntilHeld(1);

@@ -179,7 +179,7 @@ class LeaderViewTest {
     AtomicLong offsetNanos = new AtomicLong();
     cluster = ControlCluster.start(directory, 2, 0, createTimings(bound, offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    StepGate gate = new StepGate(_ -> true);
+    StageGate gate = new StageGate(_ -> true);
     cluster.setHook(gate);
     long memoryBytes = 2 * ControlCluster.NODE_MEMORY_BYTES;
     String jobId =
@@ -209,7 +209,7 @@ class LeaderViewTest {
     cluster =
         ControlCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3), offsetNanos));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    StepGate first = new StepGate(_ -> true);
+    StageGate first = new StageGate(_ -> true);
     cluster.setHook(first);
     long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
@@ -219,7 +219,7 @@ class LeaderViewTest {
     cluster.getNode(0).control().close();
     cluster.killNode(0);
     offsetNanos.addAndGet(Duration.ofMinutes(6).toNanos());
-    StepGate second = new StepGate(_ -> true);
+    StageGate second = new StageGate(_ -> true);
     cluster.setHook(second);
     cluster.startNode(0);
     second.waitUntilHeld(1);
@@ -239,12 +239,12 @@ class LeaderViewTest {
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     ControlPlane control = cluster.getControlPlane();
     long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
-    StepGate firstStage = new StepGate(_ -> true);
+    StageGate firstStage = new StageGate(_ -> true);
     cluster.setHook(firstStage);
     control.submitJob(createQuery("ana", snapshot, 2, memoryBytes, 0));
     firstStage.waitUntilHeld(1);
     control.submitJob(createQuery("cy", snapshot, 2, memoryBytes, 0));
-    StepGate secondStage = new StepGate(step -> !step.job().steps().isEmpty());
+    StageGate secondStage = new StageGate(step -> !step.job().steps().isEmpty());
     cluster.setHook(secondStage);
     firstStage.openGate();
     secondStage.waitUntilHeld(1);
@@ -260,7 +260,7 @@ class LeaderViewTest {
     cluster.getNode(0).control().close();
     cluster.killNode(0);
     offsetNanos.addAndGet(Duration.ofSeconds(285).toNanos());
-    StepGate nextStage = new StepGate(_ -> true);
+    StageGate nextStage = new StageGate(_ -> true);
     cluster.setHook(nextStage);
     cluster.startNode(0);
     nextStage.waitUntilHeld(1);
@@ -271,7 +271,7 @@ class LeaderViewTest {
   void keepsThePreemptionCountOfAStageUnderANewLeader() {
     cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    StepGate gate = new StepGate(step -> step.job().request().user().equals("ana"));
+    StageGate gate = new StageGate(step -> step.job().request().user().equals("ana"));
     cluster.setHook(gate);
     long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     Supplier<JobRecord> urgentSubmitter =
@@ -300,7 +300,7 @@ class LeaderViewTest {
   void returnsAJoinedJobThatIsDeletedBeforeItIsRead() {
     cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    cluster.setHook(new StepGate(_ -> true));
+    cluster.setHook(new StageGate(_ -> true));
     ControlPlane control = cluster.getControlPlane();
     String jobId = control.submitJob(createQuery("ana", snapshot, 1)).jobId();
     cluster.network.setSendHook(
@@ -318,19 +318,19 @@ class LeaderViewTest {
   void keepsTheMemoryBackoffOfAJobUnderANewLeader() {
     cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    StepGate first = new StepGate(_ -> true);
+    StageGate first = new StageGate(_ -> true);
     cluster.setHook(
         (assignment, rank, isAborted) -> {
           if (assignment.plan().decodeHalvingCount() == 0) {
             throw DeltaspanException.from(new OutOfMemoryError());
           }
-          first.interceptStep(assignment, rank, isAborted);
+          first.interceptStage(assignment, rank, isAborted);
         });
-    cluster.getControlPlane().submitJob(createQuery(FakeStepDriver.HALVING_USER, snapshot, 1));
+    cluster.getControlPlane().submitJob(createQuery(FakeStageDriver.HALVING_USER, snapshot, 1));
     first.waitUntilHeld(1);
     cluster.getNode(0).control().close();
     cluster.killNode(0);
-    StepGate second = new StepGate(_ -> true);
+    StageGate second = new StageGate(_ -> true);
     cluster.setHook(second);
     cluster.startNode(0);
     second.waitUntilHeld(1);

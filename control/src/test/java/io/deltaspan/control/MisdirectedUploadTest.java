@@ -6,7 +6,7 @@ import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.control.protocol.UploadProtocol.Chunk;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -37,10 +37,10 @@ class MisdirectedUploadTest {
     cluster.listNodes().forEach(node -> registerHandlers(node.endpoint()));
     registerHandlers(cluster.network.openEndpoint(REPLACED_ADDRESS));
     cluster.setHook(
-        new FakeStepDriver.Hook() {
+        new FakeStageDriver.Hook() {
           @Override
-          public void interceptStep(
-              StepAssignment assignment, int rank, BooleanSupplier isAborted) {}
+          public void interceptStage(
+              StageAssignment assignment, int rank, BooleanSupplier isAborted) {}
 
           @Override
           public List<Chunk> listUploads() {

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.transport.PeerUnreachableException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,7 +83,7 @@ class PartialPartitionTest {
 
   /** A real step's exchange fails in this way after its timeout. */
   private static void reportCutLink(
-      StepAssignment assignment, int rank, Set<List<String>> cutLinks) {
+      StageAssignment assignment, int rank, Set<List<String>> cutLinks) {
     List<String> addresses =
         assignment.participants().stream().map(each -> each.node().address()).toList();
     for (String peer : addresses) {

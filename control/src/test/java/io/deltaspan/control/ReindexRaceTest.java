@@ -4,7 +4,7 @@ import static io.deltaspan.control.TestRequests.createIndexBuild;
 import static io.deltaspan.control.TestRequests.createQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -27,7 +27,7 @@ class ReindexRaceTest {
       Set<Long> unpinnedIds = ConcurrentHashMap.newKeySet();
       cluster.setHook(
           (assignment, _, _) -> {
-            CommittedStep index = assignment.snapshot().index();
+            CommittedStage index = assignment.snapshot().index();
             if (assignment.job().request().kind() == JobKind.SSSP
                 && index != null
                 && !assignment.plan().inputIds().contains(index.artifactId())) {

@@ -17,7 +17,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +86,7 @@ class SchedulingTest {
 
   @Test
   void retriesAFailedIndexBuildButNotACancelledOne() {
-    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    StageGate gate = holdStages(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     cluster.runJob(createLoad("cancelled", createIndexBuild()));
     String cancelledId = control.cancelJob(control.getSnapshot("cancelled").indexJobId()).jobId();
     gate.openGate();
@@ -109,7 +109,7 @@ class SchedulingTest {
 
   @Test
   void alternatesBetweenUsersAndBetweenTheJobsOfOneUser() {
-    StepGate gate = holdSteps(_ -> true);
+    StageGate gate = holdStages(_ -> true);
     JobRecord first = control.submitJob(createQuery("ana", snapshot, 2));
     gate.waitUntilHeld(3);
     JobRecord second = control.submitJob(createQuery("ana", snapshot, 2));
@@ -124,7 +124,7 @@ class SchedulingTest {
 
   @Test
   void runsInteractiveJobsBesideALongStepAndLimitsThemPerUser() {
-    StepGate gate = holdSteps(assignment -> !assignment.job().request().user().equals("bo"));
+    StageGate gate = holdStages(assignment -> !assignment.job().request().user().equals("bo"));
     List<JobRecord> jobs =
         new ArrayList<>(List.of(control.submitJob(createQuery("ana", snapshot, 1))));
     jobs.add(control.submitJob(createQuery("script", snapshot, 1, true, 0, 0)));
@@ -144,7 +144,7 @@ class SchedulingTest {
 
   @Test
   void runsAQueryBesideABuildUnlessItNeedsTheIndexOrTheMemory() {
-    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    StageGate gate = holdStages(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     JobRequest build =
         new JobRequest(
             JobKind.INDEX,
@@ -181,7 +181,8 @@ class SchedulingTest {
 
   @Test
   void startsAJobOfHighPriorityBesideARunningStepAndOneOfLowPriorityLast() {
-    StepGate gate = holdSteps(assignment -> assignment.job().request().priority() != Priority.HIGH);
+    StageGate gate =
+        holdStages(assignment -> assignment.job().request().priority() != Priority.HIGH);
     JobRecord normal = control.submitJob(createQuery("ana", snapshot, 1, 750, 0));
     gate.waitUntilHeld(3);
     assertThat(
@@ -203,7 +204,8 @@ class SchedulingTest {
 
   @Test
   void takesTheMemoryOfALowerPriorityAtMostTwicePerStep() {
-    StepGate gate = holdSteps(assignment -> assignment.job().request().priority() != Priority.HIGH);
+    StageGate gate =
+        holdStages(assignment -> assignment.job().request().priority() != Priority.HIGH);
     JobRecord normal = control.submitJob(createQuery("ana", snapshot, 1, 3000, 0));
     for (int index = 0; index < 2; index++) {
       gate.waitUntilHeld(3);
@@ -221,8 +223,8 @@ class SchedulingTest {
 
   @Test
   void failsAfterTheFirstStepIfItsSizeShowsThatTheOthersCannotFit() {
-    StepGate gate = holdSteps(_ -> false);
-    JobRecord job = cluster.runJob(createQuery(FakeStepDriver.LARGE_OUTPUT_USER, snapshot, 3));
+    StageGate gate = holdStages(_ -> false);
+    JobRecord job = cluster.runJob(createQuery(FakeStageDriver.LARGE_OUTPUT_USER, snapshot, 3));
     assertThat(job.failure().code()).isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
     assertThat(job.failure().message()).contains("at the size of its first results");
     assertThat(gate.getAssignments()).hasSize(1);
@@ -241,12 +243,12 @@ class SchedulingTest {
             throw DeltaspanException.from(new OutOfMemoryError());
           }
         });
-    return cluster.runJob(createQuery(FakeStepDriver.HALVING_USER, snapshot, 2));
+    return cluster.runJob(createQuery(FakeStageDriver.HALVING_USER, snapshot, 2));
   }
 
   @Test
   void abortsTheIndexBuildOfADeletedSnapshot() {
-    StepGate gate = holdSteps(assignment -> assignment.job().request().kind() == JobKind.INDEX);
+    StageGate gate = holdStages(assignment -> assignment.job().request().kind() == JobKind.INDEX);
     cluster.runJob(createLoad("sea", createIndexBuild()));
     gate.waitUntilHeld(3);
     control.deleteSnapshot("sea", control.getSnapshot("sea").load().artifactId());
@@ -256,7 +258,7 @@ class SchedulingTest {
 
   @Test
   void reportsProgressAndReclaimsTheStepsOfACancelledJob() {
-    StepGate gate = holdSteps(assignment -> assignment.job().steps().size() == 1);
+    StageGate gate = holdStages(assignment -> assignment.job().steps().size() == 1);
     String jobId = control.submitJob(createQuery("ana", snapshot, 2)).jobId();
     gate.waitUntilHeld(3);
     waitUntil(
@@ -302,7 +304,7 @@ class SchedulingTest {
         ErrorCode.INSUFFICIENT_CAPACITY,
         "of disk",
         () -> control.submitJob(createQuery("ana", snapshot, 1, 0, 1L << 55)));
-    holdSteps(_ -> true);
+    holdStages(_ -> true);
     // Two copies of this size take two thirds of the three nodes' shared disk.
     long diskBytes = cluster.getNode(0).store().getFreeBytes();
     JobRecord job = control.submitJob(createQuery("ana", snapshot, 1, 0, diskBytes));
@@ -313,8 +315,8 @@ class SchedulingTest {
     control.cancelJob(job.jobId());
   }
 
-  private static StepGate holdSteps(Predicate<StepAssignment> selector) {
-    StepGate gate = new StepGate(selector);
+  private static StageGate holdStages(Predicate<StageAssignment> selector) {
+    StageGate gate = new StageGate(selector);
     cluster.setHook(gate);
     return gate;
   }

@@ -12,7 +12,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
@@ -157,7 +157,7 @@ class TaskStageTest {
   void sharesTheMemoryBetweenTaskStagesAndCollectiveStages() {
     submitBlockedJob(0.5);
     assertCompleteInOneStage(submitJob(FakeTasks.USER, 0.5, Priority.NORMAL), Set.of());
-    StepGate gate = new StepGate(_ -> true);
+    StageGate gate = new StageGate(_ -> true);
     cluster.setHook(gate);
     assertWaitsForMemory(submitJob("ana", 0.75, Priority.NORMAL));
     JobRecord later = submitJob(FakeTasks.USER, 0.5, Priority.LOW);
@@ -218,7 +218,7 @@ class TaskStageTest {
         new FakeTasks.Hook() {
           @Override
           public void interceptTask(
-              StepAssignment assignment, int node, int task, TaskContext context) {
+              StageAssignment assignment, int node, int task, TaskContext context) {
             if (node == exhausted) {
               cluster.isolateNode(node);
               exhaustedId.set(
@@ -330,10 +330,10 @@ class TaskStageTest {
 
   private void killLeaderWithScarceDisk() {
     cluster.setHook(
-        new FakeStepDriver.Hook() {
+        new FakeStageDriver.Hook() {
           @Override
-          public void interceptStep(
-              StepAssignment assignment, int rank, BooleanSupplier isAborted) {}
+          public void interceptStage(
+              StageAssignment assignment, int rank, BooleanSupplier isAborted) {}
 
           @Override
           public boolean exceedsDisks(JobRecord job) {

@@ -10,7 +10,7 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -47,20 +47,20 @@ class UnreliableNodesTest {
     cluster.close();
   }
 
-  private static boolean hasNode(StepAssignment assignment, int index) {
+  private static boolean hasNode(StageAssignment assignment, int index) {
     return assignment.participants().stream()
         .anyMatch(record -> record.node().address().equals(getAddress(index)));
   }
 
   /** Returns a gate that holds every attempt with a node whose worker is stuck. */
-  private StepGate blockWorker(AtomicInteger reportCount) {
+  private StageGate blockWorker(AtomicInteger reportCount) {
     int stuckIndex = nonVoterIndexes.getFirst();
-    StepGate gate = new StepGate(step -> hasNode(step, stuckIndex));
+    StageGate gate = new StageGate(step -> hasNode(step, stuckIndex));
     cluster.setHook(
-        new FakeStepDriver.Hook() {
+        new FakeStageDriver.Hook() {
           @Override
-          public void interceptStep(StepAssignment step, int rank, BooleanSupplier isAborted) {
-            gate.interceptStep(step, rank, isAborted);
+          public void interceptStage(StageAssignment step, int rank, BooleanSupplier isAborted) {
+            gate.interceptStage(step, rank, isAborted);
           }
 
           @Override
@@ -77,7 +77,7 @@ class UnreliableNodesTest {
 
   @Test
   void leavesOutANodeWithAStuckWorker() {
-    StepGate gate = blockWorker(new AtomicInteger());
+    StageGate gate = blockWorker(new AtomicInteger());
     JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     assertThat(gate.getAssignments().getLast().participants()).hasSize(NODE_COUNT - 1);
@@ -113,7 +113,7 @@ class UnreliableNodesTest {
   @Test
   void waitsForAStuckWorkerWhoseMemoryTheJobNeeds() {
     AtomicInteger reportCount = new AtomicInteger();
-    StepGate gate = blockWorker(reportCount);
+    StageGate gate = blockWorker(reportCount);
     long memoryBytes = NODE_COUNT * ControlCluster.NODE_MEMORY_BYTES;
     JobRecord job =
         cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
@@ -125,7 +125,8 @@ class UnreliableNodesTest {
   /** Each attempt starts while one of the two nodes is down, and loses the other. */
   @Test
   void leavesOutTwoNodesThatRestartInTurn() {
-    StepGate gate = new StepGate(step -> nonVoterIndexes.stream().anyMatch(i -> hasNode(step, i)));
+    StageGate gate =
+        new StageGate(step -> nonVoterIndexes.stream().anyMatch(i -> hasNode(step, i)));
     cluster.setHook(gate);
     JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1));
     gate.waitUntilHeld(NODE_COUNT);

@@ -67,7 +67,7 @@ class VoterLossTest {
   void keepsTheResultWhoseCommitARebuildLostUntilTheClusterIsResumed() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-      StepGate gate = new StepGate(_ -> true);
+      StageGate gate = new StageGate(_ -> true);
       cluster.setHook(gate);
       JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1));
       gate.waitUntilHeld(3);

@@ -9,10 +9,24 @@ import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.jobs.NodeStageDriver;
+import io.deltaspan.jobs.load.LoadInputs;
+import io.deltaspan.jobs.load.UploadService;
+import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.ScatterGather;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.query.artifact.CatalogLocator;
+import io.deltaspan.query.artifact.PartCache;
+import io.deltaspan.query.legacy.WideCellSurvey;
+import io.deltaspan.query.lookup.DistanceQuery;
+import io.deltaspan.query.result.DecodedJobCache;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.rows.ServerExports;
+import io.deltaspan.query.rows.SnapshotExporter;
+import io.deltaspan.query.rows.SplitService;
 import io.deltaspan.runtime.TaskExecutor;
-import io.deltaspan.server.artifact.ArtifactReader;
-import io.deltaspan.server.artifact.CatalogLocator;
-import io.deltaspan.server.artifact.PartCache;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
 import io.deltaspan.server.http.ApiServer;
@@ -22,20 +36,6 @@ import io.deltaspan.server.http.ResultRoutes;
 import io.deltaspan.server.http.Route;
 import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.metrics.NodeMetrics;
-import io.deltaspan.server.query.DecodedJobCache;
-import io.deltaspan.server.query.DistanceQuery;
-import io.deltaspan.server.query.ExportPlanner;
-import io.deltaspan.server.query.PieceService;
-import io.deltaspan.server.query.ReadResources;
-import io.deltaspan.server.query.ResultCatalog;
-import io.deltaspan.server.query.ScatterGather;
-import io.deltaspan.server.query.ServerExports;
-import io.deltaspan.server.query.SnapshotExporter;
-import io.deltaspan.server.query.VertexResolver;
-import io.deltaspan.server.query.WideCellSurvey;
-import io.deltaspan.server.step.LoadInputs;
-import io.deltaspan.server.step.NodeStepDriver;
-import io.deltaspan.server.upload.UploadService;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.Scrubber;
@@ -141,8 +141,16 @@ public final class NodeServer implements AutoCloseable {
             config.processorCount(),
             config.memoryBytes(),
             config.faultTolerance());
-    NodeStepDriver stepDriver =
-        new NodeStepDriver(config, endpoint, blobs, metrics, cache, inputs, executor);
+    NodeStageDriver stageDriver =
+        new NodeStageDriver(
+            config.memoryBytes(),
+            config.dataDirectory(),
+            endpoint,
+            blobs,
+            metrics::recordWorker,
+            cache,
+            inputs,
+            executor);
     ControlNode node =
         closeOnShutdown(
             ControlNode.start(
@@ -150,7 +158,7 @@ public final class NodeServer implements AutoCloseable {
                 endpoint,
                 store,
                 blobs,
-                stepDriver,
+                stageDriver,
                 executor,
                 dataDirectory::provideSpace));
     controlPlane.complete(node.getControlPlane());
@@ -213,7 +221,7 @@ public final class NodeServer implements AutoCloseable {
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
     ExportPlanner planner =
         new ExportPlanner(
-            results, resolver, locator, new PieceService(results, artifacts, holders, resources));
+            results, resolver, locator, new SplitService(results, artifacts, holders, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(
             new DistanceQuery(results, resolver, holders, resources, config.dataDirectory()),

@@ -38,7 +38,10 @@ class LayeringTest {
     "storage,   common transport",
     "consensus, common transport",
     "control,   common runtime transport storage consensus",
-    "server,    common format tables runtime transport api ingest engine storage consensus control",
+    "query,     common format tables runtime transport api ingest engine storage control",
+    "jobs,      common format tables runtime transport api ingest engine storage control query",
+    "server,    common format tables runtime transport api ingest engine storage consensus control"
+        + " query jobs",
     "client,    common tables api",
     "cli,       common tables transport api server client",
     "testing,   common format runtime transport"

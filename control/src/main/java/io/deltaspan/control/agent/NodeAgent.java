@@ -38,7 +38,7 @@ public final class NodeAgent {
   private final NodeEntry.Registration registration;
   private final int faultTolerance;
   private final LeaderClient leader;
-  private final StepHost steps;
+  private final StageHost steps;
   private final ReplicaHost blobs;
   private final HealthAgent health;
   private final ControlTimings timings;
@@ -68,7 +68,7 @@ public final class NodeAgent {
       NodeEntry.Registration registration,
       int faultTolerance,
       LeaderClient leader,
-      StepHost steps,
+      StageHost steps,
       ReplicaHost blobs,
       HealthAgent health,
       ControlTimings timings) {
@@ -217,7 +217,7 @@ public final class NodeAgent {
   private void maintainRegistration() {
     Duration isolationTimeout = getTimings().probeTimeout().multipliedBy(ISOLATION_TIMEOUT_FACTOR);
     if (System.nanoTime() - probedAtNanos > isolationTimeout.toNanos()) {
-      steps.abortSteps();
+      steps.abortStages();
       // A restored or rebuilt catalog may lack this node, and then its leader sends no probe.
       if (System.nanoTime() - registeredAtNanos > isolationTimeout.toNanos()) {
         registrationNeeded = true;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
@@ -85,7 +85,7 @@ public sealed interface Command {
   record AbortStage(String jobId, long artifactId) implements Command {}
 
   /** Publishes the artifact of an open stage. */
-  record CommitStage(String jobId, CommittedStep step, boolean lastStep, ArtifactCommit artifact)
+  record CommitStage(String jobId, CommittedStage step, boolean lastStep, ArtifactCommit artifact)
       implements Command {}
 
   /**
@@ -95,7 +95,7 @@ public sealed interface Command {
    * @param baseVersion the version of the snapshot's placement that it was encoded against
    */
   record CommitStep(
-      String jobId, CommittedStep step, boolean lastStep, byte[] placement, long baseVersion)
+      String jobId, CommittedStage step, boolean lastStep, byte[] placement, long baseVersion)
       implements Command {}
 
   /**

@@ -1,7 +1,7 @@
 package io.deltaspan.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobDetails;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -132,14 +132,14 @@ public record JobEntry(
     return new JobEntry(status, keyDigest, details, 0, null, stepAttemptCount, waits, backoff);
   }
 
-  JobEntry commitStage(CommittedStep step, StagePlan.Output output) {
+  JobEntry commitStage(CommittedStage step, StagePlan.Output output) {
     return new JobEntry(
         status, keyDigest, job().details().addStep(step, output), 0, null, 0, null, backoff);
   }
 
   /** Ends the job; only a complete one keeps its steps. */
   JobEntry finishJob(JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {
-    List<CommittedStep> steps = state == JobState.COMPLETE ? job().steps() : List.of();
+    List<CommittedStage> steps = state == JobState.COMPLETE ? job().steps() : List.of();
     return new JobEntry(
         status.withState(
             state, status.attemptCount(), status.startedAtMillis(), nowMillis, failure),
@@ -180,10 +180,10 @@ public record JobEntry(
   List<Long> listResultIds() {
     return status.kind().isBuild()
         ? List.of()
-        : job().steps().stream().map(CommittedStep::artifactId).toList();
+        : job().steps().stream().map(CommittedStage::artifactId).toList();
   }
 
   List<Long> listCheckpointIds() {
-    return job().details().checkpoints().stream().map(CommittedStep::artifactId).toList();
+    return job().details().checkpoints().stream().map(CommittedStage::artifactId).toList();
   }
 }

@@ -2,7 +2,7 @@ package io.deltaspan.control.catalog;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -149,7 +149,7 @@ final class JobTable {
   }
 
   private void closeStage(
-      JobEntry entry, StagePlan plan, CommittedStep step, boolean lastStep, long nowMillis) {
+      JobEntry entry, StagePlan plan, CommittedStage step, boolean lastStep, long nowMillis) {
     JobKind kind = entry.status().kind();
     // Nothing reads a verification's artifact, so it does not keep a deleted snapshot's blobs.
     // A build shares single blobs of its base, and does not keep the others.
@@ -354,7 +354,7 @@ final class JobTable {
     throw createConflict("attempt %d of %s was aborted".formatted(artifactId, job.jobId()));
   }
 
-  private void completeJob(JobEntry entry, CommittedStep lastStep, long nowMillis) {
+  private void completeJob(JobEntry entry, CommittedStage lastStep, long nowMillis) {
     entry.listCheckpointIds().forEach(artifacts::release);
     jobs.putJob(entry.finishJob(JobState.COMPLETE, null, nowMillis));
     JobStatus job = entry.status();

@@ -1,7 +1,7 @@
 package io.deltaspan.control.catalog;
 
 import io.deltaspan.common.Json;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobDetails;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -58,7 +58,7 @@ record ReleasedImage(
       String jobId,
       JobRequest request,
       JobState state,
-      List<CommittedStep> steps,
+      List<CommittedStage> steps,
       int attemptCount,
       long submittedAtMillis,
       long startedAtMillis,
@@ -121,9 +121,9 @@ record ReleasedImage(
     for (JobEntry entry : jobs.streamJobs().toList()) {
       JobStatus status = entry.status();
       if (status.kind() == JobKind.SSSP || status.kind() == JobKind.MST) {
-        for (CommittedStep step : entry.job().steps()) {
+        for (CommittedStage step : entry.job().steps()) {
           artifacts.addReference(step.artifactId(), status.snapshotArtifactId());
-          CommittedStep index = snapshots.getSnapshot(status.snapshotName()).index();
+          CommittedStage index = snapshots.getSnapshot(status.snapshotName()).index();
           if (index != null && status.kind() == JobKind.SSSP) {
             artifacts.addReference(step.artifactId(), index.artifactId());
           }

@@ -2,7 +2,7 @@ package io.deltaspan.control.catalog;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.SnapshotRecord;
 import java.util.Comparator;
 import java.util.List;
@@ -79,7 +79,7 @@ final class SnapshotTable {
   }
 
   /** The previous index remains as long as a result or an open stage refers to it. */
-  void replaceIndex(String name, CommittedStep index) {
+  void replaceIndex(String name, CommittedStage index) {
     SnapshotRecord snapshot = getSnapshot(name);
     releaseIndex(snapshot);
     putChanged(snapshot, snapshot.user(), index, snapshot.indexJobId());
@@ -105,7 +105,10 @@ final class SnapshotTable {
   }
 
   private void putChanged(
-      SnapshotRecord snapshot, String user, @Nullable CommittedStep index, @Nullable String jobId) {
+      SnapshotRecord snapshot,
+      String user,
+      @Nullable CommittedStage index,
+      @Nullable String jobId) {
     putSnapshot(
         new SnapshotRecord(
             snapshot.name(), user, snapshot.createdAtMillis(), snapshot.load(), index, jobId));

@@ -4,6 +4,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,8 +1,9 @@
 package io.deltaspan.control.leader;
 
-import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
@@ -10,6 +11,8 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.scheduler.Admission;
+import io.deltaspan.control.scheduler.Scheduler;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -19,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads of jobs from the catalog and the scheduler. It reads no blob. */
-record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, StepDriver driver) {
+record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, StageDriver driver) {
   LeaderProtocol.JobReply readJob(String jobId, boolean withDetails) {
     JobEntry entry = catalog.getEntry(jobId);
     JobStatus status = entry.status().withReport(entry.status().summary(), findProgress(entry));

@@ -10,6 +10,10 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.health.HealthMonitor;
+import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.membership.Membership;
+import io.deltaspan.control.membership.VoterManager;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -19,6 +23,17 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.repair.ArtifactPublisher;
+import io.deltaspan.control.repair.DetailMover;
+import io.deltaspan.control.repair.InventoryCollector;
+import io.deltaspan.control.repair.Reconciler;
+import io.deltaspan.control.repair.UploadReconciler;
+import io.deltaspan.control.scheduler.Admission;
+import io.deltaspan.control.scheduler.Scheduler;
+import io.deltaspan.control.scheduler.StageAttempt;
+import io.deltaspan.control.scheduler.StagePlanner;
+import io.deltaspan.control.term.AttemptFences;
+import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +62,7 @@ final class Leader implements AutoCloseable {
   private final Reconciler reconciler;
   private final UploadReconciler uploads;
   private final SpecBudget specs;
-  private final StepPlanner planner;
+  private final StagePlanner planner;
   private final Scheduler scheduler;
   private final JobReader jobReader;
   private final DetailMover detailMover;
@@ -66,10 +81,10 @@ final class Leader implements AutoCloseable {
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
     uploads = new UploadReconciler(context, membership, node.driver());
     specs = new SpecBudget(context, membership, node.driver());
-    planner = new StepPlanner(catalog, membership, inventories);
+    planner = new StagePlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
-            new StepAttempt.Services(
+            new StageAttempt.Services(
                 context,
                 membership,
                 reconciler,
@@ -299,7 +314,7 @@ final class Leader implements AutoCloseable {
                     .map(member -> member.entry().toRecord(member.live()))
                     .toList(),
                 planner.listExcludedIds(members.values()),
-                StepPlanner.mapFaults(members.values()),
+                StagePlanner.mapFaults(members.values()),
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),

@@ -6,7 +6,7 @@ import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.consensus.ReplicatedState;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
-import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
@@ -18,6 +18,8 @@ import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.control.term.ClockSynchronizer;
+import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -34,7 +36,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       ControlPlane control,
       BlobClient blobs,
       HealthAgent health,
-      StepDriver driver,
+      StageDriver driver,
       String machine,
       int faultToleranceOption) {}
 

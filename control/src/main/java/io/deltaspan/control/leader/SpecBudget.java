@@ -2,10 +2,13 @@ package io.deltaspan.control.leader;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.StageDriver;
+import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.protocol.LeaderProtocol.KeyQuery;
 import io.deltaspan.control.protocol.LeaderProtocol.SpecReservation;
+import io.deltaspan.control.scheduler.Admission;
+import io.deltaspan.control.term.LeaderContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +24,10 @@ final class SpecBudget {
 
   private final LeaderContext context;
   private final Membership membership;
-  private final StepDriver driver;
+  private final StageDriver driver;
   private final Map<SpecReservation, Long> expiryNanosByReservation = new HashMap<>();
 
-  SpecBudget(LeaderContext context, Membership membership, StepDriver driver) {
+  SpecBudget(LeaderContext context, Membership membership, StageDriver driver) {
     this.driver = driver;
     this.context = context;
     this.membership = membership;

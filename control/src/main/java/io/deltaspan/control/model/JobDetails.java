@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param checkpoints those whose output is a checkpoint; empty once the job has ended
  */
 public record JobDetails(
-    JobRequest request, List<CommittedStep> steps, List<CommittedStep> checkpoints) {
+    JobRequest request, List<CommittedStage> steps, List<CommittedStage> checkpoints) {
   private static final int FORMAT_VERSION = 1;
 
   /** Returns the details of a job that has no steps. */
@@ -55,7 +55,7 @@ public record JobDetails(
     return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(Json.encode(this)).toByteArray();
   }
 
-  public JobDetails addStep(CommittedStep step, StagePlan.Output output) {
+  public JobDetails addStep(CommittedStage step, StagePlan.Output output) {
     return switch (output) {
       case RESULT -> new JobDetails(request, appendStep(steps, step), checkpoints);
       case CHECKPOINT -> new JobDetails(request, steps, appendStep(checkpoints, step));
@@ -70,7 +70,7 @@ public record JobDetails(
             .sum();
   }
 
-  private static List<CommittedStep> appendStep(List<CommittedStep> steps, CommittedStep step) {
+  private static List<CommittedStage> appendStep(List<CommittedStage> steps, CommittedStage step) {
     return Stream.concat(steps.stream(), Stream.of(step)).toList();
   }
 }

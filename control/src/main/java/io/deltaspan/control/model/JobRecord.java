@@ -31,7 +31,7 @@ public record JobRecord(JobStatus status, JobDetails details) {
     return details.request();
   }
 
-  public List<CommittedStep> steps() {
+  public List<CommittedStage> steps() {
     return details.steps();
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestDigest see {@link JobRequest}
  * @param attemptCount 1 plus the number of steps that were restarted; 0 before the first step
- * @param summary what {@code StepDriver.summarizeJob} returned; always present in a list of jobs
+ * @param summary what {@code StageDriver.summarizeJob} returned; always present in a list of jobs
  * @param progress the running step's latest report; not replicated
  */
 public record JobStatus(

@@ -16,8 +16,8 @@ public record SnapshotRecord(
     String name,
     String user,
     long createdAtMillis,
-    CommittedStep load,
-    @Nullable CommittedStep index,
+    CommittedStage load,
+    @Nullable CommittedStage index,
     @Nullable String indexJobId) {
   /** Returns this snapshot; fails with {@code NOT_FOUND} if {@code snapshotId} is another's. */
   public SnapshotRecord requireId(@Nullable Long snapshotId) {

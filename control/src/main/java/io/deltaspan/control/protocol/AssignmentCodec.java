@@ -5,8 +5,8 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.control.model.StepAssignment;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a {@link StepAssignment} as two pieces of {@link SharedContent}: the job, which changes
+ * Sends a {@link StageAssignment} as two pieces of {@link SharedContent}: the job, which changes
  * with every step, and the nodes and placements, which grow with the cluster but rarely change.
  */
 public final class AssignmentCodec {
@@ -51,8 +51,8 @@ public final class AssignmentCodec {
   }
 
   /** Returns the request of each participant, in rank order. */
-  public List<NodeProtocol.StepRequest> createRequests(
-      NodeProtocol.Fence fence, StepAssignment assignment, long continuedId) {
+  public List<NodeProtocol.StageRequest> createRequests(
+      NodeProtocol.Fence fence, StageAssignment assignment, long continuedId) {
     Map<Long, PlacementTable> tables = new TreeMap<>();
     assignment.artifacts().forEach(artifact -> tables.put(artifact.table().id(), artifact.table()));
     Inputs inputs =
@@ -79,13 +79,13 @@ public final class AssignmentCodec {
     return IntStream.range(0, addresses.size())
         .mapToObj(
             index ->
-                new NodeProtocol.StepRequest(
+                new NodeProtocol.StageRequest(
                     fence, encoded, content.listSources(addresses, index), continuedId))
         .toList();
   }
 
   /** Blocks while it fetches what this node has not cached. */
-  public StepAssignment decodeAssignment(NodeProtocol.StepRequest request) {
+  public StageAssignment decodeAssignment(NodeProtocol.StageRequest request) {
     Encoded encoded = request.assignment();
     DecodedInputs decoded = latest;
     if (decoded == null || !decoded.digest().equals(encoded.inputs().digest())) {
@@ -96,7 +96,7 @@ public final class AssignmentCodec {
     Stage stage =
         PackedJson.wrapDeflated(content.getContent(encoded.job(), request.sourceAddresses()))
             .unpack(Stage.class);
-    return new StepAssignment(
+    return new StageAssignment(
         encoded.artifactId(),
         stage.job(),
         stage.plan(),

@@ -2,7 +2,7 @@ package io.deltaspan.control.protocol;
 
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
-import io.deltaspan.control.model.StepResult;
+import io.deltaspan.control.model.StageResult;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.storage.StoredParts;
@@ -102,7 +102,7 @@ public final class NodeProtocol {
    * @param sourceAddresses where the node fetches the assignment's content
    * @param continuedId the stage whose workers have gone on with this one, or 0
    */
-  public record StepRequest(
+  public record StageRequest(
       Fence fence,
       AssignmentCodec.Encoded assignment,
       List<String> sourceAddresses,
@@ -114,8 +114,8 @@ public final class NodeProtocol {
    * @param unreachableAddress the peer that the node could not send to or write to
    * @param spillFailed whether the failure is that of the node's own spill file
    */
-  public record StepOutcome(
-      @Nullable StepResult result,
+  public record StageOutcome(
+      @Nullable StageResult result,
       JobRecord.@Nullable Failure failure,
       @Nullable String unreachableAddress,
       boolean spillFailed) {}
@@ -209,8 +209,8 @@ public final class NodeProtocol {
   public static final RpcMethod<LeaderHint, Boolean> ANNOUNCE_LEADER =
       RpcMethod.forJson("control.announce_leader", LeaderHint.class, Boolean.class).allowAliases();
 
-  public static final RpcMethod<StepRequest, StepOutcome> RUN_STEP =
-      RpcMethod.forJson("control.run_step", StepRequest.class, StepOutcome.class);
+  public static final RpcMethod<StageRequest, StageOutcome> RUN_STEP =
+      RpcMethod.forJson("control.run_step", StageRequest.class, StageOutcome.class);
 
   public static final RpcMethod<Fence, Boolean> UPDATE_FENCE =
       RpcMethod.forJson("control.update_fence", Fence.class, Boolean.class);

@@ -16,7 +16,7 @@ public final class TaskProtocol {
    *
    * @param finishedParts the parts that need not be computed again, as the bytes of a bit set
    */
-  public record Start(NodeProtocol.StepRequest step, byte[] finishedParts) {}
+  public record Start(NodeProtocol.StageRequest step, byte[] finishedParts) {}
 
   /**
    * Asks for a report. It is due after {@code waitMillis}, or once the node has run its own tasks

@@ -1,7 +1,7 @@
 package io.deltaspan.control.tasks;
 
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
 
 /** Where the tasks of one generation run. Every participant derives the same. Thread-safe. */
 final class StageLayout {
-  private final StepAssignment assignment;
+  private final StageAssignment assignment;
   private final PlacementTable table;
   private final Int2IntMap indexesById = new Int2IntOpenHashMap();
   private final Map<Integer, int[]> holderIdsByPart = new ConcurrentHashMap<>();
 
-  StageLayout(StepAssignment assignment) {
+  StageLayout(StageAssignment assignment) {
     this.assignment = assignment;
     table = assignment.findOutputTable();
     assignment

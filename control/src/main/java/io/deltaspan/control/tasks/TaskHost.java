@@ -2,9 +2,9 @@ package io.deltaspan.control.tasks;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.StepDriver;
+import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.TaskProtocol;
 import io.deltaspan.control.protocol.TaskProtocol.Activity;
@@ -27,9 +27,9 @@ import org.slf4j.LoggerFactory;
 
 /** Runs this node's task stages while they are in the leader's fence, and serves their calls. */
 public final class TaskHost {
-  private record Generation(NodeProtocol.Epoch epoch, CompletableFuture<RunningStage> stage) {
+  private record Generation(NodeProtocol.Epoch epoch, CompletableFuture<RunningTaskStage> stage) {
     void close() {
-      var _ = stage.thenAccept(RunningStage::close);
+      var _ = stage.thenAccept(RunningTaskStage::close);
     }
   }
 
@@ -40,8 +40,8 @@ public final class TaskHost {
 
   private final NodeServices services;
   private final String incarnation;
-  private final StepDriver driver;
-  private final Function<NodeProtocol.StepRequest, StepAssignment> decoder;
+  private final StageDriver driver;
+  private final Function<NodeProtocol.StageRequest, StageAssignment> decoder;
   private final ScheduledExecutorService eventThread;
   private final Map<Long, Generation> generations = new HashMap<>();
   private final Map<Long, CompletableFuture<Generation>> awaitedStarts = new HashMap<>();
@@ -50,8 +50,8 @@ public final class TaskHost {
   public TaskHost(
       NodeServices services,
       String incarnation,
-      StepDriver driver,
-      Function<NodeProtocol.StepRequest, StepAssignment> decoder) {
+      StageDriver driver,
+      Function<NodeProtocol.StageRequest, StageAssignment> decoder) {
     this.services = services;
     this.incarnation = incarnation;
     this.driver = driver;
@@ -186,10 +186,10 @@ public final class TaskHost {
     var _ = started.stage().completeAsync(() -> createStage(start), Thread::startVirtualThread);
   }
 
-  private RunningStage createStage(TaskProtocol.Start start) {
+  private RunningTaskStage createStage(TaskProtocol.Start start) {
     try {
-      StepAssignment assignment = decoder.apply(start.step());
-      return new RunningStage(
+      StageAssignment assignment = decoder.apply(start.step());
+      return new RunningTaskStage(
           services,
           eventThread,
           assignment,
@@ -221,7 +221,7 @@ public final class TaskHost {
   }
 
   /** A peer may have received its start before this node. */
-  private synchronized CompletableFuture<RunningStage> awaitStage(long artifactId) {
+  private synchronized CompletableFuture<RunningTaskStage> awaitStage(long artifactId) {
     Generation generation = generations.get(artifactId);
     if (generation != null) {
       return generation.stage();
@@ -240,15 +240,15 @@ public final class TaskHost {
     return generations.get(artifactId);
   }
 
-  private @Nullable RunningStage findStage(long artifactId) {
+  private @Nullable RunningTaskStage findStage(long artifactId) {
     Generation generation = findGeneration(artifactId);
     return generation != null && generation.stage().state() == Future.State.SUCCESS
         ? generation.stage().resultNow()
         : null;
   }
 
-  private RunningStage getStage(long artifactId) {
-    RunningStage stage = findStage(artifactId);
+  private RunningTaskStage getStage(long artifactId) {
+    RunningTaskStage stage = findStage(artifactId);
     if (stage == null) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "this node does not run stage " + artifactId);

@@ -37,7 +37,7 @@ final class TaskRunner {
   private final TaskSet taskSet;
   private final List<TaskSet.Task> tasks;
   private final StagePeers node;
-  private final StageOutput output;
+  private final StagePartWriter output;
   private final Executor events;
   private final IntConsumer finishListener;
   private final SequencedSet<Integer> queue = new LinkedHashSet<>();
@@ -55,7 +55,7 @@ final class TaskRunner {
       TaskSet taskSet,
       List<TaskSet.Task> tasks,
       StagePeers node,
-      StageOutput output,
+      StagePartWriter output,
       Executor events,
       IntConsumer finishListener) {
     this.taskSet = taskSet;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.StepAssignment;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Epoch;
@@ -58,19 +58,19 @@ class FencingTest {
 
   @Test
   void refusesAStepOfADeposedLeader() {
-    StepHost host =
-        new StepHost(
+    StageHost host =
+        new StageHost(
             _ -> {
               throw new AssertionError("the step must not start");
             },
             _ ->
-                new StepAssignment(
+                new StageAssignment(
                     7, null, null, null, null, List.of(), Map.of(), List.of(), List.of(), 3),
             new TaskHost(null, "process", null, null));
     host.updateFence(new Fence(new Epoch(2, 0), List.of()));
-    NodeProtocol.StepOutcome outcome =
+    NodeProtocol.StageOutcome outcome =
         host.runStep(
-            new NodeProtocol.StepRequest(
+            new NodeProtocol.StageRequest(
                 new Fence(new Epoch(1, 5), List.of(7L)),
                 new AssignmentCodec.Encoded(7, null, null),
                 List.of(),

@@ -14,7 +14,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.model.ArtifactRecord;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -584,8 +584,9 @@ class CatalogTest {
     return catalog.getSnapshot(name);
   }
 
-  private static CommittedStep createStep(long artifactId) {
-    return new CommittedStep(artifactId, 1, PackedJson.pack(Map.of("sum", new BigDecimal("0.10"))));
+  private static CommittedStage createStep(long artifactId) {
+    return new CommittedStage(
+        artifactId, 1, PackedJson.pack(Map.of("sum", new BigDecimal("0.10"))));
   }
 
   private static PartPlacement createPart(int partIndex, int... nodeIds) {

@@ -13,7 +13,7 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.ArtifactRecord;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.ReplicaHealth;
@@ -125,7 +125,7 @@ final class ModelCluster {
     applyCommand(
         new Command.CommitStage(
             step.jobId(),
-            new CommittedStep(step.artifactId(), 0, PackedJson.EMPTY_OBJECT),
+            new CommittedStage(step.artifactId(), 0, PackedJson.EMPTY_OBJECT),
             true,
             ArtifactCommit.describeBlobs(catalog.getTable(step.tableId()), step.parts(), false)));
   }

@@ -240,20 +240,6 @@ public final class Authenticator {
     }
   }
 
-  /** Fails with {@code FORBIDDEN} unless {@code identity} is {@code owner} or an administrator. */
-  public static void checkOwner(Identity identity, String subject, Supplier<String> owner) {
-    if (identity.admin()) {
-      return;
-    }
-    String ownerName = owner.get();
-    if (!identity.user().equals(ownerName)) {
-      throw new DeltaspanException(
-          ErrorCode.FORBIDDEN,
-          "%s belongs to %s, and %s is not an administrator"
-              .formatted(subject, ownerName, identity.user()));
-    }
-  }
-
   private static Token describeToken(TokenRecord record, @Nullable String token) {
     String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
     return new Token(

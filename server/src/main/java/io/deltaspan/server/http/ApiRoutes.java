@@ -25,7 +25,9 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.UploadStore;
-import io.deltaspan.server.auth.Authenticator;
+import io.deltaspan.jobs.load.UploadService;
+import io.deltaspan.query.result.DecodedJobCache;
+import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobDescriber;
@@ -34,9 +36,6 @@ import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
 import io.deltaspan.server.job.ReindexRequest;
-import io.deltaspan.server.query.DecodedJobCache;
-import io.deltaspan.server.query.ResultCatalog;
-import io.deltaspan.server.upload.UploadService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -238,10 +237,9 @@ public record ApiRoutes(
 
   private String getOwnedJobId(ApiRequest request) {
     String jobId = request.getPathParameter();
-    Authenticator.checkOwner(
-        request.getIdentity(),
-        "job " + jobId,
-        () -> node.getControlPlane().getJobStatus(jobId).user());
+    request
+        .getIdentity()
+        .checkOwner("job " + jobId, () -> node.getControlPlane().getJobStatus(jobId).user());
     return jobId;
   }
 
@@ -296,7 +294,7 @@ public record ApiRoutes(
   }
 
   private static void checkOwner(ApiRequest request, SnapshotRecord snapshot) {
-    Authenticator.checkOwner(request.getIdentity(), "snapshot " + snapshot.name(), snapshot::user);
+    request.getIdentity().checkOwner("snapshot " + snapshot.name(), snapshot::user);
   }
 
   private static Route.Builder declareSubmission(String kind, String summary) {

@@ -12,10 +12,10 @@ import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.UnfinishedExport;
-import io.deltaspan.server.query.DistanceQuery;
-import io.deltaspan.server.query.ExportPlanner;
-import io.deltaspan.server.query.ServerExports;
-import io.deltaspan.server.query.SnapshotExporter;
+import io.deltaspan.query.lookup.DistanceQuery;
+import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.rows.ServerExports;
+import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
 

@@ -9,10 +9,10 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.server.record.IndexState;
-import io.deltaspan.server.record.LoadDetail;
-import io.deltaspan.server.record.SearchPlan;
-import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.query.result.IndexState;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.SearchPlan;
+import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.storage.StorageNode;
 import java.time.Instant;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class CatalogViews {
   private static Snapshot describeSnapshot(
       SnapshotRecord snapshot, ControlPlane control, int workerCount) {
     IndexState state = IndexState.readState(snapshot, control);
-    LoadDetail detail = StepOutput.decodeDetail(snapshot.load(), LoadDetail.class);
+    LoadDetail detail = StageOutput.decodeDetail(snapshot.load(), LoadDetail.class);
     SnapshotLayout layout = detail.layout();
     WeightFormat format = layout.weightFormat();
     return new Snapshot(
@@ -50,10 +50,10 @@ public final class CatalogViews {
         layout.hubCount(),
         layout.boundaryVertexCount(),
         layout.cutEdgeCount(),
-        StepOutput.decode(snapshot.load()).sizeBytes(),
+        StageOutput.decode(snapshot.load()).sizeBytes(),
         state.name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
-        snapshot.index() == null ? 0 : StepOutput.decode(snapshot.index()).sizeBytes(),
+        snapshot.index() == null ? 0 : StageOutput.decode(snapshot.index()).sizeBytes(),
         SearchPlan.create(
                 snapshot, false, state == IndexState.BUILDING, TYPICAL_SOURCE_COUNT, workerCount)
             .describeSearch(),

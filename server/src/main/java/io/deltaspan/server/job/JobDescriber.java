@@ -6,7 +6,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
-import io.deltaspan.server.query.DecodedJobCache;
+import io.deltaspan.query.result.DecodedJobCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;

@@ -25,19 +25,20 @@ import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
-import io.deltaspan.server.query.DistanceResult;
-import io.deltaspan.server.query.ResultCatalog;
-import io.deltaspan.server.query.UserValues;
-import io.deltaspan.server.query.VertexResolver;
-import io.deltaspan.server.query.WideCellSurvey;
-import io.deltaspan.server.record.IndexState;
-import io.deltaspan.server.record.JobTotals;
-import io.deltaspan.server.record.LoadDetail;
-import io.deltaspan.server.record.LoadSpec;
-import io.deltaspan.server.record.MstSpec;
-import io.deltaspan.server.record.SearchPlan;
-import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.VerifySpec;
+import io.deltaspan.jobs.JobTotals;
+import io.deltaspan.jobs.ResourceEstimate;
+import io.deltaspan.jobs.load.LoadSpec;
+import io.deltaspan.jobs.mst.MstSpec;
+import io.deltaspan.jobs.verify.VerifySpec;
+import io.deltaspan.query.UserValues;
+import io.deltaspan.query.legacy.WideCellSurvey;
+import io.deltaspan.query.result.DistanceResult;
+import io.deltaspan.query.result.IndexState;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.SearchPlan;
+import io.deltaspan.query.result.SsspSpec;
+import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.tables.edges.InputRules;
 import io.deltaspan.tables.generate.GraphGenerator;
 import java.util.List;
@@ -84,7 +85,7 @@ public record JobSubmitter(
         @Nullable String inputJobId,
         @Nullable JobRequest followUp,
         boolean usesIndex,
-        Footprint footprint,
+        ResourceEstimate estimate,
         Object spec) {
       return new JobRequest(
           kind,
@@ -98,9 +99,9 @@ public record JobSubmitter(
           usesIndex,
           spec instanceof SsspSpec search
               && search.sourceAddresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1),
-          footprint.memoryBytes(),
-          footprint.workerBytes(),
-          footprint.diskBytes(),
+          estimate.memoryBytes(),
+          estimate.workerBytes(),
+          estimate.diskBytes(),
           PackedJson.pack(spec),
           priority,
           caller.requestId());
@@ -110,7 +111,7 @@ public record JobSubmitter(
         SnapshotRecord snapshot,
         @Nullable String inputJobId,
         boolean usesIndex,
-        Footprint footprint,
+        ResourceEstimate estimate,
         Object spec) {
       return createRequest(
           snapshot.name(),
@@ -118,7 +119,7 @@ public record JobSubmitter(
           inputJobId,
           null,
           usesIndex,
-          footprint,
+          estimate,
           spec);
     }
   }
@@ -294,8 +295,8 @@ public record JobSubmitter(
         submission,
         name,
         0,
-        Footprint.estimateLoad(edgeCount).addNodeOverhead(control.getClusterView().nodes()),
-        Footprint.estimateIndex(edgeCount),
+        ResourceEstimate.estimateLoad(edgeCount).addNodeOverhead(control.getClusterView().nodes()),
+        ResourceEstimate.estimateIndex(edgeCount),
         spec);
   }
 
@@ -312,11 +313,11 @@ public record JobSubmitter(
         submission,
         request.name(),
         base.load().artifactId(),
-        Footprint.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
+        ResourceEstimate.estimateLoad(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
             .scaleDisk(changedShare),
-        estimateFootprint(base, layout, Footprint::estimateIndex)
+        estimateResources(base, layout, ResourceEstimate::estimateIndex)
             .scaleDisk(changedShare)
-            .addFootprint(Footprint.estimateIndex(addedBytes / ESTIMATED_ROW_BYTES)),
+            .addEstimate(ResourceEstimate.estimateIndex(addedBytes / ESTIMATED_ROW_BYTES)),
         createSpec(
             request.withField("base_id", base.load().artifactId()),
             LoadDetail.recoverFromChain(base, this::findSnapshot).orElse(null)));
@@ -333,8 +334,8 @@ public record JobSubmitter(
       Submission submission,
       String name,
       long baseId,
-      Footprint footprint,
-      Footprint indexFootprint,
+      ResourceEstimate estimate,
+      ResourceEstimate indexEstimate,
       LoadSpec spec) {
     if (!SNAPSHOT_NAME.matcher(requireField("name", name)).matches()) {
       throw new DeltaspanException(
@@ -345,15 +346,15 @@ public record JobSubmitter(
     }
     JobRequest index =
         new Submission(submission.caller(), JobKind.INDEX, 0, submission.priority())
-            .createRequest(name, 0, null, null, false, indexFootprint, Map.of());
-    return submission.createRequest(name, baseId, null, index, false, footprint, spec);
+            .createRequest(name, 0, null, null, false, indexEstimate, Map.of());
+    return submission.createRequest(name, baseId, null, index, false, estimate, spec);
   }
 
-  private Footprint estimateFootprint(
+  private ResourceEstimate estimateResources(
       SnapshotRecord snapshot,
       SnapshotLayout layout,
-      Function<SnapshotLayout, Footprint> estimator) {
-    return Footprint.estimateWithSurvey(
+      Function<SnapshotLayout, ResourceEstimate> estimator) {
+    return ResourceEstimate.estimateWithSurvey(
         layout,
         control.getClusterView().nodes(),
         () -> wideCells.countDecodedEdges(snapshot.load().artifactId(), layout),
@@ -361,9 +362,10 @@ public record JobSubmitter(
   }
 
   private JobRequest prepareReindex(Submission submission, SnapshotRecord snapshot) {
-    Footprint footprint =
-        estimateFootprint(snapshot, LoadDetail.decodeLayout(snapshot), Footprint::estimateIndex);
-    return submission.createRequest(snapshot, null, false, footprint, Map.of());
+    ResourceEstimate estimate =
+        estimateResources(
+            snapshot, LoadDetail.decodeLayout(snapshot), ResourceEstimate::estimateIndex);
+    return submission.createRequest(snapshot, null, false, estimate, Map.of());
   }
 
   static List<String> listSources(SsspRequest request) {
@@ -417,22 +419,22 @@ public record JobSubmitter(
             indexable && !usesIndex && index != IndexState.UNUSED,
             plan);
     List<JobTotals> earlierResults =
-        plan.sourceCount() < Footprint.MIN_MEASURED_SOURCE_COUNT
+        plan.sourceCount() < ResourceEstimate.MIN_MEASURED_SOURCE_COUNT
             ? List.of()
             : listSearchResults(snapshot);
-    Footprint footprint =
+    ResourceEstimate estimate =
         usesIndex
-            ? Footprint.estimateSssp(layout, plan, true, earlierResults)
-            : estimateFootprint(
+            ? ResourceEstimate.estimateSssp(layout, plan, true, earlierResults)
+            : estimateResources(
                 snapshot,
-                Footprint.completeLayout(
+                ResourceEstimate.completeLayout(
                     LoadDetail.decode(snapshot),
                     nodes,
                     () -> wideCells.measureSnapshot(snapshot.load().artifactId(), layout)),
                 measured ->
-                    Footprint.estimateSssp(measured, plan, false, earlierResults)
+                    ResourceEstimate.estimateSssp(measured, plan, false, earlierResults)
                         .addNodeOverhead(nodes));
-    return submission.createRequest(snapshot, null, usesIndex, footprint, spec);
+    return submission.createRequest(snapshot, null, usesIndex, estimate, spec);
   }
 
   /** A result pins its snapshot, so all of that name are of this one. */
@@ -459,9 +461,9 @@ public record JobSubmitter(
             .getSnapshot(requireField("snapshot", request.snapshot()))
             .requireId(request.snapshotId());
     SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
-    Footprint footprint = Footprint.estimateForest(layout);
+    ResourceEstimate estimate = ResourceEstimate.estimateForest(layout);
     return submission.createRequest(
-        snapshot, null, false, footprint, new MstSpec(layout.weightFormat()));
+        snapshot, null, false, estimate, new MstSpec(layout.weightFormat()));
   }
 
   private JobRequest prepareVerify(
@@ -474,12 +476,12 @@ public record JobSubmitter(
                 + result.job().steps().stream()
                     .mapToLong(step -> step.output().getSizeBytes())
                     .sum());
-    Footprint footprint =
-        estimateFootprint(
+    ResourceEstimate estimate =
+        estimateResources(
             result.snapshot(),
             result.layout(),
-            layout -> Footprint.estimateVerify(layout, distances == null));
-    return submission.createRequest(result.snapshot(), request.jobId(), false, footprint, spec);
+            layout -> ResourceEstimate.estimateVerify(layout, distances == null));
+    return submission.createRequest(result.snapshot(), request.jobId(), false, estimate, spec);
   }
 
   static <T> T requireField(String name, @Nullable T value) {

@@ -10,13 +10,13 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.server.record.JobTotals;
-import io.deltaspan.server.record.MstSpec;
-import io.deltaspan.server.record.SsspDetail;
-import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.StepOutput;
-import io.deltaspan.server.record.VerifyDetail;
-import io.deltaspan.server.trace.StepTrace;
+import io.deltaspan.jobs.JobTotals;
+import io.deltaspan.jobs.mst.MstSpec;
+import io.deltaspan.jobs.trace.StageTrace;
+import io.deltaspan.jobs.verify.VerifyDetail;
+import io.deltaspan.query.result.SsspDetail;
+import io.deltaspan.query.result.SsspSpec;
+import io.deltaspan.query.result.StageOutput;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,8 +118,8 @@ public final class JobViews {
   }
 
   public static JobTrace describeTrace(JobRecord job) {
-    return StepTrace.describeSteps(
-        job.steps().stream().map(step -> StepOutput.decode(step).trace()).toList());
+    return StageTrace.describeSteps(
+        job.steps().stream().map(step -> StageOutput.decode(step).trace()).toList());
   }
 
   private static Job.Progress describeProgress(JobStatus job, long nowMillis, JobTotals totals) {
@@ -185,7 +185,7 @@ public final class JobViews {
   }
 
   private static Job.Summary summarizeForest(JobRecord job) {
-    ForestOutput forest = StepOutput.decodeDetails(job, ForestOutput.class).getFirst();
+    ForestOutput forest = StageOutput.decodeDetails(job, ForestOutput.class).getFirst();
     WeightFormat format = job.request().spec().unpackStrictly(MstSpec.class).weightFormat();
     return new Job.Summary(
         null,
@@ -197,7 +197,7 @@ public final class JobViews {
   }
 
   private static Job.Summary summarizeVerification(JobRecord job) {
-    List<VerifyDetail> steps = StepOutput.decodeDetails(job, VerifyDetail.class);
+    List<VerifyDetail> steps = StageOutput.decodeDetails(job, VerifyDetail.class);
     return new Job.Summary(
         null,
         null,

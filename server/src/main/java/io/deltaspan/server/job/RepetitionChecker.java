@@ -15,11 +15,11 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.LoadFingerprint;
-import io.deltaspan.server.query.VertexResolver;
-import io.deltaspan.server.record.LoadDetail;
-import io.deltaspan.server.record.LoadSpec;
-import io.deltaspan.server.record.SsspSpec;
-import io.deltaspan.server.record.StepOutput;
+import io.deltaspan.jobs.load.LoadSpec;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.SsspSpec;
+import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.query.result.VertexResolver;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +79,7 @@ record RepetitionChecker(
     }
     LoadFingerprint fingerprint =
         job.state() == JobState.COMPLETE
-            ? StepOutput.decodeDetail(job.steps().getLast(), LoadDetail.class).fingerprint()
+            ? StageOutput.decodeDetail(job.steps().getLast(), LoadDetail.class).fingerprint()
             : null;
     try {
       if (fingerprint != null && !fingerprint.matchesImports(request, imports)) {

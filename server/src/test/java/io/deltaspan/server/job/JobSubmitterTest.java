@@ -7,7 +7,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.ControlPlane;
-import io.deltaspan.control.model.CommittedStep;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -24,7 +24,7 @@ class JobSubmitterTest {
   /** After the first read of the snapshot, its build job-1 is deleted and job-2 is submitted. */
   @Test
   void reindexesWhileAnEarlierBuildIsDeleted() {
-    CommittedStep load = new CommittedStep(7, 0, PackedJson.EMPTY_OBJECT);
+    CommittedStage load = new CommittedStage(7, 0, PackedJson.EMPTY_OBJECT);
     JobStatus status =
         new JobStatus(
             2,

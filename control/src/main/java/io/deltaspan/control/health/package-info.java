@@ -1,0 +1,2 @@
+/** Checks of suspect disks and links, and the handover of an unhealthy leader. */
+package io.deltaspan.control.health;

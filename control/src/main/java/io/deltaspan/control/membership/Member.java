@@ -1,0 +1,86 @@
+package io.deltaspan.control.membership;
+
+import io.deltaspan.control.catalog.NodeEntry;
+import java.time.Duration;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node as the leader saw it at one moment.
+ *
+ * @param live whether its registered process answers probes
+ * @param overdue whether it has been down for the replacement delay
+ * @param exclusion the confirmed fault of its machine, if any
+ * @param liveSinceNanos when it last became live
+ */
+public record Member(
+    NodeEntry entry,
+    boolean live,
+    boolean overdue,
+    Exclusions.@Nullable Exclusion exclusion,
+    long liveSinceNanos,
+    long freeBytes,
+    long lossCount) {
+
+  /** Changes whenever the node may have lost a copy. */
+  public record DiskVersion(String incarnation, long lossCount) {}
+
+  /** Free space that steps and repairs leave for the Raft log and for log files. */
+  private static final long RESERVED_DISK_BYTES = 64L << 20;
+
+  public int getId() {
+    return entry.id();
+  }
+
+  public String getIncarnation() {
+    return entry.registration().incarnation();
+  }
+
+  public String getAddress() {
+    return entry.getAddress();
+  }
+
+  /** Returns whether this process has answered the current leader. */
+  public boolean wasLive() {
+    return liveSinceNanos != 0;
+  }
+
+  Member markDown() {
+    return new Member(entry, false, overdue, exclusion, liveSinceNanos, freeBytes, lossCount);
+  }
+
+  public boolean isFaulty() {
+    return exclusion != null;
+  }
+
+  /** Returns whether the machine's fault was confirmed more than {@code duration} ago. */
+  public boolean isFaultyFor(Duration duration) {
+    return exclusion != null && System.nanoTime() - exclusion.timeNanos() > duration.toNanos();
+  }
+
+  /** Returns whether the node may be given work and copies. */
+  public boolean isUp() {
+    return live && entry.isActive();
+  }
+
+  public long getUsableBytes() {
+    return Math.max(0, freeBytes - RESERVED_DISK_BYTES);
+  }
+
+  public DiskVersion getDiskVersion() {
+    return new DiskVersion(entry.registration().incarnation(), lossCount);
+  }
+
+  /** Returns whether {@code current}, a later state of this node, has lost no copy since. */
+  public boolean hasSameDisk(@Nullable Member current) {
+    return current != null && current.getDiskVersion().equals(getDiskVersion());
+  }
+
+  public static int countMachines(Collection<Member> members) {
+    return NodeEntry.countMachines(members.stream().map(Member::entry).toList());
+  }
+
+  public static long sumMemoryBytes(Collection<Member> members) {
+    return members.stream().mapToLong(member -> member.entry().registration().memoryBytes()).sum();
+  }
+}

@@ -1,0 +1,67 @@
+package io.deltaspan.control.membership;
+
+import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.transport.ScalingRules;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The factor of all failure timeouts: the larger of what the most oversubscribed machine needs and
+ * what the number of machines does. Not thread-safe.
+ *
+ * <p>Among hundreds of machines some link is always stalled for seconds, above all while a load
+ * saturates every link. A false alarm then costs minutes of work, so a build waits longer than a
+ * query, whose wave is short (journal/large-cluster-timeouts.md).
+ */
+final class TimeoutScale {
+  static final Duration DECREASE_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int MACHINES_PER_STEP = 200;
+  private static final int MACHINES_PER_STEP_WHILE_BUILDING = 50;
+  private static final int MAX_SCALE = 16;
+
+  private int scale = 1;
+  private long changedAtNanos;
+
+  int getScale() {
+    return scale;
+  }
+
+  /**
+   * Raises the scale to {@code targetScale} at once, and lowers it by one per interval, so that no
+   * node's last answer is suddenly older than the timeout. Returns whether it lowered the scale.
+   */
+  boolean approachTarget(int targetScale, long nowNanos) {
+    if (targetScale < scale && nowNanos - changedAtNanos <= DECREASE_INTERVAL.toNanos()) {
+      return false;
+    }
+    boolean decreases = targetScale < scale;
+    scale = decreases ? scale - 1 : targetScale;
+    changedAtNanos = nowNanos;
+    return decreases;
+  }
+
+  /**
+   * Nodes that are down count too, so that a restart of a machine does not shorten the timeouts.
+   */
+  static int computeScale(Collection<Member> members, boolean isBuilding) {
+    Map<String, Double> loadsByMachine = new HashMap<>();
+    for (Member member : members) {
+      NodeEntry.Registration node = member.entry().registration();
+      if (member.entry().lifecycle() != NodeEntry.Lifecycle.DRAINED) {
+        loadsByMachine.merge(
+            node.machine(),
+            (double) node.threadCount() / Math.max(1, node.processorCount()),
+            Double::sum);
+      }
+    }
+    double maxLoad =
+        loadsByMachine.values().stream().mapToDouble(Double::doubleValue).max().orElse(0);
+    long loadScale = ScalingRules.computeTimeoutScale(maxLoad);
+    int machinesPerStep = isBuilding ? MACHINES_PER_STEP_WHILE_BUILDING : MACHINES_PER_STEP;
+    long sizeScale = Math.round((double) loadsByMachine.size() / machinesPerStep);
+    return Math.clamp(Math.max(loadScale, sizeScale), 1, MAX_SCALE);
+  }
+}

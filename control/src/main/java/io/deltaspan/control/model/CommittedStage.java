@@ -1,0 +1,6 @@
+package io.deltaspan.control.model;
+
+import io.deltaspan.common.PackedJson;
+
+/** A durable step of a job: its artifact and the output that its driver returned. */
+public record CommittedStage(long artifactId, long durationMillis, PackedJson output) {}

@@ -1,6 +1,0 @@
-package io.deltaspan.control.model;
-
-import io.deltaspan.common.PackedJson;
-
-/** A durable step of a job: its artifact and the output that its driver returned. */
-public record CommittedStep(long artifactId, long durationMillis, PackedJson output) {}

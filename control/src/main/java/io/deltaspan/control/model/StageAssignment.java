@@ -1,0 +1,72 @@
+package io.deltaspan.control.model;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.ReplicaSelector;
+import io.deltaspan.storage.StorageNode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a job's next step, identical on all participants.
+ *
+ * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned
+ * @param snapshot null for a load
+ * @param artifacts the plan's inputs, the snapshot's first
+ * @param movingGroups the new holders of those groups of the snapshot's table that are moving
+ * @param participants the nodes that compute and that may receive replicas, in rank order
+ * @param readableNodes every node that may serve reads, participants included
+ */
+public record StageAssignment(
+    long artifactId,
+    JobRecord job,
+    StagePlan plan,
+    @Nullable SnapshotRecord snapshot,
+    @Nullable JobRecord inputJob,
+    List<ArtifactRecord> artifacts,
+    Map<Integer, int[]> movingGroups,
+    List<NodeRecord> participants,
+    List<StorageNode> readableNodes,
+    int replicaCount) {
+
+  /** Fails with {@code UNAVAILABLE} if the node at {@code address} takes no part. */
+  public NodeRecord getParticipant(String address) {
+    return participants.stream()
+        .filter(record -> record.node().address().equals(address))
+        .findFirst()
+        .orElseThrow(
+            () -> new DeltaspanException(ErrorCode.UNAVAILABLE, address + " is not a participant"));
+  }
+
+  /** Returns the placement table of the step's output: the snapshot's, or a new one for a load. */
+  public PlacementTable findOutputTable() {
+    return snapshot == null
+            || artifacts.isEmpty()
+            || artifacts.getFirst().table().id() == PlacementTable.NO_ID
+        ? PlacementTable.createEmpty(artifactId)
+        : artifacts.getFirst().table();
+  }
+
+  /**
+   * Places an output part on the holders of its group or, in a load, first on its writer. Other
+   * participants stand in for holders that take no part in the step.
+   */
+  public List<StorageNode> selectHolders(int partIndex, int writerId) {
+    return selectHolders(participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);
+  }
+
+  /** Like {@link #selectHolders(int, int)}, but among {@code nodes}. */
+  public List<StorageNode> selectHolders(List<StorageNode> nodes, int partIndex, int writerId) {
+    PlacementTable table = findOutputTable();
+    int group = table.findGroup(partIndex);
+    int[] preferredIds =
+        snapshot == null
+            ? ReplicaSelector.listPreferredIds(nodes, writerId, partIndex)
+            : movingGroups.getOrDefault(group, table.findHolderIds(partIndex));
+    long key =
+        table.id() << 32 | (group < table.countGroups() ? table.findFirstPart(group) : partIndex);
+    return ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+  }
+}

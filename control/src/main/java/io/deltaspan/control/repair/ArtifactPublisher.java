@@ -1,0 +1,117 @@
+package io.deltaspan.control.repair;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.Futures;
+import io.deltaspan.control.catalog.ArtifactCommit;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.Manifest;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.ReplicaSelector;
+import io.deltaspan.storage.StorageNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Writes the blobs that the leader itself produces, and commits the artifacts of steps. */
+public record ArtifactPublisher(
+    LeaderContext context,
+    BlobClient blobs,
+    InventoryCollector inventories,
+    Reconciler reconciler) {
+
+  /** Artifacts without a snapshot share this many tables of one group, with negative ids. */
+  private static final int SHARED_TABLE_COUNT = 64;
+
+  private static final int MAX_COMMIT_TRIES = 5;
+
+  /** Starts to write an artifact that has one part and no snapshot, on some of {@code nodes}. */
+  Future<ArtifactCommit> writeStandalone(long artifactId, byte[] content, List<StorageNode> nodes) {
+    long tableId = -1L - Math.floorMod(artifactId, SHARED_TABLE_COUNT);
+    int[] preferredIds =
+        reconciler
+            .getMovingGroups(tableId)
+            .getOrDefault(0, context.catalog().getTable(tableId).findHolderIds(0));
+    return CompletableFuture.supplyAsync(
+        () -> {
+          PartPlacement blob =
+              writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId);
+          // With explicit holders, the commit does not depend on the table's version.
+          return ArtifactCommit.describeBlobs(
+              PlacementTable.createEmpty(tableId), List.of(blob), false);
+        },
+        Thread::startVirtualThread);
+  }
+
+  /**
+   * Writes the manifest of a step's {@code parts}, and commits the command that {@code
+   * commandFactory} returns for all blobs.
+   *
+   * @param participants the step's nodes as they were before they wrote or confirmed their copies
+   */
+  public void publishStep(
+      StageAssignment assignment,
+      List<Member> participants,
+      List<PartPlacement> parts,
+      Function<ArtifactCommit, Command> commandFactory) {
+    long artifactId = assignment.artifactId();
+    List<PartPlacement> written = new ArrayList<>(parts);
+    if (!parts.isEmpty()) {
+      List<StorageNode> nodes =
+          participants.stream().map(member -> member.entry().toStorageNode()).toList();
+      int[] preferredIds =
+          listIds(assignment.selectHolders(nodes, parts.size(), participants.getFirst().getId()));
+      written.add(
+          writeBlob(
+              new BlobId(artifactId, parts.size()),
+              Manifest.describeParts(artifactId, parts).encode(),
+              nodes,
+              preferredIds,
+              artifactId));
+    }
+    Supplier<JsonNode> commit =
+        () -> {
+          PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
+          return context.commitCommand(
+              commandFactory.apply(ArtifactCommit.describeBlobs(table, written, !parts.isEmpty())));
+        };
+    try {
+      for (int tryCount = 1; context.catalog().findArtifact(artifactId).isEmpty(); tryCount++) {
+        try {
+          var _ = reconciler.callWithFixedTables(commit);
+          return;
+        } catch (DeltaspanException failure) {
+          // The log may have been slow, for this entry or for a move.
+          if (tryCount == MAX_COMMIT_TRIES) {
+            throw failure;
+          }
+        }
+      }
+    } finally {
+      inventories.recheckHolders(participants);
+    }
+  }
+
+  /** Returns once the blob is durable on enough of {@code nodes}. */
+  private PartPlacement writeBlob(
+      BlobId id, byte[] content, List<StorageNode> nodes, int[] preferredIds, long key) {
+    int replicaCount = context.catalog().getSettings().countReplicas();
+    context.checkLeading();
+    List<StorageNode> holders = ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+    return Futures.awaitResult(
+        blobs.writeReplicas(id, content, holders, nodes, context.timings().callTimeout()));
+  }
+
+  private static int[] listIds(List<StorageNode> nodes) {
+    return nodes.stream().mapToInt(StorageNode::id).toArray();
+  }
+}

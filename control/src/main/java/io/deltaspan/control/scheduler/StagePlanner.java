@@ -1,0 +1,266 @@
+package io.deltaspan.control.scheduler;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.membership.Exclusions;
+import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.membership.Membership;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.placement.ReplicaView;
+import io.deltaspan.control.repair.InventoryCollector;
+import io.deltaspan.storage.BlobId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the nodes of a job's next step. */
+public final class StagePlanner {
+  /**
+   * The nodes of a step.
+   *
+   * @param hasAbsentHolders whether a copy of the step's input is on a node that it may not read
+   * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
+   * @param avoidsNodes whether {@code unreliable} nodes were left out
+   */
+  record Plan(
+      WorkerAllocation workers,
+      WorkerAllocation.Demand demand,
+      UnreliableNodes unreliable,
+      boolean avoidsNodes,
+      List<Member> readableNodes,
+      boolean hasAbsentHolders,
+      long largerWorkerBytes) {
+    List<Member> participants() {
+      return workers.participants();
+    }
+  }
+
+  /** What a step may read; the checkpoints are last. */
+  record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactRecord> artifacts) {}
+
+  private final Catalog catalog;
+  private final Membership membership;
+  private final InventoryCollector inventories;
+
+  public StagePlanner(Catalog catalog, Membership membership, InventoryCollector inventories) {
+    this.catalog = catalog;
+    this.membership = membership;
+    this.inventories = inventories;
+  }
+
+  Inputs getInputs(JobRecord job) {
+    JobRequest request = job.request();
+    SnapshotRecord snapshot = catalog.findSnapshot(request).orElse(null);
+    List<Long> inputIds =
+        new ArrayList<>(snapshot == null ? List.of() : catalog.listInputIds(request, snapshot));
+    job.details().checkpoints().forEach(checkpoint -> inputIds.add(checkpoint.artifactId()));
+    return new Inputs(snapshot, catalog.getArtifacts(inputIds));
+  }
+
+  /** Fails, with the reason, if the step cannot run now. */
+  Plan planStage(JobRecord job, WorkerAllocation.Demand demand, UnreliableNodes unreliable) {
+    Map<Integer, Member> members = membership.getMembers();
+    ReplicaView view = inventories.getView(members);
+    JobRequest request = job.request();
+    List<Member> usable = selectCandidates(request, members.values());
+    Set<String> stuckMachines = membership.listStuckMachines();
+    List<Member> candidates =
+        removeUnreliable(
+            request,
+            removeUnreliable(request, usable, demand, unreliable::containsNode),
+            demand,
+            member -> stuckMachines.contains(member.entry().getMachine()));
+    List<ArtifactRecord> artifacts = new ArrayList<>(getInputs(job).artifacts());
+    // The leader reads the details of the input job before it opens the stage.
+    long detailsId =
+        request.inputJobId() == null ? 0 : catalog.getEntry(request.inputJobId()).detailsId();
+    if (detailsId != 0) {
+      artifacts.add(catalog.getArtifact(detailsId));
+    }
+    // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
+    // holder.
+    Set<Member> candidateSet = Set.copyOf(candidates);
+    List<Member> liveNodes = members.values().stream().filter(Member::live).toList();
+    List<Member> readableNodes =
+        liveNodes.stream()
+            .filter(
+                member ->
+                    candidateSet.contains(member)
+                        || !member.entry().isActive()
+                        || member.getUsableBytes() == 0)
+            .toList();
+    if (findUnreadablePart(artifacts, readableNodes, view).isPresent()) {
+      readableNodes = liveNodes;
+      Optional<BlobId> part = findUnreadablePart(artifacts, liveNodes, view);
+      if (part.isPresent()) {
+        throw new DeltaspanException(
+            ErrorCode.DATA_LOST,
+            "part %d of artifact %d has no copy on a live node"
+                .formatted(part.get().partIndex(), part.get().artifactId()));
+      }
+    }
+    boolean hasAbsentHolders =
+        readableNodes.size() < members.size()
+            && hasAbsentHolders(artifacts, getIds(readableNodes), members.keySet());
+    int replicaCount = catalog.getSettings().countReplicas();
+    WorkerAllocation workers = WorkerAllocation.select(request, candidates, replicaCount, demand);
+    return new Plan(
+        workers,
+        demand,
+        unreliable,
+        candidates.size() < usable.size(),
+        readableNodes,
+        hasAbsentHolders,
+        workers.findLargerWorkerBytes(request, candidates, replicaCount).orElse(0L));
+  }
+
+  /** Returns whether a new step of {@code request} would leave out {@code member}. */
+  boolean isAvoidable(JobRequest request, Member member) {
+    try {
+      return !getIds(selectCandidates(request, membership.getMembers().values()))
+          .contains(member.getId());
+    } catch (DeltaspanException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether the attempt after that of {@code plan} would leave out {@code stuckNodes}. */
+  boolean canAvoidStuckNodes(JobRequest request, Plan plan, List<Member> stuckNodes) {
+    UnreliableNodes unreliable = plan.unreliable().addStuckNodes(stuckNodes);
+    return plan.unreliable().allowsStuckAttempt()
+        && removeUnreliable(request, plan.participants(), plan.demand(), unreliable::containsNode)
+            .stream()
+            .noneMatch(unreliable::containsNode);
+  }
+
+  /** Returns all {@code candidates} if the reliable ones lack the machines or the memory. */
+  private List<Member> removeUnreliable(
+      JobRequest request,
+      List<Member> candidates,
+      WorkerAllocation.Demand demand,
+      Predicate<Member> isUnreliable) {
+    int replicaCount = catalog.getSettings().countReplicas();
+    List<Member> reliable = candidates.stream().filter(isUnreliable.negate()).toList();
+    boolean suffices =
+        reliable.size() < candidates.size()
+            && !demand.needsAllMemory()
+            && Member.countMachines(reliable) >= replicaCount
+            && WorkerAllocation.computeCapacity(request, reliable, replicaCount)
+                >= request.memoryBytes();
+    return suffices ? reliable : candidates;
+  }
+
+  /** Returns the nodes that are up but that a step that writes would leave out now. */
+  public List<Integer> listExcludedIds(Collection<Member> members) {
+    List<Member> upNodes = members.stream().filter(Member::isUp).toList();
+    Set<Integer> selectedIds = getIds(excludeFaultyNodes(selectWritable(upNodes)));
+    return upNodes.stream().map(Member::getId).filter(id -> !selectedIds.contains(id)).toList();
+  }
+
+  /** Returns by node id why each faulty node is so, whether or not steps can do without it. */
+  public static Map<Integer, NodeFault> mapFaults(Collection<Member> members) {
+    Map<Integer, NodeFault> faults = new TreeMap<>();
+    for (Member member : members) {
+      if (member.live() && member.getUsableBytes() == 0) {
+        String detail =
+            "its disk has %s free".formatted(Admission.formatMebibytes(member.freeBytes()));
+        faults.put(
+            member.getId(), new NodeFault(NodeFault.Kind.FULL_DISK, member.getAddress(), detail));
+      } else if (member.exclusion() != null) {
+        faults.put(member.getId(), member.exclusion().fault());
+      }
+    }
+    return faults;
+  }
+
+  private List<Member> selectCandidates(JobRequest request, Collection<Member> members) {
+    int replicaCount = catalog.getSettings().countReplicas();
+    List<Member> candidates = members.stream().filter(Member::isUp).toList();
+    checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
+    if (request.kind() != JobKind.VERIFY) {
+      candidates = selectWritable(candidates);
+      checkMachineCount(
+          candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");
+    }
+    WorkerAllocation.Shortage shortage =
+        WorkerAllocation.findShortage(request, candidates, replicaCount).orElse(null);
+    if (shortage != null) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the job needs about %s of memory, and the usable nodes have %s"
+              .formatted(
+                  Admission.formatMebibytes(shortage.neededBytes()),
+                  Admission.formatMebibytes(shortage.availableBytes())));
+    }
+    List<Member> selected = excludeFaultyNodes(candidates);
+    return request.memoryBytes()
+            <= WorkerAllocation.computeCapacity(request, selected, replicaCount)
+        ? selected
+        : candidates;
+  }
+
+  private List<Member> excludeFaultyNodes(List<Member> candidates) {
+    return Exclusions.removeExcluded(candidates, catalog.getSettings().countReplicas());
+  }
+
+  private static List<Member> selectWritable(List<Member> members) {
+    return members.stream().filter(member -> member.getUsableBytes() > 0).toList();
+  }
+
+  private static void checkMachineCount(
+      List<Member> members, int replicaCount, ErrorCode code, String condition) {
+    int machineCount = Member.countMachines(members);
+    if (machineCount < replicaCount) {
+      throw new DeltaspanException(
+          code,
+          "%d machines %s, and %d copies need as many"
+              .formatted(machineCount, condition, replicaCount));
+    }
+  }
+
+  private static Optional<BlobId> findUnreadablePart(
+      List<ArtifactRecord> artifacts, List<Member> readableNodes, ReplicaView view) {
+    Set<Integer> readableIds = getIds(readableNodes);
+    for (ArtifactRecord artifact : artifacts) {
+      for (int part = 0; part < artifact.partCount(); part++) {
+        BlobId blobId = artifact.resolveBlob(part);
+        if (Arrays.stream(artifact.findHolderIds(part))
+            .noneMatch(
+                nodeId ->
+                    readableIds.contains(nodeId)
+                        && !view.isMissing(nodeId, blobId.artifactId(), blobId.partIndex()))) {
+          return Optional.of(blobId);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasAbsentHolders(
+      List<ArtifactRecord> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
+    return artifacts.stream()
+        .flatMap(
+            artifact -> IntStream.range(0, artifact.partCount()).mapToObj(artifact::findHolderIds))
+        .flatMapToInt(Arrays::stream)
+        .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
+  }
+
+  private static Set<Integer> getIds(List<Member> members) {
+    return members.stream().map(Member::getId).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,160 @@
+package io.deltaspan.control.scheduler;
+
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides which stages run together. Each priority has a slot for one collective build and one
+ * collective query, and a few for task stages and for interactive jobs. A collective stage gets the
+ * same share of every node's memory, and the shares add up to at most 1, so it has its memory on
+ * all nodes or does not start. So does a task stage for the values that its tasks do not reserve,
+ * unless they fit in {@link #GUARANTEED_TASK_SHARE}.
+ */
+final class StageSlots {
+  /**
+   * A running stage.
+   *
+   * @param guaranteedShare its part of {@link #GUARANTEED_TASK_SHARE}, if {@code memoryShare} is 0
+   * @param demand {@link TaskDemand#NONE} for a collective stage
+   */
+  record Grant(
+      JobRequest request,
+      boolean isTaskStage,
+      double memoryShare,
+      double guaranteedShare,
+      TaskDemand demand) {
+    /**
+     * Returns whether the stage relies on another's values, whose memory it keeps until it ends.
+     */
+    boolean sharesMemory() {
+      return memoryShare + guaranteedShare < demand.share();
+    }
+  }
+
+  /**
+   * The memory of a task stage.
+   *
+   * @param ownShare what it needs beside a stage of its kind that has the same {@code inputIds}
+   */
+  record TaskDemand(double share, double ownShare, List<Long> inputIds) {
+    static final TaskDemand NONE = new TaskDemand(0, 0, List.of());
+  }
+
+  /** The stages of one class compete for the same slots. */
+  record SlotClass(Priority priority, boolean interactive, boolean isBuild, boolean isTaskStage) {
+    static SlotClass classifyStage(JobRequest request, boolean isTaskStage) {
+      return new SlotClass(
+          request.priority(),
+          request.interactive(),
+          request.kind().isBuild(),
+          isTaskStage && !request.interactive());
+    }
+  }
+
+  /** Each open task stage holds intermediate values on every node, and costs the leader polls. */
+  private static final int MAX_TASK_STAGES = 4;
+
+  private static final int MAX_INTERACTIVE_STAGES = 8;
+  private static final int MAX_INTERACTIVE_STAGES_PER_USER = 4;
+
+  /** Also the least share of any stage, since the estimates ignore the workers' fixed buffers. */
+  private static final double INTERACTIVE_SHARE = 1.0 / 16;
+
+  /** A stage with only its least memory would spill, or search one source at a time. */
+  static final int ESTIMATE_FACTOR = 2;
+
+  /** What a node's memory pool leaves to tasks beside any stage. */
+  private static final double GUARANTEED_TASK_SHARE = 1.0 / MemoryPool.GUARANTEED_DIVISOR;
+
+  private StageSlots() {}
+
+  static boolean hasFreeSlot(JobRequest request, boolean isTaskStage, List<Grant> running) {
+    SlotClass slotClass = SlotClass.classifyStage(request, isTaskStage);
+    List<JobRequest> sameClass =
+        running.stream()
+            .filter(
+                grant ->
+                    SlotClass.classifyStage(grant.request(), grant.isTaskStage()).equals(slotClass))
+            .map(Grant::request)
+            .toList();
+    if (!request.interactive()) {
+      return sameClass.size() < (isTaskStage ? MAX_TASK_STAGES : 1);
+    }
+    return sameClass.size() < MAX_INTERACTIVE_STAGES
+        && sameClass.stream().filter(other -> other.user().equals(request.user())).count()
+            < MAX_INTERACTIVE_STAGES_PER_USER;
+  }
+
+  /**
+   * Returns a collective stage's grant, unless it does not fit beside {@code running}. It leaves
+   * half of the free memory to later stages where it can.
+   *
+   * @param minShare the least share with which the stage may succeed, at most 1
+   */
+  static Optional<Grant> grantMemory(JobRequest request, double minShare, List<Grant> running) {
+    double freeShare = computeFreeShare(running);
+    double neededShare = Math.max(minShare, INTERACTIVE_SHARE);
+    if (neededShare > freeShare) {
+      return Optional.empty();
+    }
+    double preferredShare = request.interactive() ? 0 : freeShare / 2;
+    double share =
+        Math.clamp(Math.max(ESTIMATE_FACTOR * minShare, preferredShare), neededShare, freeShare);
+    return Optional.of(new Grant(request, false, share, 0, TaskDemand.NONE));
+  }
+
+  /** Returns a task stage's grant, unless it does not fit beside {@code running}. */
+  static Optional<Grant> grantTaskMemory(
+      JobRequest request, TaskDemand demand, List<Grant> running) {
+    if (fitsGuaranteedShare(demand.share(), running)) {
+      return Optional.of(new Grant(request, true, 0, demand.share(), demand));
+    }
+    if (request.interactive()
+        && fitsGuaranteedShare(demand.ownShare(), running)
+        && running.stream()
+            .anyMatch(
+                other ->
+                    other.request().kind() == request.kind()
+                        && (other.memoryShare() > 0 || other.sharesMemory())
+                        && other.demand().inputIds().equals(demand.inputIds())
+                        && other.demand().share() >= demand.share())) {
+      return Optional.of(new Grant(request, true, 0, demand.ownShare(), demand));
+    }
+    Grant grant = new Grant(request, true, demand.share(), 0, demand);
+    return computeFreeShare(Stream.concat(running.stream(), Stream.of(grant)).toList()) >= 0
+        ? Optional.of(grant)
+        : Optional.empty();
+  }
+
+  /** Returns whether a task stage of {@code share} can start without delaying another stage. */
+  static boolean fitsGuaranteedShare(double share, List<Grant> running) {
+    return share + running.stream().mapToDouble(Grant::guaranteedShare).sum()
+        <= GUARANTEED_TASK_SHARE;
+  }
+
+  private static double computeFreeShare(List<Grant> running) {
+    return 1
+        - running.stream()
+            .collect(Collectors.groupingBy(grant -> grant.demand().inputIds()))
+            .values()
+            .stream()
+            .mapToDouble(StageSlots::computeHeldShare)
+            .sum();
+  }
+
+  /** All of {@code grants} have the same inputs. */
+  private static double computeHeldShare(List<Grant> grants) {
+    return Math.max(
+        grants.stream().mapToDouble(Grant::memoryShare).sum(),
+        grants.stream()
+            .filter(Grant::sharesMemory)
+            .mapToDouble(grant -> grant.demand().share())
+            .max()
+            .orElse(0));
+  }
+}

@@ -1,0 +1,2 @@
+/** Admits jobs, and plans, runs and retries their stages. */
+package io.deltaspan.control.scheduler;

@@ -1,0 +1,108 @@
+package io.deltaspan.control.tasks;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.runtime.TaskSet;
+import io.deltaspan.storage.ArtifactWriter;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.StorageNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The parts that one node writes in a stage, with their placements and totals. Thread-safe. */
+final class StagePartWriter {
+  private record WrittenPart(PartPlacement placement, byte[] totals) {}
+
+  private final NodeServices services;
+  private final StageAssignment assignment;
+  private final TaskSet tasks;
+  private final List<ArtifactWriter> writers = new CopyOnWriteArrayList<>();
+  private final Map<Integer, WrittenPart> writtenParts = new ConcurrentHashMap<>();
+
+  StagePartWriter(NodeServices services, StageAssignment assignment, TaskSet tasks) {
+    this.services = services;
+    this.assignment = assignment;
+    this.tasks = tasks;
+    var _ = addWriter(Set.of());
+  }
+
+  /** Blocks while too much content is not yet durable. */
+  CompletableFuture<?> writePart(int partIndex, byte[] content) {
+    return writePart(writers.getFirst(), partIndex, content);
+  }
+
+  /** Writes local copies again. Their totals and digests are those of the content. Blocks. */
+  CompletableFuture<?> rewriteParts(int[] parts, Set<Integer> avoidedIds) {
+    ArtifactWriter writer = addWriter(avoidedIds);
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (int part : parts) {
+      byte[] content = services.store().readRange(getBlobId(part), 0, Integer.MAX_VALUE);
+      writes.add(writePart(writer, part, content));
+    }
+    return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns whether this node has a copy of each of the task's parts. */
+  boolean holdsParts(TaskSet.Task task) {
+    return Arrays.stream(task.outputParts())
+        .allMatch(part -> services.store().containsBlob(getBlobId(part)));
+  }
+
+  List<PartPlacement> listPlacements() {
+    return writtenParts.values().stream().map(WrittenPart::placement).toList();
+  }
+
+  byte[] addTotals(int[] parts) {
+    List<byte[]> operands = new ArrayList<>();
+    for (int part : parts) {
+      WrittenPart written = writtenParts.get(part);
+      if (written == null) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE, "this node has not written " + getBlobId(part));
+      }
+      operands.add(written.totals());
+    }
+    return tasks.addTotals(operands);
+  }
+
+  void abortWrites(DeltaspanException cause) {
+    writers.forEach(writer -> writer.abort(cause));
+  }
+
+  private CompletableFuture<?> writePart(ArtifactWriter writer, int partIndex, byte[] content) {
+    CompletableFuture<PartPlacement> write = writer.startWrite(partIndex, content);
+    byte[] totals = tasks.readTotals(partIndex, content);
+    return write.thenAccept(
+        placement -> writtenParts.put(partIndex, new WrittenPart(placement, totals)));
+  }
+
+  private ArtifactWriter addWriter(Set<Integer> avoidedIds) {
+    List<StorageNode> nodes =
+        assignment.participants().stream()
+            .map(NodeRecord::node)
+            .filter(node -> !avoidedIds.contains(node.id()))
+            .toList();
+    ArtifactWriter writer =
+        new ArtifactWriter(
+            services.blobs(),
+            assignment.artifactId(),
+            part -> assignment.selectHolders(nodes, part, 0),
+            nodes,
+            services.writeWindowBytes());
+    writers.add(writer);
+    return writer;
+  }
+
+  private BlobId getBlobId(int partIndex) {
+    return new BlobId(assignment.artifactId(), partIndex);
+  }
+}

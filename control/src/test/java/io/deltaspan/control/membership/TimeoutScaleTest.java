@@ -1,0 +1,61 @@
+package io.deltaspan.control.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TimeoutScaleTest {
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,1", "3,2", "6,3", "1000,16"})
+  void followsTheMostOversubscribedMachine(int nodesOnOneProcessor, int expectedScale) {
+    List<Member> members =
+        TestMembers.createUp(
+            IntStream.range(1, nodesOnOneProcessor).map(index -> 10 * index).toArray());
+    members.add(TestMembers.createDown(0, true));
+    members.addAll(TestMembers.createUp(1, 2));
+    assertThat(TimeoutScale.computeScale(members, false)).isEqualTo(expectedScale);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "64,true,1",
+    "100,true,2",
+    "100,false,1",
+    "400,true,8",
+    "400,false,2",
+    "1000,true,16"
+  })
+  void growsWithMachineCountAndDuringBuilds(
+      int machineCount, boolean isBuilding, int expectedScale) {
+    List<Member> members =
+        IntStream.range(0, machineCount).mapToObj(TestMembers::createOnOwnMachine).toList();
+    assertThat(TimeoutScale.computeScale(members, isBuilding)).isEqualTo(expectedScale);
+  }
+
+  @Test
+  void risesAtOnceAndFallsByOnePerInterval() {
+    long intervalNanos = TimeoutScale.DECREASE_INTERVAL.toNanos();
+    TimeoutScale scale = new TimeoutScale();
+    assertThat(scale.approachTarget(4, 0)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(4);
+
+    // The interval starts when the target was last at the current scale.
+    long nowNanos = 10 * intervalNanos;
+    assertThat(scale.approachTarget(4, nowNanos)).isFalse();
+    for (int expectedScale = 3; expectedScale >= 2; expectedScale--) {
+      assertThat(scale.approachTarget(2, nowNanos + intervalNanos)).isFalse();
+      assertThat(scale.getScale()).isEqualTo(expectedScale + 1);
+      nowNanos += 5 * intervalNanos;
+      assertThat(scale.approachTarget(2, nowNanos)).isTrue();
+      assertThat(scale.getScale()).isEqualTo(expectedScale);
+    }
+    assertThat(scale.approachTarget(2, nowNanos + 5 * intervalNanos)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(2);
+    assertThat(scale.approachTarget(8, nowNanos + 5 * intervalNanos)).isFalse();
+    assertThat(scale.getScale()).isEqualTo(8);
+  }
+}

@@ -1,0 +1,2 @@
+/** Builds a snapshot's index. */
+package io.deltaspan.jobs.index;

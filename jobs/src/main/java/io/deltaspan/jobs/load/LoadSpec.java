@@ -1,0 +1,43 @@
+package io.deltaspan.jobs.load;
+
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.tables.edges.InputRules;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a load job reads: exactly one of {@code files} and {@code generator} is present.
+ *
+ * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
+ * @param inputRules those of the release that accepted the job; absent before version 3
+ * @param baseSchema see {@link LoadDetail#recoverFromChain}; as of the submission
+ */
+public record LoadSpec(
+    @Nullable LoadRequest files,
+    @Nullable GenerateRequest generator,
+    @Nullable Map<String, String> importVersions,
+    @Nullable InputRules inputRules,
+    @Nullable InputSchema baseSchema) {
+  /** Fails if the release that accepted the job could have read its files as another graph. */
+  public void requireCurrentInputRules() {
+    if (files != null && inputRules != InputRules.CURRENT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "an earlier release accepted the job, under other input rules; submit it again");
+    }
+  }
+
+  public List<UploadedChunk> listUploads() {
+    return Stream.ofNullable(files)
+        .flatMap(request -> request.files().stream())
+        .flatMap(file -> Stream.ofNullable(file.chunks()).flatMap(List::stream))
+        .toList();
+  }
+}

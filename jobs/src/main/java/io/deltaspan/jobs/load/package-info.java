@@ -1,0 +1,2 @@
+/** Creates a snapshot from files or from a generator. */
+package io.deltaspan.jobs.load;

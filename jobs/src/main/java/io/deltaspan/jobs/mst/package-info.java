@@ -1,0 +1,2 @@
+/** The minimum spanning forest. */
+package io.deltaspan.jobs.mst;

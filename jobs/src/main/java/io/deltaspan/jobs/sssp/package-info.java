@@ -1,0 +1,2 @@
+/** Shortest paths from a list of sources. */
+package io.deltaspan.jobs.sssp;

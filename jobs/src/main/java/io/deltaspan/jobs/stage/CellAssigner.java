@@ -1,0 +1,55 @@
+package io.deltaspan.jobs.stage;
+
+import io.deltaspan.control.tasks.NodeAssigner;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Assigns cells to nodes with {@link NodeAssigner}, and then to each node's workers. */
+public final class CellAssigner {
+  /** Consecutive cells are neighbors, and a load writes them first on the same node. */
+  public enum Order {
+    /** Prefers each cell's first holder, so a node has one region and few edges leave it. */
+    CONTIGUOUS,
+
+    /** Assigns consecutive cells to different workers, so every wavefront is shared by many. */
+    INTERLEAVED
+  }
+
+  private CellAssigner() {}
+
+  /**
+   * Returns the rank of each cell.
+   *
+   * @param holdersOfCell indexes into {@code threadCounts} of the nodes that store a cell
+   * @param threadCounts workers of each node; ranks are consecutive in this order
+   */
+  static int[] assignCells(
+      long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts, Order cellOrder) {
+    boolean isContiguous = cellOrder == Order.CONTIGUOUS;
+    int[] order =
+        isContiguous
+            ? NodeAssigner.sortBySize(cellSizes)
+            : IntStream.range(0, cellSizes.length).toArray();
+    int[] nodeOfCell =
+        NodeAssigner.assignNodes(order, cellSizes, holdersOfCell, threadCounts, isContiguous);
+    int[] endRanks = threadCounts.clone();
+    Arrays.parallelPrefix(endRanks, Integer::sum);
+    long[] workerLoads = new long[endRanks[endRanks.length - 1]];
+    int[] rankOfCell = new int[cellSizes.length];
+    for (int cell : order) {
+      int node = nodeOfCell[cell];
+      IntStream ranks = IntStream.range(endRanks[node] - threadCounts[node], endRanks[node]);
+      rankOfCell[cell] = findMinimum(ranks, rank -> workerLoads[rank]);
+      workerLoads[rankOfCell[cell]] += cellSizes[cell];
+    }
+    return rankOfCell;
+  }
+
+  private static int findMinimum(IntStream indexes, IntToDoubleFunction cost) {
+    return indexes
+        .reduce((best, next) -> cost.applyAsDouble(next) < cost.applyAsDouble(best) ? next : best)
+        .orElse(-1);
+  }
+}

@@ -1,0 +1,61 @@
+package io.deltaspan.jobs.stage;
+
+import io.deltaspan.common.Futures;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.StorageNode;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has the holders of a blob read their whole copies, and replace a lost one from the others. */
+public final class CopyVerifier {
+  private record Request(BlobId id, List<StorageNode> holders) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(CopyVerifier.class);
+  private static final RpcMethod<Request, Boolean> VERIFY =
+      RpcMethod.forJson("blob.verify", Request.class, Boolean.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final RpcEndpoint endpoint;
+
+  public CopyVerifier(RpcEndpoint endpoint, BlobClient blobs) {
+    this.endpoint = endpoint;
+    endpoint.register(
+        VERIFY,
+        request -> {
+          blobs.copyBlob(request.id(), request.holders());
+          return true;
+        });
+  }
+
+  /** Returns those of {@code holders} that have not confirmed an intact copy. */
+  List<StorageNode> listUnconfirmed(BlobId id, List<StorageNode> holders) {
+    Request request = new Request(id, holders);
+    Duration timeout = TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
+    List<CompletableFuture<Boolean>> answers =
+        holders.stream()
+            .map(
+                holder ->
+                    endpoint
+                        .callProcess(
+                            holder.address(), holder.incarnation(), VERIFY, request, timeout)
+                        .exceptionally(
+                            failure -> {
+                              LOG.info(
+                                  "node {} has not confirmed {}: {}",
+                                  holder.id(),
+                                  id,
+                                  failure.getMessage());
+                              return false;
+                            }))
+            .toList();
+    return holders.stream()
+        .filter(holder -> !Futures.awaitResult(answers.get(holders.indexOf(holder))))
+        .toList();
+  }
+}

@@ -1,0 +1,187 @@
+package io.deltaspan.jobs.stage;
+
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CommittedStage;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.query.artifact.PartCache;
+import io.deltaspan.query.artifact.ReplicaLocator;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.StorageNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The inputs of one step on one node, shared by its workers. */
+public final class StageContext {
+  private final StageAssignment assignment;
+  private final Map<Long, ArtifactRecord> artifacts;
+  private final Map<Integer, StorageNode> readableNodes;
+  private final List<StorageNode> participants;
+  private final ArtifactReader reader;
+  private final CopyVerifier verifier;
+
+  /** Holders that have failed to confirm a copy, and are not asked again. */
+  private final Set<StorageNode> unconfirmedNodes = ConcurrentHashMap.newKeySet();
+
+  private final Queue<PartPlacement> sharedParts = new ConcurrentLinkedQueue<>();
+
+  public StageContext(
+      StageAssignment assignment, BlobClient client, PartCache cache, CopyVerifier verifier) {
+    this.verifier = verifier;
+    this.assignment = assignment;
+    artifacts =
+        assignment.artifacts().stream()
+            .collect(Collectors.toMap(ArtifactRecord::artifactId, artifact -> artifact));
+    readableNodes =
+        assignment.readableNodes().stream()
+            .collect(Collectors.toMap(StorageNode::id, node -> node));
+    participants = assignment.participants().stream().map(NodeRecord::node).toList();
+    reader =
+        new ArtifactReader(
+            client,
+            cache,
+            new ReplicaLocator() {
+              @Override
+              public List<StorageNode> findHolders(BlobId id, boolean refresh) {
+                return Arrays.stream(getHolderIds(id.artifactId(), id.partIndex()))
+                    .mapToObj(readableNodes::get)
+                    .filter(Objects::nonNull)
+                    .toList();
+              }
+
+              @Override
+              public BlobId resolveBlob(BlobId part) {
+                return Objects.requireNonNull(artifacts.get(part.artifactId()))
+                    .resolveBlob(part.partIndex());
+              }
+            });
+  }
+
+  /** Returns the artifacts that the step reads, the snapshot's first. */
+  public List<ArtifactRecord> listInputs() {
+    return assignment.artifacts();
+  }
+
+  /**
+   * Makes a part of {@code input} the output's part of the same index. It must survive as many
+   * losses as a new part, so it is written again unless f + 1 participants confirm their copies.
+   */
+  public void sharePart(Worker worker, ArtifactRecord input, int partIndex) {
+    worker.getExchange().checkAborted();
+    BlobId blob = input.resolveBlob(partIndex);
+    int[] holderIds = input.findHolderIds(partIndex);
+    List<StorageNode> holders =
+        participants.stream()
+            .filter(node -> PlacementTable.containsNode(holderIds, node.id()))
+            .filter(node -> !unconfirmedNodes.contains(node))
+            .toList();
+    if (holders.stream().map(StorageNode::machine).distinct().count()
+        >= assignment.replicaCount()) {
+      List<StorageNode> unconfirmed = verifier.listUnconfirmed(blob, holders);
+      if (unconfirmed.isEmpty()) {
+        sharedParts.add(PartPlacement.shareBlob(blob));
+        return;
+      }
+      unconfirmedNodes.addAll(unconfirmed);
+    }
+    worker.writePart(partIndex, reader.openArtifact(input.artifactId()).readPart(partIndex));
+  }
+
+  public List<PartPlacement> listSharedParts() {
+    return List.copyOf(sharedParts);
+  }
+
+  public JobRecord getJob() {
+    return assignment.job();
+  }
+
+  public StagePlan getPlan() {
+    return assignment.plan();
+  }
+
+  public List<CommittedStage> listCheckpoints() {
+    return getJob().details().checkpoints();
+  }
+
+  /** Returns the cache for the decoded forms of the parts that the stage writes. */
+  public IndexCache getOutputCache() {
+    return new IndexCache() {
+      @Override
+      public <T> void putDecoded(int partIndex, PartSource.Decoder<T> decoder, T value) {
+        reader.cache().putDecoded(new BlobId(assignment.artifactId(), partIndex), decoder, value);
+      }
+    };
+  }
+
+  public JobRecord getInputJob() {
+    return Objects.requireNonNull(assignment.inputJob());
+  }
+
+  public SnapshotRecord getSnapshot() {
+    return Objects.requireNonNull(assignment.snapshot());
+  }
+
+  public ArtifactReader getReader() {
+    return reader;
+  }
+
+  public Map<Integer, StorageNode> getReadableNodes() {
+    return readableNodes;
+  }
+
+  public int[] getNodeIdOfRank() {
+    return assignment.participants().stream()
+        .flatMapToInt(
+            record -> IntStream.range(0, record.threadCount()).map(_ -> record.node().id()))
+        .toArray();
+  }
+
+  /** Assigns the snapshot's cells to the participants' workers. */
+  public AssignedSnapshot assignSnapshot() {
+    return assignSnapshot(CellAssigner.Order.CONTIGUOUS);
+  }
+
+  public AssignedSnapshot assignSnapshot(CellAssigner.Order order) {
+    SnapshotLayout layout = LoadDetail.decodeLayout(getSnapshot());
+    long artifactId = getSnapshot().load().artifactId();
+    Map<Integer, Integer> indexOfNode = new HashMap<>();
+    participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
+    int[] rankOfCell =
+        CellAssigner.assignCells(
+            Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray(),
+            cell ->
+                Arrays.stream(getHolderIds(artifactId, cell))
+                    .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
+                    .filter(index -> index >= 0)
+                    .toArray(),
+            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
+            order);
+    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
+  }
+
+  private int[] getHolderIds(long artifactId, int partIndex) {
+    return Objects.requireNonNull(artifacts.get(artifactId)).findHolderIds(partIndex);
+  }
+}

@@ -1,0 +1,2 @@
+/** Runs one stage's program on this node. */
+package io.deltaspan.jobs.stage;

@@ -1,0 +1,144 @@
+package io.deltaspan.jobs.trace;
+
+import io.deltaspan.api.JobTrace;
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.control.TaskProgram;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.WorkCounters;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The downsampled time series of one step, as the catalog stores it. Its size has a bound that
+ * depends on neither the supersteps nor the workers (journal/job-traces.md).
+ *
+ * @param rows indexed by {@link TraceField}
+ * @param groupMaxima for each group of ranks, the largest work and the largest busy microseconds
+ */
+public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima) {
+  private static final int MAX_GROUP_COUNT = 64;
+  private static final double MICROS_PER_SECOND = 1e6;
+
+  static int countGroups(int workerCount) {
+    return Math.min(workerCount, MAX_GROUP_COUNT);
+  }
+
+  static int findGroup(int rank, int workerCount) {
+    return (int) ((long) rank * countGroups(workerCount) / workerCount);
+  }
+
+  /** Describes a task stage as one row without supersteps, and each node as equal workers. */
+  public static StageTrace describeTasks(List<TaskProgram.NodeCounters> nodes) {
+    int workerCount = nodes.stream().mapToInt(TaskProgram.NodeCounters::threadCount).sum();
+    long[] row = new long[TraceField.ALL.size()];
+    long[] groupMaxima = new long[2 * countGroups(workerCount)];
+    int rank = 0;
+    for (TaskProgram.NodeCounters node : nodes) {
+      long work = node.work() / node.threadCount();
+      long busyMicros = node.busyNanos() / 1000 / node.threadCount();
+      TraceField.WORK.addValue(row, node.work());
+      TraceField.BUSIEST_WORK.addValue(row, work);
+      TraceField.BUSY_MICROS.addValue(row, node.busyNanos() / 1000);
+      TraceField.BUSIEST_MICROS.addValue(row, busyMicros);
+      TraceField.BYTES_SENT.addValue(row, node.bytesSent());
+      TraceField.FRAME_COUNT.addValue(row, node.messageCount());
+      TraceField.BUSIEST_BYTES_RECEIVED.addValue(row, node.bytesSent() / node.threadCount());
+      for (int thread = 0; thread < node.threadCount(); thread++) {
+        int index = 2 * findGroup(rank++, workerCount);
+        groupMaxima[index] = Math.max(groupMaxima[index], work);
+        groupMaxima[index + 1] = Math.max(groupMaxima[index + 1], busyMicros);
+      }
+    }
+    return new StageTrace(workerCount, List.of(row), groupMaxima);
+  }
+
+  /** Returns {@code counters} with this trace's traffic, which includes the final reductions. */
+  public WorkCounters replaceTraffic(WorkCounters counters) {
+    return new WorkCounters(
+        sumColumn(TraceField.SUPERSTEP_COUNT),
+        sumColumn(TraceField.BYTES_SENT),
+        sumColumn(TraceField.FRAME_COUNT),
+        counters.busiestWork(),
+        counters.meanWork(),
+        counters.relaxationCount(),
+        counters.reachedArcCount(),
+        counters.receiveImbalance());
+  }
+
+  private long sumColumn(TraceField field) {
+    return rows.stream().mapToLong(row -> row[field.getColumn()]).sum();
+  }
+
+  public byte[] encode() {
+    ByteWriter output = new ByteWriter().putVarLong(workerCount).putVarLong(rows.size());
+    rows.forEach(row -> Arrays.stream(row).forEach(output::putVarLong));
+    Arrays.stream(groupMaxima).forEach(output::putVarLong);
+    return output.toByteArray();
+  }
+
+  static StageTrace decode(byte[] content) {
+    ByteReader input = new ByteReader(content);
+    int workerCount = input.getVarInt();
+    List<long[]> rows = new ArrayList<>();
+    for (int remainingCount = input.getVarInt(); remainingCount > 0; remainingCount--) {
+      rows.add(readValues(input, TraceField.ALL.size()));
+    }
+    return new StageTrace(workerCount, rows, readValues(input, 2 * countGroups(workerCount)));
+  }
+
+  private static long[] readValues(ByteReader input, int valueCount) {
+    long[] values = new long[valueCount];
+    Arrays.setAll(values, _ -> input.getVarLong());
+    return values;
+  }
+
+  /** Joins the encoded traces of a job's steps. */
+  public static JobTrace describeSteps(List<byte[]> encodedTraces) {
+    List<StageTrace> steps = encodedTraces.stream().map(StageTrace::decode).toList();
+    List<JobTrace.Interval> intervals = new ArrayList<>();
+    for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
+      StageTrace step = steps.get(stepIndex);
+      for (long[] row : step.rows) {
+        intervals.add(describeRow(stepIndex, step.workerCount, row));
+      }
+    }
+    return new JobTrace(intervals, steps.isEmpty() ? List.of() : describeGroups(steps));
+  }
+
+  private static JobTrace.Interval describeRow(int stepIndex, int workerCount, long[] row) {
+    return new JobTrace.Interval(
+        stepIndex,
+        workerCount,
+        row[TraceField.SUPERSTEP_COUNT.getColumn()],
+        row[TraceField.WORK.getColumn()],
+        row[TraceField.BUSIEST_WORK.getColumn()],
+        row[TraceField.REPEATED_WORK.getColumn()],
+        (double) row[TraceField.BUSY_MICROS.getColumn()] / MICROS_PER_SECOND,
+        (double) row[TraceField.BUSIEST_MICROS.getColumn()] / MICROS_PER_SECOND,
+        (double) row[TraceField.WAIT_MICROS.getColumn()] / MICROS_PER_SECOND,
+        row[TraceField.BYTES_SENT.getColumn()],
+        row[TraceField.FRAME_COUNT.getColumn()],
+        row[TraceField.BUSIEST_BYTES_RECEIVED.getColumn()]);
+  }
+
+  private static List<JobTrace.WorkerGroup> describeGroups(List<StageTrace> steps) {
+    int workerCount = steps.getLast().workerCount;
+    int groupCount = countGroups(workerCount);
+    long[] totals = new long[2 * groupCount];
+    steps.stream()
+        .filter(step -> step.workerCount == workerCount)
+        .forEach(step -> Exchange.Reducer.SUM.merge(totals, step.groupMaxima));
+    return IntStream.range(0, groupCount)
+        .mapToObj(
+            group ->
+                new JobTrace.WorkerGroup(
+                    Math.ceilDiv(group * workerCount, groupCount),
+                    Math.ceilDiv((group + 1) * workerCount, groupCount) - 1,
+                    totals[2 * group],
+                    (double) totals[2 * group + 1] / MICROS_PER_SECOND))
+        .toList();
+  }
+}

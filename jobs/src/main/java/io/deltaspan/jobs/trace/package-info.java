@@ -1,0 +1,2 @@
+/** Records the supersteps of a stage. */
+package io.deltaspan.jobs.trace;

@@ -1,0 +1,6 @@
+package io.deltaspan.jobs.verify;
+
+import java.util.List;
+
+/** The outcome of one verification step; {@code violations} lists the first few. */
+public record VerifyDetail(int sourceCount, long violationCount, List<String> violations) {}

@@ -1,0 +1,2 @@
+/** Checks another job's result. */
+package io.deltaspan.jobs.verify;

@@ -1,0 +1,69 @@
+package io.deltaspan.jobs.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CellAssignerTest {
+  private static final long[] SIZES = new SplittableRandom(1).longs(320, 900, 1100).toArray();
+
+  private static double computeImbalance(int[] rankOfCell, int workerCount) {
+    long[] loads = new long[workerCount];
+    IntStream.range(0, SIZES.length).forEach(cell -> loads[rankOfCell[cell]] += SIZES[cell]);
+    return Arrays.stream(loads).max().orElseThrow() / Arrays.stream(loads).average().orElseThrow();
+  }
+
+  @Test
+  void balancedCellsStayOnTheirFirstHolder() {
+    int[] ranks =
+        CellAssigner.assignCells(
+            SIZES,
+            cell -> new int[] {cell % 4, 0},
+            new int[] {2, 2, 2, 2},
+            CellAssigner.Order.CONTIGUOUS);
+    IntStream.range(0, SIZES.length)
+        .forEach(cell -> assertThat(ranks[cell] / 2).isEqualTo(cell % 4));
+    assertThat(computeImbalance(ranks, 8)).isLessThan(1.05);
+  }
+
+  @Test
+  void interleavingSpreadsEveryRegionOverAllWorkersAndKeepsCellsLocal() {
+    SplittableRandom random = new SplittableRandom(2);
+    int[][] holders = new int[SIZES.length][];
+    Arrays.setAll(
+        holders,
+        cell ->
+            IntStream.concat(IntStream.of(cell / 40), random.ints(0, 8))
+                .distinct()
+                .limit(3)
+                .toArray());
+    int[] threadCounts = {2, 2, 2, 2, 2, 2, 2, 2};
+    int[] ranks =
+        CellAssigner.assignCells(
+            SIZES, cell -> holders[cell], threadCounts, CellAssigner.Order.INTERLEAVED);
+    for (int first = 0; first < SIZES.length; first += 40) {
+      assertThat(Arrays.stream(ranks, first, first + 40).distinct().count())
+          .isGreaterThanOrEqualTo(14);
+    }
+    assertThat(
+            IntStream.range(0, SIZES.length)
+                .filter(
+                    cell -> Arrays.stream(holders[cell]).noneMatch(node -> node == ranks[cell] / 2))
+                .count())
+        .isLessThan(10);
+    assertThat(computeImbalance(ranks, 16)).isLessThan(1.1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(CellAssigner.Order.class)
+  void nodeWithoutCopiesGetsWork(CellAssigner.Order order) {
+    int[] ranks =
+        CellAssigner.assignCells(SIZES, cell -> new int[] {cell % 2}, new int[] {2, 2, 4}, order);
+    assertThat(computeImbalance(ranks, 8)).isLessThan(1.1);
+  }
+}

@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.deltaspan</groupId>
+    <artifactId>deltaspan-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>deltaspan-query</artifactId>
+  <description>Reads of snapshots and results: lookups, rows and exports.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-control</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,61 @@
+package io.deltaspan.query.artifact;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Opens artifacts for reading, from the local disk or from any replica. */
+public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator locator) {
+  /** Artifacts that share a blob also share its decoded forms. */
+  private BlobId resolveBlob(BlobId part) {
+    return client.hasLocalCopy(part) ? part : locator.resolveBlob(part);
+  }
+
+  public PartSource openArtifact(long artifactId) {
+    return new PartSource() {
+      @Override
+      public byte[] readPart(int partIndex) {
+        return readRange(partIndex, 0, Integer.MAX_VALUE);
+      }
+
+      @Override
+      public byte[] readRange(int partIndex, int offset, int length) {
+        BlobId part = new BlobId(artifactId, partIndex);
+        BlobId id = resolveBlob(part);
+        try {
+          // Locating a blob may fetch all placements of its artifact from the leader.
+          return client.readRange(id, offset, length, () -> locator.findHolders(part, false));
+        } catch (DeltaspanException _) {
+          // The local copy may be damaged, or a repair may have moved the blob.
+          return client.readRange(id, offset, length, locator.findHolders(part, true));
+        }
+      }
+
+      @Override
+      public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
+        return cache.getDecoded(
+            resolveBlob(new BlobId(artifactId, partIndex)), decoder, () -> readPart(partIndex));
+      }
+
+      @Override
+      public <T> T getDerived(
+          DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+        return cache.getDerived(artifactId, key, function, sizeInBytes);
+      }
+
+      @Override
+      public <T> @Nullable T findDerived(DerivedKey<T> key) {
+        return cache.findDerived(artifactId, key);
+      }
+
+      @Override
+      public <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes) {
+        cache.putDerived(artifactId, key, value, sizeInBytes);
+      }
+    };
+  }
+}

@@ -1,0 +1,193 @@
+package io.deltaspan.query.artifact;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.CacheLoader;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartOrigins;
+import io.deltaspan.storage.PlacementTable;
+import io.deltaspan.storage.StorageNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Locates replicas through the catalog. Cached placements are refreshed in the background and after
+ * a failed read, so that a read waits for the leader only if this node has never seen its artifact.
+ */
+public final class CatalogLocator implements ReplicaLocator {
+  /**
+   * What one node passes to another, which spares the leader a request from each.
+   *
+   * @param artifacts with empty tables, since most share one of {@code tables}
+   */
+  public record Placements(
+      List<ArtifactRecord> artifacts, List<PlacementTable> tables, List<NodeRecord> nodes) {}
+
+  private static final String NODES_KEY = "nodes";
+
+  /** A failed read waits this long for the leader, and may be repeated on several nodes. */
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ControlPlane control;
+  private final LoadingCache<String, Map<Integer, NodeRecord>> nodes;
+  private final LoadingCache<Long, ArtifactRecord> artifacts =
+      Caffeine.newBuilder()
+          .maximumSize(1000)
+          .refreshAfterWrite(Duration.ofSeconds(30))
+          .executor(Thread::startVirtualThread)
+          .build(
+              new CacheLoader<>() {
+                @Override
+                public ArtifactRecord load(Long artifactId) {
+                  return fetchArtifact(artifactId);
+                }
+
+                @Override
+                public ArtifactRecord reload(Long artifactId, ArtifactRecord outdated) {
+                  try {
+                    return load(artifactId);
+                  } catch (DeltaspanException _) {
+                    return outdated;
+                  }
+                }
+              });
+
+  /** The latest table of each id, so that cached artifacts share one instance of it. */
+  private final Cache<Long, PlacementTable> tables = Caffeine.newBuilder().weakValues().build();
+
+  private final SingleFlight<Long, ArtifactRecord> loads = new SingleFlight<>();
+
+  public CatalogLocator(ControlPlane control, Supplier<List<NodeRecord>> knownNodes) {
+    this.control = control;
+    nodes =
+        Caffeine.newBuilder()
+            .refreshAfterWrite(Duration.ofMillis(500))
+            .executor(Thread::startVirtualThread)
+            .build(_ -> indexNodes(knownNodes.get()));
+  }
+
+  @Override
+  public List<StorageNode> findHolders(BlobId id, boolean refresh) {
+    return findHolderRecords(id, refresh).stream().map(NodeRecord::node).toList();
+  }
+
+  @Override
+  public BlobId resolveBlob(BlobId part) {
+    PartOrigins origins = getArtifact(part.artifactId()).origins();
+    return origins == null
+        ? part
+        : new BlobId(origins.findArtifactId(part.partIndex()), part.partIndex());
+  }
+
+  private ArtifactRecord getArtifact(long artifactId) {
+    return loads.getOrLoad(artifacts.asMap(), artifactId, () -> fetchArtifact(artifactId));
+  }
+
+  private ArtifactRecord fetchArtifact(long artifactId) {
+    return shareTable(control.getArtifacts(List.of(artifactId)).getFirst());
+  }
+
+  /** Other reads keep the cached placements meanwhile. */
+  private void refreshPlacements(long artifactId) {
+    CompletableFuture<Boolean> refresh =
+        CompletableFuture.supplyAsync(
+            () -> {
+              artifacts.put(artifactId, fetchArtifact(artifactId));
+              nodes.put(NODES_KEY, indexNodes(control.getClusterView().nodes()));
+              return true;
+            },
+            Thread::startVirtualThread);
+    if (!Futures.awaitResult(
+        refresh.completeOnTimeout(false, REFRESH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "a read of artifact %d failed, and no leader has told where its copies are now"
+              .formatted(artifactId));
+    }
+  }
+
+  /** Returns the holders that are not known to be down. */
+  public List<NodeRecord> findLiveHolders(BlobId id) {
+    return findHolderRecords(id, false).stream()
+        .filter(holder -> holder.state() != NodeRecord.State.DOWN)
+        .toList();
+  }
+
+  public List<String> findLiveAddresses(BlobId id) {
+    return findLiveHolders(id).stream().map(holder -> holder.node().address()).toList();
+  }
+
+  private List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {
+    if (refresh) {
+      refreshPlacements(id.artifactId());
+    }
+    Map<Integer, NodeRecord> nodeOfId = nodes.get(NODES_KEY);
+    return Arrays.stream(getArtifact(id.artifactId()).findHolderIds(id.partIndex()))
+        .mapToObj(nodeOfId::get)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))
+        .toList();
+  }
+
+  public Placements exportPlacements(List<Long> artifactIds) {
+    Map<Long, PlacementTable> tableOfId = new HashMap<>();
+    List<ArtifactRecord> records = new ArrayList<>();
+    for (long artifactId : artifactIds) {
+      ArtifactRecord artifact = getArtifact(artifactId);
+      tableOfId.merge(
+          artifact.table().id(),
+          artifact.table(),
+          (left, right) -> left.countParts() > right.countParts() ? left : right);
+      records.add(artifact.replaceTable(PlacementTable.createEmpty(artifact.table().id())));
+    }
+    return new Placements(
+        records, List.copyOf(tableOfId.values()), List.copyOf(nodes.get(NODES_KEY).values()));
+  }
+
+  /** Caches those of {@code placements} that this node lacks. */
+  public void importPlacements(Placements placements) {
+    nodes.asMap().putIfAbsent(NODES_KEY, indexNodes(placements.nodes()));
+    for (PlacementTable table : placements.tables()) {
+      for (ArtifactRecord artifact : placements.artifacts()) {
+        if (artifact.table().id() == table.id()) {
+          artifacts
+              .asMap()
+              .putIfAbsent(artifact.artifactId(), shareTable(artifact.replaceTable(table)));
+        }
+      }
+    }
+  }
+
+  private static Map<Integer, NodeRecord> indexNodes(List<NodeRecord> records) {
+    return records.stream()
+        .collect(Collectors.toMap(record -> record.node().id(), record -> record));
+  }
+
+  private ArtifactRecord shareTable(ArtifactRecord artifact) {
+    return artifact.replaceTable(
+        tables
+            .asMap()
+            .merge(
+                artifact.table().id(),
+                artifact.table(),
+                (cached, fetched) -> cached.hasSameContent(fetched) ? cached : fetched));
+  }
+}

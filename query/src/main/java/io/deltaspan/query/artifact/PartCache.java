@@ -1,0 +1,85 @@
+package io.deltaspan.query.artifact;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.storage.BlobId;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The node's decoded parts. Values are softly held, so a step's allocations take precedence. */
+public final class PartCache {
+  /** The {@code kind} is a decoder or, with {@link #NO_PART}, the key of a derived value. */
+  private record Key(long artifactId, int partIndex, Object kind) {}
+
+  private static final int NO_PART = -1;
+
+  private record Entry(Object value, int sizeKibibytes) {
+    static Entry create(Object value, long sizeInBytes) {
+      return new Entry(value, 1 + (int) (sizeInBytes >> 10));
+    }
+  }
+
+  private final Cache<Key, Entry> entries;
+  private final SingleFlight<Key, Entry> loads = new SingleFlight<>();
+
+  /** An evicted value that is still in use is not decoded a second time. */
+  private final Cache<Key, Object> reachableValues =
+      Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
+  public PartCache(long capacityBytes) {
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes >> 10)
+            .weigher((Key _, Entry entry) -> entry.sizeKibibytes())
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** Threads that miss a part at once share one decoding. */
+  <T> T getDecoded(BlobId id, PartSource.Decoder<T> decoder, Supplier<byte[]> content) {
+    return getValue(
+        new Key(id.artifactId(), id.partIndex(), decoder),
+        () -> decoder.function().apply(content.get()),
+        decoder.sizeInBytes());
+  }
+
+  <T> T getDerived(
+      long artifactId,
+      PartSource.DerivedKey<T> key,
+      Supplier<T> function,
+      ToLongFunction<T> sizeInBytes) {
+    return getValue(new Key(artifactId, NO_PART, key), function, sizeInBytes);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T> T getValue(Key key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+    Supplier<Entry> loader =
+        () -> {
+          T value = Objects.requireNonNullElseGet((T) reachableValues.getIfPresent(key), function);
+          reachableValues.put(key, value);
+          return Entry.create(value, sizeInBytes.applyAsLong(value));
+        };
+    return (T) loads.getOrLoad(entries.asMap(), key, loader).value();
+  }
+
+  public <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
+    entries.put(
+        new Key(id.artifactId(), id.partIndex(), decoder),
+        Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
+  }
+
+  @SuppressWarnings("unchecked")
+  <T> @Nullable T findDerived(long artifactId, PartSource.DerivedKey<T> key) {
+    Entry entry = entries.getIfPresent(new Key(artifactId, NO_PART, key));
+    return entry == null ? null : (T) entry.value();
+  }
+
+  <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
+    entries.put(new Key(artifactId, NO_PART, key), Entry.create(value, sizeInBytes));
+  }
+}

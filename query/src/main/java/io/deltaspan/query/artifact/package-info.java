@@ -1,0 +1,2 @@
+/** Reads and caches the parts of committed artifacts. */
+package io.deltaspan.query.artifact;

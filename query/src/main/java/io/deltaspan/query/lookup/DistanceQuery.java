@@ -1,0 +1,263 @@
+package io.deltaspan.query.lookup;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.api.Distance;
+import io.deltaspan.api.ShortestPath;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.engine.path.PathArc;
+import io.deltaspan.engine.path.PathCells;
+import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathTracer;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.ScatterGather;
+import io.deltaspan.query.ScatterGather.Request;
+import io.deltaspan.query.ScatterGather.Workload;
+import io.deltaspan.query.lookup.ColumnService.Column;
+import io.deltaspan.query.lookup.ColumnService.HubLookup;
+import io.deltaspan.query.lookup.ColumnService.TraceLookup;
+import io.deltaspan.query.lookup.ColumnService.VertexLookup;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.VertexResolver;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@code distance} and {@code path} by calls to the nodes that store the cells. */
+public final class DistanceQuery {
+  /**
+   * The memory of an arc in a path search, with its share of the hash tables, but without its
+   * distance's words.
+   */
+  private static final int BYTES_PER_ARC = 216;
+
+  /** A node's cells are cut into ranges of at most so many, which its threads share. */
+  private static final int MAX_RANGE_CELL_COUNT = 8;
+
+  /** The arcs that each holder prefetches in {@link RemoteCells#prepareHolders}. */
+  private static final int WARM_UP_ARC_COUNT = 4096;
+
+  private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
+
+  private final ResultCatalog results;
+  private final VertexResolver resolver;
+  private final ScatterGather holders;
+  private final ReadResources resources;
+  private final ColumnService columns;
+  private final Path spillDirectory;
+
+  /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
+  private final Cache<HubKey, List<PathArc>> hubArcs;
+
+  private final Cache<String, Boolean> preparedJobs =
+      Caffeine.newBuilder().maximumSize(1000).expireAfterAccess(Duration.ofMinutes(10)).build();
+  private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
+
+  public DistanceQuery(
+      ResultCatalog results,
+      VertexResolver resolver,
+      ScatterGather holders,
+      ReadResources resources,
+      Path spillDirectory) {
+    this.spillDirectory = spillDirectory;
+    this.results = results;
+    this.resolver = resolver;
+    this.holders = holders;
+    this.resources = resources;
+    columns = new ColumnService(results, holders, resources);
+    hubArcs =
+        Caffeine.newBuilder()
+            .maximumWeight(resources.requestBytes() / 4 / BYTES_PER_ARC)
+            .weigher((HubKey _, List<PathArc> arcs) -> 1 + arcs.size())
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
+  }
+
+  public Distance readDistance(String jobId, String source, String vertex) {
+    return results.readResult(jobId, result -> readDistance(result, source, vertex));
+  }
+
+  public ShortestPath tracePath(String jobId, String source, String vertex) {
+    return results.readResult(jobId, result -> tracePath(result, source, vertex));
+  }
+
+  private Distance readDistance(ResultCatalog.Result result, String source, String vertex) {
+    RemoteCells cells = new RemoteCells(result, source);
+    long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
+    CellVertices target =
+        new CellVertices(
+            VertexAddress.getCellIndex(address), new int[] {VertexAddress.getLocalIndex(address)});
+    long[] distances = cells.readDistances(List.of(target), true).getFirst();
+    long distance = result.layout().weightFormat().toDistanceLayout().roundDistance(distances, 0);
+    return new Distance(source, vertex, formatDistance(result, distance));
+  }
+
+  private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
+    RemoteCells cells = new RemoteCells(result, source);
+    if (preparedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null) {
+      Thread.startVirtualThread(cells::prepareHolders);
+    }
+    long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
+    long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
+    WeightFormat format = result.layout().weightFormat();
+    DistanceLayout arithmetic = format.toDistanceLayout();
+    long arcBytes = BYTES_PER_ARC + (long) Long.BYTES * arithmetic.getWordCount();
+    long maxArcCount = resources.requestBytes() / arcBytes;
+    PathTracer.Route route =
+        resources.readWithSpillStore(
+            spillDirectory,
+            store ->
+                new PathTracer(result.layout(), cells, sourceAddress, maxArcCount, store)
+                    .traceRoute(target));
+    List<PathArc> arcs = route.arcs();
+    List<String> tails = nameTails(result, arcs);
+    List<ShortestPath.Edge> edges = new ArrayList<>();
+    for (int index = 0; index < arcs.size(); index++) {
+      boolean isLast = index == arcs.size() - 1;
+      edges.add(
+          new ShortestPath.Edge(
+              Long.toString(arcs.get(index).edgeId()),
+              tails.get(index),
+              isLast ? vertex : tails.get(index + 1),
+              format.format(arcs.get(index).weight()),
+              format.format(
+                  isLast
+                      ? route.distance()
+                      : arithmetic.roundDistance(
+                          Objects.requireNonNull(arcs.get(index + 1).tailDistance()), 0))));
+    }
+    return new ShortestPath(source, vertex, formatDistance(result, route.distance()), edges);
+  }
+
+  private List<String> nameTails(ResultCatalog.Result result, List<PathArc> arcs) {
+    VertexResolver.NameSource names = result.names();
+    return names == null
+        ? arcs.stream().map(arc -> Long.toString(arc.tailId())).toList()
+        : resolver.readNames(
+            result.snapshot(), names.textIds(), arcs.stream().mapToLong(PathArc::tail).toArray());
+  }
+
+  private static @Nullable String formatDistance(ResultCatalog.Result result, long distance) {
+    return distance == WeightFormat.UNREACHABLE
+        ? null
+        : result.layout().weightFormat().format(distance);
+  }
+
+  /** The cells of one source, on their holders. */
+  private final class RemoteCells implements PathCells {
+    final int sourceIndex;
+    private final ResultCatalog.Result result;
+
+    RemoteCells(ResultCatalog.Result result, String source) {
+      this.result = result;
+      sourceIndex = result.requireDistances().findSourceIndexes(List.of(source))[0];
+    }
+
+    @Override
+    public List<long[]> readDistances(List<CellVertices> vertices) {
+      return readDistances(vertices, false);
+    }
+
+    List<long[]> readDistances(List<CellVertices> vertices, boolean isAnswer) {
+      return callCells(
+          columns.distanceReading,
+          vertices,
+          (column, localIndexes) -> new VertexLookup(column, localIndexes, isAnswer));
+    }
+
+    @Override
+    public List<PathArc> traceVertices(
+        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
+      return callCells(
+              columns.vertexTracing,
+              vertices,
+              (column, localIndexes) ->
+                  new TraceLookup(column, localIndexes, minHubKey, prefetchArcCount))
+          .stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+
+    @Override
+    public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
+      return hubIndexes.length > 1
+          ? callAllCells(hubIndexes, distance, minHubKey)
+          : hubLoads.getOrLoad(
+              hubArcs.asMap(),
+              new HubKey(result.job().jobId(), sourceIndex, hubIndexes[0]),
+              () -> callAllCells(hubIndexes, distance, minHubKey));
+    }
+
+    private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
+      int[] starts = ScatterGather.cutRuns(listFirstHolders(), MAX_RANGE_CELL_COUNT);
+      List<Request<HubLookup>> requests = new ArrayList<>();
+      for (int run = 0; run + 1 < starts.length; run++) {
+        HubLookup lookup =
+            new HubLookup(
+                createColumn(starts[run]), starts[run + 1], hubIndexes, distance, minHubKey);
+        requests.add(new Request<>(result.getBlobId(starts[run]), lookup));
+      }
+      return holders.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+
+    /**
+     * Traces one vertex on every holder at once, and ignores the outcome. A route meets its nodes
+     * in turn, and would otherwise wait for each to connect, open the result and load the code.
+     */
+    void prepareHolders() {
+      List<Optional<String>> firstHolders = listFirstHolders();
+      Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
+      for (int cell = 0; cell < firstHolders.size(); cell++) {
+        if (result.layout().cellVertexCounts()[cell] > 0) {
+          TraceLookup lookup =
+              new TraceLookup(createColumn(cell), new int[1], 0, WARM_UP_ARC_COUNT);
+          requests.putIfAbsent(
+              firstHolders.get(cell), new Request<>(result.getBlobId(cell), lookup));
+        }
+      }
+      var _ =
+          holders
+              .startRead(Workload.BACKGROUND)
+              .scatterRequests(columns.vertexTracing, List.copyOf(requests.values()));
+    }
+
+    private List<Optional<String>> listFirstHolders() {
+      return IntStream.range(0, result.layout().countCells())
+          .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))
+          .toList();
+    }
+
+    private <Q, R> List<R> callCells(
+        ScatterGather.Service<Q, R> service,
+        List<CellVertices> vertices,
+        BiFunction<Column, int[], Q> lookup) {
+      List<Request<Q>> requests =
+          vertices.stream()
+              .map(
+                  cell ->
+                      new Request<>(
+                          result.getBlobId(cell.cellIndex()),
+                          lookup.apply(createColumn(cell.cellIndex()), cell.localIndexes())))
+              .toList();
+      return holders.gatherResponses(Workload.LOOKUP, service, requests);
+    }
+
+    private Column createColumn(int cellIndex) {
+      return new Column(results.createReference(result), sourceIndex, cellIndex);
+    }
+  }
+}

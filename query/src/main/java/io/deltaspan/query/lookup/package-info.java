@@ -1,0 +1,2 @@
+/** Distances, paths and nearest sources of single vertices. */
+package io.deltaspan.query.lookup;

@@ -1,0 +1,46 @@
+package io.deltaspan.query.result;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.SingleFlight;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/**
+ * The distances of the sources and cells that this node has read lately. It is apart from the cache
+ * of parts, so that many reads cannot evict the index that the next job needs.
+ */
+public final class ColumnCache {
+  /** One source's distances in one cell or group. Thread-safe. */
+  public interface Distances {
+    /** Returns the unrounded distance of an owned vertex. */
+    long[] getDistance(int localIndex);
+  }
+
+  /** {@code partIndex} is a cell's index, or the complement of a group's. */
+  record Key(long artifactId, int partIndex, int source) {}
+
+  record Entry<T>(T value, long sizeBytes) {}
+
+  /** An entry refers to its cell's decoded index, which must not outlive its own eviction long. */
+  private static final Duration RETENTION = Duration.ofSeconds(30);
+
+  private final Cache<Key, Entry<?>> entries;
+  private final SingleFlight<Key, Entry<?>> loads = new SingleFlight<>();
+
+  public ColumnCache(long capacityBytes) {
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes >> 10)
+            .weigher((Key _, Entry<?> entry) -> 1 + (int) (entry.sizeBytes() >> 10))
+            .expireAfterAccess(RETENTION)
+            .softValues()
+            .executor(Runnable::run)
+            .build();
+  }
+
+  @SuppressWarnings("unchecked")
+  <T> T getValue(Key key, Supplier<Entry<T>> loader) {
+    return (T) loads.getOrLoad(entries.asMap(), key, loader).value();
+  }
+}

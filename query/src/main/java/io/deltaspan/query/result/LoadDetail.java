@@ -1,0 +1,106 @@
+package io.deltaspan.query.result;
+
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.ingest.input.LoadFingerprint;
+import io.deltaspan.ingest.input.UnrecordedSchema;
+import io.deltaspan.tables.edges.ColumnRole;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a load, which describes its snapshot.
+ *
+ * @param textIds null if the vertex ids are integers
+ * @param fingerprint null if the graph was generated, or loaded before fingerprints were recorded
+ * @param columnNames the header name of each role that had a column in the load or in a change;
+ *     null in release 0.1.0
+ * @param derivation null unless the snapshot was derived
+ * @param schema null if the snapshot was stored before schemas were recorded
+ */
+public record LoadDetail(
+    SnapshotLayout layout,
+    @Nullable TextIds textIds,
+    List<String> notes,
+    @Nullable LoadFingerprint fingerprint,
+    @Nullable Map<ColumnRole, String> columnNames,
+    @Nullable Derivation derivation,
+    @Nullable InputSchema schema) {
+
+  /**
+   * What a derived snapshot keeps of its history.
+   *
+   * @param base the name that its base had
+   * @param maxEdgeId the largest id of an edge that it or one of its bases has had
+   * @param normalizesIds whether the spellings of a vertex id are merged
+   */
+  public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
+
+  public LoadDetail {
+    if (layout.directed()
+        && columnNames != null
+        && (columnNames.containsKey(ColumnRole.REVERSE_WEIGHT)
+            || columnNames.containsKey(ColumnRole.DIRECTION))) {
+      layout = layout.withTwoWayRows();
+    }
+  }
+
+  /** Returns how a derivation from this snapshot reads its files. */
+  public InputSchema recoverSchema() {
+    if (schema != null) {
+      return schema;
+    }
+    return derivation == null
+        ? UnrecordedSchema.recoverFromLoad(
+            columnNames,
+            fingerprint == null ? null : fingerprint.options(),
+            notes,
+            layout.edgeCount())
+        : UnrecordedSchema.recoverFromDerivation(
+            Objects.requireNonNullElse(columnNames, Map.of()), derivation.maxEdgeId());
+  }
+
+  /**
+   * Returns a more complete schema than {@link #recoverSchema}, if {@code snapshot} was derived
+   * without one and {@code finder} still finds all its bases by name.
+   */
+  public static Optional<InputSchema> recoverFromChain(
+      SnapshotRecord snapshot, Function<String, Optional<SnapshotRecord>> finder) {
+    LoadDetail derived = decode(snapshot);
+    if (derived.schema != null || derived.derivation == null) {
+      return Optional.empty();
+    }
+    LoadDetail detail = derived;
+    for (SnapshotRecord current = snapshot; detail.derivation != null; detail = decode(current)) {
+      SnapshotRecord base = finder.apply(detail.derivation.base()).orElse(null);
+      // A later snapshot may have the name of a deleted base.
+      if (base == null || base.load().artifactId() >= current.load().artifactId()) {
+        return Optional.empty();
+      }
+      current = base;
+    }
+    return Optional.of(
+        UnrecordedSchema.completeFromLoad(derived.recoverSchema(), detail.recoverSchema()));
+  }
+
+  /** Returns whether every derivation from this snapshot merges the spellings of a vertex id. */
+  public boolean normalizesIds() {
+    return derivation != null
+        ? derivation.normalizesIds()
+        : fingerprint != null && fingerprint.options().containsKey("normalize_ids");
+  }
+
+  public static LoadDetail decode(SnapshotRecord snapshot) {
+    return StageOutput.decodeDetail(snapshot.load(), LoadDetail.class);
+  }
+
+  public static SnapshotLayout decodeLayout(SnapshotRecord snapshot) {
+    return decode(snapshot).layout();
+  }
+}

@@ -1,0 +1,345 @@
+package io.deltaspan.query.result;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.query.artifact.CatalogLocator;
+import io.deltaspan.query.legacy.WideCellSurvey;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.transport.rpc.RpcEndpoint;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the results of complete jobs. The node that gets a request asks the leader; the holders
+ * that it calls ask that node, since hundreds of them would queue at the leader.
+ */
+public final class ResultCatalog {
+  /**
+   * A complete job and its snapshot.
+   *
+   * @param cells the snapshot's parts
+   * @param names null if the vertex ids are integers
+   * @param distances null for a forest
+   * @param memoryBytes the estimated memory of {@code job} and {@code distances}
+   */
+  public record Result(
+      JobRecord job,
+      SnapshotRecord snapshot,
+      SnapshotLayout layout,
+      WeightLength weightLength,
+      PartSource cells,
+      VertexResolver.@Nullable NameSource names,
+      @Nullable DistanceResult distances,
+      long memoryBytes) {
+
+    public DistanceResult requireDistances() {
+      if (distances == null) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT,
+            "job " + job.jobId() + " is a spanning tree and has no distances");
+      }
+      return distances;
+    }
+
+    List<Long> listArtifactIds() {
+      Stream<Long> resultIds =
+          distances == null
+              ? Stream.of(job.steps().getFirst().artifactId())
+              : distances.listArtifactIds().stream();
+      return Stream.concat(Stream.of(snapshot.load().artifactId()), resultIds).toList();
+    }
+
+    /** Returns a blob of the result, on whose holders the cell's reads run. */
+    public BlobId getBlobId(int cellIndex) {
+      return new BlobId(job.steps().getFirst().artifactId(), cellIndex);
+    }
+  }
+
+  /**
+   * Names a result in a call, with the node that has checked it and can describe it.
+   *
+   * @param hasLargeDetails whether a holder must read the job's blob instead of a description
+   */
+  public record Reference(
+      String jobId,
+      long finishedAtMillis,
+      String address,
+      long memoryBytes,
+      boolean hasLargeDetails) {}
+
+  private record Description(
+      JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
+
+  private static final RpcMethod<String, byte[]> DESCRIBE =
+      new RpcMethod<>(
+          "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Both ends of a description hold several copies of the job's deflated details. */
+  private static final int MAX_DESCRIBED_DETAIL_BYTES = 512 << 10;
+
+  private final ControlPlane control;
+  private final JobChecker checker;
+  private final RpcEndpoint endpoint;
+  private final CatalogLocator locator;
+  private final ArtifactReader artifacts;
+  private final VertexResolver resolver;
+  private final WideCellSurvey survey;
+  private final LongAdder decodedColumnCount = new LongAdder();
+
+  /** The details of a job with many sources take megabytes while they are decoded. */
+  private final Semaphore decoders = new Semaphore(4, true);
+
+  private final DecodedJobCache cache;
+  private final SingleFlight<String, byte[]> encodings = new SingleFlight<>();
+  private final Cache<String, byte[]> descriptions =
+      Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+
+  public ResultCatalog(
+      ControlPlane control,
+      RpcEndpoint endpoint,
+      CatalogLocator locator,
+      ArtifactReader artifacts,
+      VertexResolver resolver,
+      WideCellSurvey survey,
+      DecodedJobCache cache) {
+    this.survey = survey;
+    this.cache = cache;
+    this.control = control;
+    checker = new JobChecker(this::checkJob);
+    this.endpoint = endpoint;
+    this.locator = locator;
+    this.artifacts = artifacts;
+    this.resolver = resolver;
+    endpoint.register(
+        DESCRIBE,
+        jobId -> encodings.getOrLoad(descriptions.asMap(), jobId, () -> encodeDescription(jobId)));
+  }
+
+  /** Returns the cache in which a caller pins a job for as long as it uses the job's result. */
+  public DecodedJobCache getCache() {
+    return cache;
+  }
+
+  /** Returns how often this node has decoded the distances of one source in one cell for a read. */
+  public long getDecodedColumnCount() {
+    return decodedColumnCount.sum();
+  }
+
+  /**
+   * Returns the job's result after checking with the leader that it is complete and not deleted.
+   */
+  public Result openResult(String jobId) {
+    return readResult(jobId, result -> result);
+  }
+
+  /** Like {@link #openResult}, but runs {@code reader} while the leader answers. */
+  public <T> T readResult(String jobId, Function<Result, T> reader) {
+    Result cached = findResult(jobId);
+    Supplier<T> read = () -> checker.runChecked(jobId, () -> reader.apply(loadResult(jobId)));
+    try {
+      T value = read.get();
+      if (cached == null || isCached(cached)) {
+        return value;
+      }
+    } catch (DeltaspanException failure) {
+      if (cached == null || isCached(cached)) {
+        throw failure;
+      }
+    }
+    return read.get();
+  }
+
+  private static DecodedJobCache.Key<Result> createKey(String jobId) {
+    return new DecodedJobCache.Key<>(jobId, Result.class, List.of());
+  }
+
+  private @Nullable Result findResult(String jobId) {
+    return cache.findValue(createKey(jobId));
+  }
+
+  private boolean isCached(Result result) {
+    Result current = findResult(result.job().jobId());
+    return current != null && getFinishTime(current) == getFinishTime(result);
+  }
+
+  /** A rebuilt catalog may have lost a job's completion, and the job then has a second result. */
+  private void dropOtherResult(String jobId, long finishedAtMillis) {
+    Result cached = findResult(jobId);
+    if (cached != null && getFinishTime(cached) != finishedAtMillis) {
+      cache.invalidateValue(createKey(jobId));
+      descriptions.invalidate(jobId);
+    }
+  }
+
+  private static long getFinishTime(Result result) {
+    return result.job().status().finishedAtMillis();
+  }
+
+  private void checkJob(String jobId) {
+    JobStatus job = control.getJobStatus(jobId);
+    dropOtherResult(jobId, job.finishedAtMillis());
+    JobKind kind = job.kind();
+    if (kind != JobKind.SSSP && kind != JobKind.MST) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "job " + jobId + " is neither an sssp nor an mst job");
+    }
+    if (job.state() != JobState.COMPLETE) {
+      String state = job.state().name().toLowerCase(Locale.ROOT);
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, "job " + jobId + " is " + state + " and has no result");
+    }
+  }
+
+  /** Like {@link #openResult}, for a later part of a request; it checks only an unknown job. */
+  public Result loadResult(String jobId) {
+    return loadResult(jobId, DecodedJobCache.REQUEST_TIMEOUT);
+  }
+
+  private Result loadResult(String jobId, Duration timeout) {
+    return cache.getOrLoad(
+        createKey(jobId), timeout, reserveBytes -> fetchResult(jobId, reserveBytes));
+  }
+
+  public Reference createReference(Result result) {
+    return new Reference(
+        result.job().jobId(),
+        getFinishTime(result),
+        endpoint.getAddress(),
+        result.memoryBytes(),
+        result.job().details().countBytes() > MAX_DESCRIBED_DETAIL_BYTES);
+  }
+
+  /**
+   * Starts a holder's part of a read, and pins the job until that ends. A holder without memory for
+   * the result refuses at once, since the node that has the request can read any replica itself.
+   */
+  public <T> CompletableFuture<T> startRead(
+      Reference reference, Function<Result, CompletableFuture<T>> reader) {
+    return startRead(reference, DecodedJobCache.REQUEST_TIMEOUT, reader);
+  }
+
+  /** The node that has the request waits up to {@code timeout} for the result's memory. */
+  public <T> CompletableFuture<T> startRead(
+      Reference reference, Duration timeout, Function<Result, CompletableFuture<T>> reader) {
+    DecodedJobCache.Pin pin = cache.pinJob(reference.jobId(), Result.class);
+    try {
+      CompletableFuture<T> read = reader.apply(loadResult(reference, timeout));
+      var _ = read.whenComplete((_, _) -> pin.close());
+      return read;
+    } catch (RuntimeException | Error failure) {
+      pin.close();
+      throw failure;
+    }
+  }
+
+  private Result loadResult(Reference reference, Duration timeout) {
+    if (reference.address().equals(endpoint.getAddress())) {
+      return loadResult(reference.jobId(), timeout);
+    }
+    dropOtherResult(reference.jobId(), reference.finishedAtMillis());
+    return cache.getOrLoad(
+        createKey(reference.jobId()),
+        Duration.ZERO,
+        reserveBytes -> {
+          reserveBytes.accept(reference.memoryBytes());
+          if (reference.hasLargeDetails()) {
+            return fetchResult(reference.jobId(), reserveBytes);
+          }
+          byte[] content =
+              Futures.awaitResult(
+                  endpoint.call(
+                      reference.address(), DESCRIBE, reference.jobId(), DESCRIBE_TIMEOUT));
+          Description description =
+              Json.decode(content, PackedJson.class).unpack(Description.class);
+          locator.importPlacements(description.placements());
+          return createResult(description.job(), description.snapshot());
+        });
+  }
+
+  private byte[] encodeDescription(String jobId) {
+    // Waiting for a load here could wait for the caller's, if that node is asked in turn.
+    Result result =
+        Objects.requireNonNullElseGet(findResult(jobId), () -> fetchResult(jobId, _ -> {}));
+    return Json.encode(
+        PackedJson.pack(
+            new Description(
+                result.job(),
+                result.snapshot(),
+                locator.exportPlacements(result.listArtifactIds()))));
+  }
+
+  private Result fetchResult(String jobId, LongConsumer reserveBytes) {
+    checkJob(jobId);
+    decoders.acquireUninterruptibly();
+    try {
+      JobRecord job = control.getJob(jobId);
+      reserveBytes.accept(DecodedJobCache.estimateBytes(job));
+      Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
+      // From here on, a read of the result needs the leader only for its check.
+      var _ = locator.exportPlacements(result.listArtifactIds());
+      return result;
+    } finally {
+      decoders.release();
+    }
+  }
+
+  private Result createResult(JobRecord job, SnapshotRecord snapshot) {
+    if (snapshot.load().artifactId() != job.request().snapshotArtifactId()) {
+      throw new DeltaspanException(ErrorCode.NOT_FOUND, "job " + job.jobId() + " was deleted");
+    }
+    LoadDetail load = LoadDetail.decode(snapshot);
+    SnapshotLayout layout = load.layout();
+    return new Result(
+        job,
+        snapshot,
+        layout,
+        survey.createWeightLength(snapshot.load().artifactId(), load),
+        artifacts.openArtifact(snapshot.load().artifactId()),
+        resolver.openNames(snapshot),
+        job.request().kind() == JobKind.SSSP
+            ? new DistanceResult(job, layout, artifacts, decodedColumnCount)
+            : null,
+        DecodedJobCache.estimateBytes(job));
+  }
+
+  /** If {@code read} finds blobs missing because the job was deleted, its failure says so. */
+  public <T> Supplier<T> guardRead(Reference reference, Supplier<T> read) {
+    return () -> {
+      try {
+        return read.get();
+      } catch (DeltaspanException failure) {
+        if (failure.getCode() == ErrorCode.DATA_LOST) {
+          checkJob(reference.jobId());
+        }
+        throw failure;
+      }
+    };
+  }
+}

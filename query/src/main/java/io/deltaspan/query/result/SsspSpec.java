@@ -1,0 +1,43 @@
+package io.deltaspan.query.result;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.format.WeightFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distinct sources of a shortest-path job, in the order given.
+ *
+ * @param sourceNames each source as outputs print it
+ * @param sourceIds each source's value in {@code Cell.vertexIds}
+ * @param delta an encoded weight, or 0 for automatic
+ * @param indexMissing whether the job was to start without an index that would have helped
+ * @param plan at the submission; null in a job of release 0.1.0
+ */
+public record SsspSpec(
+    WeightFormat weightFormat,
+    List<String> sourceNames,
+    long[] sourceIds,
+    long[] sourceAddresses,
+    long delta,
+    boolean noIndex,
+    boolean indexMissing,
+    @Nullable SearchPlan plan) {
+  /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
+  @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
+  public record Search(
+      long[] sourceAddresses,
+      long delta,
+      boolean noIndex,
+      boolean indexMissing,
+      @Nullable SearchPlan plan) {
+    public static Search decode(JobRecord job) {
+      return job.request().spec().unpackStrictly(Search.class);
+    }
+  }
+
+  public static SsspSpec decode(JobRecord job) {
+    return job.request().spec().unpackStrictly(SsspSpec.class);
+  }
+}

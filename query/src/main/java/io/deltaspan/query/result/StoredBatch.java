@@ -1,0 +1,181 @@
+package io.deltaspan.query.result;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.control.model.CommittedStage;
+import io.deltaspan.engine.deltastepping.single.SourceBatchReader;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
+import io.deltaspan.engine.hierarchy.query.LazySweep;
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.query.artifact.ArtifactReader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The distances of one wave, in either encoding. Sources are indexes within the wave. */
+final class StoredBatch {
+  private final PartSource parts;
+  private final Cache<Integer, long[]> minimaOfCell =
+      Caffeine.newBuilder().softValues().executor(Runnable::run).build();
+  private final Set<Integer> verifiedCells = ConcurrentHashMap.newKeySet();
+  private final int sourceCount;
+  private final SnapshotLayout layout;
+  private final List<Long> artifactIds;
+  private final PartSource indexParts;
+  private final SourceBatchReader plainReader;
+  private final @Nullable IndexedBatchReader indexedReader;
+
+  StoredBatch(
+      CommittedStage step,
+      ArtifactReader artifacts,
+      long snapshotArtifactId,
+      SnapshotLayout layout) {
+    SsspDetail detail = StageOutput.decodeDetail(step, SsspDetail.class);
+    sourceCount = detail.wave().sources().size();
+    this.layout = layout;
+    artifactIds =
+        Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0).toList();
+    indexParts = artifacts.openArtifact(detail.indexArtifactId());
+    parts = artifacts.openArtifact(step.artifactId());
+    plainReader = new SourceBatchReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
+    indexedReader =
+        detail.indexArtifactId() == 0
+            ? null
+            : new IndexedBatchReader(parts, indexParts, layout.weightFormat().toDistanceLayout());
+  }
+
+  /** Returns each source's smallest distance in the cell. */
+  long[] readMinima(int cellIndex) {
+    return minimaOfCell.get(
+        cellIndex, _ -> SourceBatchPart.readMinima(parts, cellIndex, sourceCount));
+  }
+
+  int getSourceCount() {
+    return sourceCount;
+  }
+
+  List<Long> listArtifactIds() {
+    return artifactIds;
+  }
+
+  /** Returns the cell's group in the index; without one, each cell is a group. */
+  int findGroup(int cellIndex) {
+    return indexedReader == null
+        ? cellIndex
+        : IndexSummary.load(indexParts, layout.countCells())
+            .levels
+            .getFirst()
+            .groups()
+            .findGroup(cellIndex);
+  }
+
+  /** Returns the unrounded distances of all owned vertices, for each of {@code sources}. */
+  List<long[]> readWords(int cellIndex, int[] sources) {
+    IndexedBatchReader reader = indexedReader;
+    if (reader != null && sources.length > 1) {
+      int[] vertices = IntStream.range(0, layout.cellVertexCounts()[cellIndex]).toArray();
+      return List.of(reader.readTables(new int[] {cellIndex}, List.of(vertices), sources)[0]);
+    }
+    return Arrays.stream(sources)
+        .mapToObj(
+            source ->
+                reader != null
+                    ? reader.readWords(cellIndex, source)
+                    : plainReader.readWords(cellIndex, source))
+        .toList();
+  }
+
+  /**
+   * Returns one source's distances in a cell. With the index they are computed on demand, which
+   * yields no checksum. A route confirms them by its edges; for an answer, {@code wholeReader}
+   * verifies the cell's decoding once on each node.
+   */
+  ColumnCache.Distances openColumn(
+      int cellIndex,
+      int source,
+      boolean isAnswer,
+      ColumnCache cache,
+      Supplier<long[]> wholeReader) {
+    long artifactId = artifactIds.getFirst();
+    IndexedBatchReader reader = indexedReader;
+    ColumnCache.Key key = new ColumnCache.Key(artifactId, cellIndex, source);
+    if (reader == null) {
+      return cache.getValue(
+          key,
+          () -> {
+            long[] words = wholeReader.get();
+            return new ColumnCache.Entry<>(wrapWords(words), 8L * words.length);
+          });
+    }
+    if (isAnswer && !verifiedCells.contains(cellIndex)) {
+      long[] words = wholeReader.get();
+      verifiedCells.add(cellIndex);
+      return wrapWords(words);
+    }
+    LazySweep cell =
+        cache.getValue(
+            key,
+            () -> {
+              LazySweep group =
+                  cache.getValue(
+                      new ColumnCache.Key(artifactId, ~findGroup(cellIndex), source),
+                      () -> createEntry(reader.openGroup(cellIndex, source)));
+              return createEntry(reader.openCell(cellIndex, source, group));
+            });
+    return cell::getDistance;
+  }
+
+  private static ColumnCache.Entry<LazySweep> createEntry(LazySweep sweep) {
+    return new ColumnCache.Entry<>(sweep, sweep.getMaxMemoryBytes());
+  }
+
+  private ColumnCache.Distances wrapWords(long[] words) {
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    return localIndex -> arithmetic.getDistance(words, localIndex);
+  }
+
+  /** See {@link IndexedBatchReader#readTables}; the cells may be of several groups. */
+  long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
+    long[][][] tables = new long[cellIndexes.length][sources.length][];
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    for (int start = 0, end = 1; start < tables.length && sources.length > 0; end++) {
+      if (end < tables.length && findGroup(cellIndexes[end]) == findGroup(cellIndexes[start])) {
+        continue;
+      }
+      if (indexedReader != null) {
+        int[] cells = Arrays.copyOfRange(cellIndexes, start, end);
+        long[][][] group =
+            indexedReader.readTables(cells, localIndexes.subList(start, end), sources);
+        System.arraycopy(group, 0, tables, start, group.length);
+      } else {
+        for (int member = start; member < end; member++) {
+          for (int row = 0; row < sources.length; row++) {
+            tables[member][row] =
+                arithmetic.selectDistances(
+                    plainReader.readWords(cellIndexes[member], sources[row]),
+                    localIndexes.get(member));
+          }
+        }
+      }
+      start = end;
+    }
+    return tables;
+  }
+
+  /** See {@link IndexedBatchReader#findNearest}; null too without the index. */
+  NearestSweep.@Nullable Nearest findNearest(int cellIndex, int[] sources, long maxDistance) {
+    return indexedReader == null
+        ? null
+        : indexedReader.findNearest(cellIndex, sources, maxDistance);
+  }
+}

@@ -1,0 +1,261 @@
+package io.deltaspan.query.result;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.ScatterGather;
+import io.deltaspan.query.UserValues;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.transport.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates between the vertex ids of users, integers or text, and a snapshot's vertices. */
+public final class VertexResolver {
+  /**
+   * Distinct vertices in the order of their first mention.
+   *
+   * @param names each id as the user wrote it, and as outputs print it
+   * @param keys each vertex's value in {@code Cell.vertexIds}: the id, or the key of a text id
+   * @param addresses each vertex's {@link VertexAddress}
+   */
+  public record Vertices(List<String> names, long[] keys, long[] addresses) {}
+
+  /** Reads the text ids of one snapshot. Thread-safe. */
+  public record NameSource(PartSource parts, TextIds textIds) {
+    /** Returns the names of a cell's local indexes, from the node's cache or any replica. */
+    public VertexNames getNames(int cellIndex) {
+      return parts.getDecoded(textIds.firstPart() + cellIndex, NAMES);
+    }
+
+    /** Returns the name of the vertex with {@code key}, which must exist. */
+    public String findName(SnapshotLayout layout, long key) {
+      long address =
+          DirectoryShard.openLookup(
+                  parts, layout.getDirectoryPart(key), layout.directoryOverlayPart())
+              .applyAsLong(key);
+      return getNames(VertexAddress.getCellIndex(address))
+          .getName(VertexAddress.getLocalIndex(address));
+    }
+  }
+
+  /** {@code overlayPart} is that of the snapshot's directory. */
+  private record Lookup(BlobId part, long[] values, int overlayPart) {}
+
+  /**
+   * Takes the answer for the caller's value at {@code index} from its {@code position} in a call.
+   */
+  private interface ResponseSink<T> {
+    void acceptValue(T response, int position, int index);
+  }
+
+  private static final RpcMethod<Lookup, long[]> RESOLVE =
+      RpcMethod.forJson("query.resolve", Lookup.class, long[].class);
+  private static final RpcMethod<Lookup, String[]> READ_NAMES =
+      RpcMethod.forJson("query.names", Lookup.class, String[].class);
+
+  private static final PartSource.Decoder<VertexNames> NAMES =
+      new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
+  private static final int MAX_NAMED_IDS = 10;
+
+  /** The requests to more parts, each of which may be read from disk, are not a mere lookup. */
+  private static final int MAX_LOOKUP_COUNT = 1024;
+
+  // One request has at most so many values, and the requests in progress at most so many together.
+  private static final int MAX_CALL_SIZE = 4096;
+  private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
+
+  private final ScatterGather holders;
+  private final ArtifactReader artifacts;
+  private final ScatterGather.Service<Lookup, long[]> resolving;
+  private final ScatterGather.Service<Lookup, String[]> nameReading;
+
+  /** By the snapshot's artifact. A detail has two numbers per cell, so it is slow to decode. */
+  private final Cache<Long, LoadDetail> details = Caffeine.newBuilder().maximumSize(16).build();
+
+  public VertexResolver(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {
+    this.holders = holders;
+    this.artifacts = artifacts;
+    resolving =
+        holders.registerService(
+            RESOLVE, lookup -> resources.lookups().submitTask(0, () -> findAddresses(lookup)));
+    nameReading =
+        holders.registerService(
+            READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
+  }
+
+  private long[] findAddresses(Lookup lookup) {
+    PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
+    return Arrays.stream(lookup.values())
+        .map(DirectoryShard.openLookup(parts, lookup.part().partIndex(), lookup.overlayPart()))
+        .toArray();
+  }
+
+  private String[] findNames(Lookup lookup) {
+    VertexNames names =
+        artifacts
+            .openArtifact(lookup.part().artifactId())
+            .getDecoded(lookup.part().partIndex(), NAMES);
+    return Arrays.stream(lookup.values())
+        .mapToObj(address -> names.getName(VertexAddress.getLocalIndex(address)))
+        .toArray(String[]::new);
+  }
+
+  private LoadDetail decodeDetail(SnapshotRecord snapshot) {
+    return details.get(snapshot.load().artifactId(), _ -> LoadDetail.decode(snapshot));
+  }
+
+  /**
+   * Returns the snapshot's text ids, or null if {@code Cell.vertexIds} holds the ids themselves.
+   */
+  public @Nullable NameSource openNames(SnapshotRecord snapshot) {
+    TextIds textIds = decodeDetail(snapshot).textIds();
+    return textIds == null
+        ? null
+        : new NameSource(artifacts.openArtifact(snapshot.load().artifactId()), textIds);
+  }
+
+  /**
+   * Finds the vertices that {@code texts} name; unknown ids are refused by name, as {@code role}.
+   */
+  public Vertices resolveVertices(SnapshotRecord snapshot, String role, List<String> texts) {
+    List<String> names = texts.stream().distinct().toList();
+    long[] keys = computeKeys(snapshot, role, names);
+    return new Vertices(names, keys, resolveAddresses(snapshot, role, names));
+  }
+
+  /** Returns the address of each of {@code texts}, and keeps no object per id while it runs. */
+  public long[] resolveAddresses(SnapshotRecord snapshot, String role, List<String> texts) {
+    LoadDetail detail = decodeDetail(snapshot);
+    long[] addresses = computeKeys(snapshot, role, texts);
+    callHolders(
+        snapshot,
+        resolving,
+        addresses,
+        detail.layout()::getDirectoryPart,
+        (found, position, index) -> addresses[index] = found[position]);
+    requireKnown(snapshot, role, texts, index -> addresses[index] != VertexAddress.ABSENT);
+    TextIds textIds = detail.textIds();
+    if (textIds != null) {
+      // A name that is not in the snapshot may share its key with one that is.
+      BitSet known = new BitSet();
+      visitNames(
+          snapshot,
+          textIds,
+          addresses,
+          (names, position, index) -> known.set(index, names[position].equals(texts.get(index))));
+      requireKnown(snapshot, role, texts, known::get);
+    }
+    return addresses;
+  }
+
+  private long[] computeKeys(SnapshotRecord snapshot, String role, List<String> texts) {
+    TextIds textIds = decodeDetail(snapshot).textIds();
+    return texts.stream()
+        .mapToLong(
+            text -> textIds == null ? UserValues.parseId(role, text) : textIds.computeKey(text))
+        .toArray();
+  }
+
+  /** Returns the text id of each of {@code addresses}, without transferring whole cells' names. */
+  public List<String> readNames(SnapshotRecord snapshot, TextIds textIds, long[] addresses) {
+    String[] result = new String[addresses.length];
+    visitNames(
+        snapshot, textIds, addresses, (names, position, index) -> result[index] = names[position]);
+    return Arrays.asList(result);
+  }
+
+  private void visitNames(
+      SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
+    callHolders(
+        snapshot,
+        nameReading,
+        addresses,
+        address -> textIds.firstPart() + VertexAddress.getCellIndex(address),
+        sink);
+  }
+
+  /** Looks up {@code values} by requests to {@code service} on the holders of their parts. */
+  private <T> void callHolders(
+      SnapshotRecord snapshot,
+      ScatterGather.Service<Lookup, T> service,
+      long[] values,
+      LongToIntFunction partOfValue,
+      ResponseSink<T> sink) {
+    Int2ObjectMap<IntArrayList> openBatchOfPart = new Int2ObjectOpenHashMap<>();
+    List<IntArrayList> batches = new ArrayList<>();
+    for (int index = 0; index < values.length; index++) {
+      int partIndex = partOfValue.applyAsInt(values[index]);
+      IntArrayList batch = openBatchOfPart.get(partIndex);
+      if (batch == null || batch.size() == MAX_CALL_SIZE) {
+        batch = new IntArrayList();
+        openBatchOfPart.put(partIndex, batch);
+        batches.add(batch);
+      }
+      batch.add(index);
+    }
+    int overlayPart = decodeDetail(snapshot).layout().directoryOverlayPart();
+    for (int start = 0; start < batches.size(); ) {
+      List<ScatterGather.Request<Lookup>> requests = new ArrayList<>();
+      for (int valueCount = 0;
+          start + requests.size() < batches.size() && valueCount < MAX_PENDING_VALUE_COUNT; ) {
+        long[] batchValues =
+            batches
+                .get(start + requests.size())
+                .intStream()
+                .mapToLong(index -> values[index])
+                .toArray();
+        BlobId part =
+            new BlobId(snapshot.load().artifactId(), partOfValue.applyAsInt(batchValues[0]));
+        requests.add(new ScatterGather.Request<>(part, new Lookup(part, batchValues, overlayPart)));
+        valueCount += batchValues.length;
+      }
+      ScatterGather.Workload workload =
+          batches.size() <= MAX_LOOKUP_COUNT
+              ? ScatterGather.Workload.LOOKUP
+              : ScatterGather.Workload.TABLE;
+      for (T response : holders.gatherResponses(workload, service, requests)) {
+        IntArrayList batch = batches.get(start++);
+        for (int position = 0; position < batch.size(); position++) {
+          sink.acceptValue(response, position, batch.getInt(position));
+        }
+      }
+    }
+  }
+
+  private static void requireKnown(
+      SnapshotRecord snapshot, String role, List<String> names, IntPredicate isKnown) {
+    int[] unknown = IntStream.range(0, names.size()).filter(isKnown.negate()).toArray();
+    if (unknown.length > 0) {
+      List<String> named =
+          Arrays.stream(unknown).limit(MAX_NAMED_IDS).mapToObj(names::get).distinct().toList();
+      String others =
+          unknown.length > MAX_NAMED_IDS
+              ? " and " + (unknown.length - MAX_NAMED_IDS) + " more"
+              : "";
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "unknown %s %s%s: not a vertex of snapshot '%s'"
+              .formatted(role, String.join(", ", named), others, snapshot.name()));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.deltaspan.query.rows;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.edges.WeightRange;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the export of a snapshot must know of its cells before the first row.
+ *
+ * @param isolatedCount the owned vertices without an edge that are no hubs
+ * @param linkedHubs the words of the set of hub indexes that have an edge here
+ * @param maxEdgeIds the largest edge id up to each of {@link #ID_LIMITS}, or -1
+ * @param maxMantissas the {@link WeightRange} of the weights, if they are doubles with exact sums
+ */
+record CellStatistics(
+    int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long maxWeight, long[] maxMantissas) {
+  /** The rows of isolated vertices take the ids above the largest, if those do not overflow. */
+  private static final long[] ID_LIMITS = {Long.MAX_VALUE, Long.MAX_VALUE / 3};
+
+  static final CellStatistics EMPTY =
+      new CellStatistics(
+          0,
+          new long[0],
+          new long[] {-1, -1},
+          0,
+          WeightRange.measureDoubles(DoubleStream.empty()).maxMantissas());
+
+  static CellStatistics surveyCell(Cell cell, WeightFormat format) {
+    CellLayout layout = cell.layout();
+    BitSet linked = findLinkedVertices(cell);
+    BitSet hubs = new BitSet();
+    linked.get(layout.firstHub(), layout.getFirstGhost()).stream()
+        .forEach(position -> hubs.set(layout.hubIndexes()[position]));
+    long maxWeight = 0;
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      maxWeight =
+          Math.max(
+              maxWeight, Math.max(getArcWeight(cell, edge, false), getArcWeight(cell, edge, true)));
+    }
+    return new CellStatistics(
+        layout.firstHub() - linked.get(0, layout.firstHub()).cardinality(),
+        hubs.toLongArray(),
+        Arrays.stream(ID_LIMITS)
+            .map(limit -> Arrays.stream(cell.edgeIds()).filter(id -> id <= limit).max().orElse(-1))
+            .toArray(),
+        maxWeight,
+        format.exactSums() == null ? EMPTY.maxMantissas : measureDoubles(cell).maxMantissas());
+  }
+
+  private static WeightRange measureDoubles(Cell cell) {
+    return WeightRange.measureDoubles(
+        LongStream.range(0, 2L * cell.getEdgeCount())
+            .map(arc -> getArcWeight(cell, (int) (arc / 2), arc % 2 == 1))
+            .filter(weight -> weight != EdgeBatch.NO_ARC)
+            .mapToDouble(Double::longBitsToDouble));
+  }
+
+  /**
+   * Of a survey of all cells: returns whether a load of {@code rowCount} exported rows would choose
+   * the other of fixed point and doubles.
+   */
+  boolean needsFormatMarker(WeightFormat format, long rowCount) {
+    return format.exactSums() == null
+        ? format.decimalCount() > 0 && maxWeight > WeightRange.findMaxMantissa(true, rowCount)
+        : !Arrays.equals(maxMantissas, EMPTY.maxMantissas)
+            && new WeightRange(maxMantissas)
+                .fitsFixedPoint(new WeightOptions(false, null), rowCount);
+  }
+
+  static long getArcWeight(Cell cell, int edge, boolean reverse) {
+    return ArcCodes.decodeWeight(
+        cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+  }
+
+  /**
+   * Returns the local indexes of the isolated vertices; only the plan knows {@code isolatedHubs}.
+   */
+  static int[] listIsolatedVertices(Cell cell, int @Nullable [] isolatedHubs) {
+    CellLayout layout = cell.layout();
+    BitSet linked = findLinkedVertices(cell);
+    return IntStream.concat(
+            IntStream.range(0, layout.firstHub()).filter(vertex -> !linked.get(vertex)),
+            Arrays.stream(isolatedHubs == null ? new int[0] : isolatedHubs)
+                .filter(vertex -> vertex >= layout.firstHub() && vertex < layout.ownedCount()))
+        .toArray();
+  }
+
+  private static BitSet findLinkedVertices(Cell cell) {
+    BitSet linked = new BitSet();
+    Arrays.stream(cell.edgeSources()).forEach(linked::set);
+    Arrays.stream(cell.edgeTargets()).forEach(linked::set);
+    return linked;
+  }
+
+  /** Returns the survey of both cells, whose count only says whether either has such a vertex. */
+  CellStatistics mergeSurvey(CellStatistics other) {
+    BitSet hubs = BitSet.valueOf(linkedHubs);
+    hubs.or(BitSet.valueOf(other.linkedHubs));
+    long[] edgeIds = new long[ID_LIMITS.length];
+    Arrays.setAll(edgeIds, index -> Math.max(maxEdgeIds[index], other.maxEdgeIds[index]));
+    return new CellStatistics(
+        Math.max(isolatedCount, other.isolatedCount),
+        hubs.toLongArray(),
+        edgeIds,
+        Math.max(maxWeight, other.maxWeight),
+        new WeightRange(maxMantissas)
+            .mergeRange(new WeightRange(other.maxMantissas))
+            .maxMantissas());
+  }
+
+  /** Of a survey of all cells: returns the local indexes of the isolated hubs that a cell owns. */
+  int[] listIsolatedHubs(SnapshotLayout layout, int cell) {
+    BitSet hubs = BitSet.valueOf(linkedHubs);
+    int firstHub = layout.findFirstHub(cell);
+    return IntStream.range(firstHub, layout.cellVertexCounts()[cell])
+        .filter(vertex -> !hubs.get(cell + (vertex - firstHub) * layout.countCells()))
+        .toArray();
+  }
+
+  /** Of a survey of all cells: returns the first of {@code idCount} consecutive unused edge ids. */
+  long findUnusedIds(long idCount) {
+    for (int index = 0; index < ID_LIMITS.length; index++) {
+      if (maxEdgeIds[index] <= ID_LIMITS[index] - idCount) {
+        return maxEdgeIds[index] + 1;
+      }
+    }
+    throw new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        "the snapshot has no range of unused edge ids for the rows of its isolated vertices; export it with edges_only");
+  }
+}

@@ -1,0 +1,209 @@
+package io.deltaspan.query.rows;
+
+import static io.deltaspan.query.rows.SplitPlanner.MAX_PIECE_BYTES;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.query.artifact.CatalogLocator;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.rows.SplitService.CellSize;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.TableFormat;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts an export into pieces. A table has few rows per cell, so consecutive cells form a batch that
+ * is fetched at once, and its plan needs no call to their holders.
+ */
+public record ExportPlanner(
+    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService pieces) {
+  private static final long UNKNOWN = Integer.MAX_VALUE;
+
+  /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
+  private static final int CELL_OVERHEAD_BYTES = 1024;
+
+  public ExportPlan planExport(String jobId, ExportRequest request) {
+    return planExport(results.openResult(jobId), request);
+  }
+
+  ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+    ExportSelection selection = ExportSelection.parse(result, request);
+    ExportRequest export = request.withoutTargets();
+    List<String> targets = request.targets();
+    List<ExportPiece> firstPieces =
+        targets != null
+            ? groupTargets(result, export, targets)
+            : IntStream.range(0, result.layout().countCells())
+                .mapToObj(cell -> new ExportPiece(export, cell, 0, null))
+                .toList();
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    boolean areNotesKnown = recordRequestNotes(selection, targets, idNotes);
+    int rowBytes = areNotesKnown ? boundRowBytes(selection, targets) : 0;
+    long[] bounds =
+        firstPieces.stream()
+            .mapToLong(piece -> rowBytes == 0 ? UNKNOWN : rowBytes * selection.countRows(piece))
+            .toArray();
+    List<CellSize> sizes = measureCells(selection, firstPieces, bounds);
+    sizes.forEach(size -> size.idNotes().forEach(idNotes::putIfAbsent));
+    int[] batchStarts = targets == null ? null : cutBatches(result, firstPieces, bounds);
+    List<ExportPlan.CellPieces> cells = new ArrayList<>();
+    long maxPieceBytes = 0;
+    long batchBytes = 0;
+    for (int index = 0; index < bounds.length; index++) {
+      CellSize size = sizes.get(index);
+      Integer batch =
+          batchStarts == null || bounds[index] > MAX_PIECE_BYTES ? null : batchStarts[index];
+      if (batch != null) {
+        batchBytes = (batch == index ? 0 : batchBytes) + bounds[index] + CELL_OVERHEAD_BYTES;
+      }
+      maxPieceBytes = Math.max(maxPieceBytes, Math.max(batchBytes, size.maxPieceBytes()));
+      if (size.pieceCount() > 0) {
+        cells.add(describeCell(result, firstPieces.get(index), size.pieceCount(), batch));
+      }
+    }
+    if (cells.isEmpty()) {
+      // An export without rows still has its header or schema.
+      ExportPiece empty = new ExportPiece(export, 0, 0, targets == null ? null : new int[0]);
+      cells.add(describeCell(result, empty, 1, null));
+    }
+    return new ExportPlan(
+        export,
+        cells,
+        selection.estimatePieceBytes(maxPieceBytes),
+        CsvIdNote.describeExamples(idNotes));
+  }
+
+  /** Returns the first piece of each cell that has targets. */
+  private List<ExportPiece> groupTargets(
+      ResultCatalog.Result result, ExportRequest export, List<String> targets) {
+    long[] addresses = resolver.resolveAddresses(result.snapshot(), "target", targets);
+    Arrays.sort(addresses);
+    List<ExportPiece> firstPieces = new ArrayList<>();
+    for (int index = 0; index < addresses.length; ) {
+      int cell = VertexAddress.getCellIndex(addresses[index]);
+      IntArrayList vertices = new IntArrayList();
+      for (;
+          index < addresses.length && VertexAddress.getCellIndex(addresses[index]) == cell;
+          index++) {
+        if (index == 0 || addresses[index] != addresses[index - 1]) {
+          vertices.add(VertexAddress.getLocalIndex(addresses[index]));
+        }
+      }
+      firstPieces.add(new ExportPiece(export, cell, 0, vertices.toIntArray()));
+    }
+    return firstPieces;
+  }
+
+  /** Records the notes on a table's ids. Returns false if the cells' rows decide on others. */
+  private static boolean recordRequestNotes(
+      ExportSelection selection, @Nullable List<String> targets, Map<CsvIdNote, String> idNotes) {
+    if (selection.result().names() == null || selection.format() != TableFormat.CSV) {
+      return true;
+    }
+    if (targets == null || targets.isEmpty()) {
+      return false;
+    }
+    targets.forEach(id -> CsvIdNote.recordExample(idNotes, id, selection.verbatimIds()));
+    Map<CsvIdNote, String> sourceNotes = selection.findSourceNotes();
+    if (selection.nearest()) {
+      return idNotes.keySet().containsAll(sourceNotes.keySet());
+    }
+    sourceNotes.forEach(idNotes::putIfAbsent);
+    return true;
+  }
+
+  /** Returns a bound on the length of a row as CSV, or 0 if only the cells' holders know one. */
+  private static int boundRowBytes(ExportSelection selection, @Nullable List<String> targets) {
+    ResultCatalog.Result result = selection.result();
+    if (targets == null
+        && (result.distances() == null
+            || result.names() != null
+            || selection.maxDistance() != ExportSelection.NO_LIMIT)) {
+      return 0;
+    }
+    int targetBytes =
+        targets == null
+            ? ExportSelection.MAX_NUMBER_BYTES
+            : targets.stream()
+                .mapToInt(id -> id.getBytes(StandardCharsets.UTF_8).length)
+                .max()
+                .orElse(0);
+    // The cuts estimate the length of an integer from its bits, and may exceed it.
+    return selection.findMaxSourceBytes()
+        + (result.names() == null ? ExportSelection.MAX_NUMBER_BYTES : targetBytes)
+        + selection.getDistanceBytes();
+  }
+
+  /** Asks the holders of those cells whose {@code bounds} exceed a piece. */
+  private List<CellSize> measureCells(
+      ExportSelection selection, List<ExportPiece> firstPieces, long[] bounds) {
+    List<ExportPiece> largeCells =
+        IntStream.range(0, bounds.length)
+            .filter(index -> bounds[index] > MAX_PIECE_BYTES)
+            .mapToObj(firstPieces::get)
+            .toList();
+    Iterator<CellSize> measured = pieces.measureCells(selection.result(), largeCells).iterator();
+    int pieceCount =
+        selection.nearest()
+            ? 1
+            : Math.ceilDiv(selection.sourceIndexes().length, SplitPlanner.MAX_PIECE_SOURCE_COUNT);
+    return Arrays.stream(bounds)
+        .mapToObj(
+            bound ->
+                bound > MAX_PIECE_BYTES
+                    ? measured.next()
+                    : new CellSize(bound == 0 ? 0 : pieceCount, bound, Map.of()))
+        .toList();
+  }
+
+  /**
+   * Returns for each cell the index of the first one of its batch. A batch ends with a group of the
+   * index where it can, since each batch sweeps its groups.
+   */
+  private static int[] cutBatches(
+      ResultCatalog.Result result, List<ExportPiece> firstPieces, long[] bounds) {
+    int[] groups =
+        firstPieces.stream()
+            .mapToInt(piece -> result.requireDistances().findGroup(piece.cell()))
+            .toArray();
+    long[] remainingGroupBytes = bounds.clone();
+    for (int index = bounds.length - 2; index >= 0; index--) {
+      remainingGroupBytes[index] +=
+          groups[index] == groups[index + 1] ? remainingGroupBytes[index + 1] : 0;
+    }
+    int[] batchStarts = new int[bounds.length];
+    long batchBytes = 0;
+    for (int index = 0; index < bounds.length; index++) {
+      boolean startsGroup = index == 0 || groups[index] != groups[index - 1];
+      long neededBytes = startsGroup ? remainingGroupBytes[index] : bounds[index];
+      boolean startsBatch = index == 0 || batchBytes + neededBytes > MAX_PIECE_BYTES;
+      batchStarts[index] = startsBatch ? index : batchStarts[index - 1];
+      batchBytes = (startsBatch ? 0 : batchBytes) + bounds[index] + CELL_OVERHEAD_BYTES;
+    }
+    return batchStarts;
+  }
+
+  private ExportPlan.CellPieces describeCell(
+      ResultCatalog.Result result, ExportPiece first, int pieceCount, @Nullable Integer batch) {
+    List<String> addresses =
+        locator.findLiveHolders(result.getBlobId(first.cell())).stream()
+            .filter(holder -> !pieces.isAvoided(holder.node().address()))
+            .map(NodeRecord::httpAddress)
+            .toList();
+    return new ExportPlan.CellPieces(
+        first.cell(), pieceCount, first.vertexIndexes(), addresses, batch);
+  }
+}

@@ -1,0 +1,187 @@
+package io.deltaspan.query.rows;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.query.UserValues;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.edges.EndpointColumns;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated export.
+ *
+ * @param sourceIndexes ascending; empty for a forest
+ * @param maxDistance {@link #NO_LIMIT} if the request has none
+ * @param weightBytes bounds the length of a weight as text
+ */
+public record ExportSelection(
+    ResultCatalog.Result result,
+    TableFormat format,
+    boolean verbatimIds,
+    int[] sourceIndexes,
+    long maxDistance,
+    boolean nearest,
+    int weightBytes) {
+
+  static final long NO_LIMIT = WeightFormat.OVERFLOW;
+
+  /** The longest 64-bit integer, and the longest double of ordinary magnitude, as text. */
+  public static final int MAX_NUMBER_BYTES = 20;
+
+  private static final int SWEEP_BYTES = 16 << 20;
+
+  static ExportSelection parse(ResultCatalog.Result result, ExportRequest request) {
+    TableFormat format = TableFormat.parse(request.format());
+    boolean verbatimIds = Boolean.TRUE.equals(request.verbatimIds());
+    boolean nearest = Boolean.TRUE.equals(request.nearest());
+    if (request.sources() != null && request.sources().isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "sources is empty; omit it to export all sources of the job");
+    }
+    requireValid(
+        request.snapshotId() == null
+            && request.edgesOnly() == null
+            && request.firstVertexRowId() == null
+            && request.fixedPoint() == null,
+        "the export of a job takes only sources, targets, max_distance, nearest, format and verbatim_ids");
+    boolean filtered =
+        request.sources() != null
+            || request.targets() != null
+            || request.maxDistance() != null
+            || nearest;
+    int[] sourceIndexes =
+        result.distances() != null || filtered
+            ? result.requireDistances().findSourceIndexes(request.sources())
+            : new int[0];
+    long maxDistance =
+        request.maxDistance() == null
+            ? NO_LIMIT
+            : UserValues.parseDistance(
+                "max_distance", request.maxDistance(), result.layout().weightFormat());
+    return new ExportSelection(
+        result,
+        format,
+        verbatimIds,
+        sourceIndexes,
+        maxDistance,
+        nearest,
+        result.weightLength().boundBytes(format));
+  }
+
+  /** Also checks the cells and vertices of {@code piece}, which a client has sent. */
+  static ExportSelection parsePiece(ResultCatalog.Result result, ExportPiece piece) {
+    requireValid(piece.export() != null, "a piece needs the plan's export");
+    requireValid(piece.export().targets() == null, "a piece takes vertex_indexes, not targets");
+    if (piece.batch() == null) {
+      checkCell(result, piece.cell(), piece.vertexIndexes());
+    } else {
+      requireValid(
+          !piece.batch().isEmpty() && piece.batch().size() <= result.layout().countCells(),
+          "a batch has from one to all of the snapshot's cells");
+      for (ExportPiece.CellTargets cell : piece.batch()) {
+        requireValid(cell.vertexIndexes() != null, "each cell of a batch needs vertex_indexes");
+        checkCell(result, cell.cell(), cell.vertexIndexes());
+      }
+    }
+    return parse(result, piece.export());
+  }
+
+  private static void checkCell(ResultCatalog.Result result, int cell, int @Nullable [] targets) {
+    requireValid(
+        cell >= 0 && cell < result.layout().countCells(), "the snapshot has no cell " + cell);
+    if (targets != null) {
+      int ownedCount = result.layout().cellVertexCounts()[cell];
+      requireValid(result.distances() != null, "a forest has no targets");
+      requireValid(
+          targets.length <= ownedCount
+              && Arrays.stream(targets).allMatch(index -> index >= 0 && index < ownedCount),
+          "vertex_indexes must be those of the plan's cell " + cell);
+    }
+  }
+
+  static void requireValid(boolean condition, String message) {
+    if (!condition) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+  }
+
+  /** Returns an example of each kind of id, among the selected sources, that CSV changes. */
+  Map<CsvIdNote, String> findSourceNotes() {
+    Map<CsvIdNote, String> examples = new EnumMap<>(CsvIdNote.class);
+    List<String> names = result.requireDistances().getSpec().sourceNames();
+    for (int source : sourceIndexes) {
+      CsvIdNote.recordExample(examples, names.get(source), verbatimIds);
+    }
+    return examples;
+  }
+
+  int findMaxSourceBytes() {
+    return Arrays.stream(sourceIndexes).map(this::getSourceBytes).max().orElse(0);
+  }
+
+  /** Returns the sources that have a vertex within the limit in the cell, without decoding it. */
+  int[] selectSourcesInRange(int cellIndex) {
+    return maxDistance == NO_LIMIT
+        ? sourceIndexes
+        : Arrays.stream(sourceIndexes)
+            .filter(
+                source -> result.requireDistances().readMinimum(cellIndex, source) <= maxDistance)
+            .toArray();
+  }
+
+  int getSourceBytes(int source) {
+    String name = result.requireDistances().getSpec().sourceNames().get(source);
+    return name.getBytes(StandardCharsets.UTF_8).length;
+  }
+
+  /** Returns the length of a row's distance and separators as CSV. */
+  int getDistanceBytes() {
+    WeightFormat weights = result.layout().weightFormat();
+    int length = weights.format(result.requireDistances().getMaxDistance()).length();
+    return 3
+        + (weights.float64() ? Math.max(length, weightBytes) : length + weights.decimalCount() + 1);
+  }
+
+  /** Bounds the rows of distances in all pieces of the cell or batch that {@code piece} names. */
+  long countRows(ExportPiece piece) {
+    long vertexCount;
+    if (piece.batch() != null) {
+      vertexCount = piece.batch().stream().mapToLong(cell -> cell.vertexIndexes().length).sum();
+    } else if (piece.vertexIndexes() != null) {
+      vertexCount = piece.vertexIndexes().length;
+    } else {
+      vertexCount = result.layout().cellVertexCounts()[piece.cell()];
+    }
+    return vertexCount * (nearest ? 1 : sourceIndexes.length);
+  }
+
+  /** Bounds an encoded piece or batch without reading its ids. */
+  long estimatePieceBytes(ExportPiece piece) {
+    if (result.distances() == null) {
+      return estimatePieceBytes(SplitPlanner.MAX_PIECE_BYTES);
+    }
+    int idBytes = result.names() == null ? MAX_NUMBER_BYTES : EndpointColumns.MAX_NAME_BYTES;
+    return estimatePieceBytes(countRows(piece) * (2 * idBytes + getDistanceBytes()));
+  }
+
+  /** An encoder holds its piece in a growing buffer and then copies it; the sweeps need rows. */
+  long estimateTaskBytes(ExportPiece piece) {
+    return estimatePieceBytes(piece) * 5 / 2 + SWEEP_BYTES;
+  }
+
+  /** Returns the memory of an encoded piece whose rows take at most {@code csvBytes} as CSV. */
+  long estimatePieceBytes(long csvBytes) {
+    boolean isBinary = format == TableFormat.PARQUET && result.names() == null;
+    return 1024 + Math.min(csvBytes, SplitPlanner.MAX_PIECE_BYTES) / (isBinary ? 2 : 1);
+  }
+}

@@ -1,0 +1,109 @@
+package io.deltaspan.query.rows;
+
+import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.query.result.DistanceResult;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The nearest source of each of a cell's vertices; of equally near ones, the job's earliest.
+ *
+ * <p>With the index, one {@link NearestSweep} normally finds them. Other sources are read in the
+ * order of their smallest distance in the cell. A vertex is settled once that exceeds its distance
+ * to its nearest source so far, since no later source can win or tie. A cell therefore decodes only
+ * the sources around it. A vertex that no source reaches is never settled; the remaining sources
+ * are then swept in full SIMD batches, for those vertices alone.
+ *
+ * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
+ */
+record NearestSources(int[] sourceIndexes, long[] distances) {
+  static final int NO_SOURCE = NearestSweep.NO_SOURCE;
+
+  private static final int MAX_BATCH_SIZE = 64;
+
+  private record Candidate(int source, long minDistance) {}
+
+  /** {@code sources} is ascending. */
+  static NearestSources compute(
+      DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit) {
+    NearestSources nearest =
+        new NearestSources(new int[vertices.length], new long[vertices.length]);
+    Arrays.fill(nearest.sourceIndexes, NO_SOURCE);
+    Arrays.fill(nearest.distances, limit);
+    if (vertices.length == 0) {
+      return nearest;
+    }
+    int[] remaining =
+        result.findNearest(
+            cellIndex,
+            sources,
+            limit,
+            (wave, firstSource) -> nearest.addWave(wave, firstSource, vertices));
+    List<Candidate> candidates =
+        Arrays.stream(remaining)
+            .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
+            .sorted(Comparator.comparingLong(Candidate::minDistance))
+            .toList();
+    for (int start = 0; start < candidates.size(); ) {
+      int[] unsettled = nearest.listUnsettled(candidates.get(start).minDistance());
+      if (unsettled.length == 0) {
+        break;
+      }
+      long bound = Arrays.stream(nearest.distances).max().orElseThrow();
+      // The first source is read alone, to get a bound.
+      int batchSize =
+          start == 0 ? 1 : Math.min(MAX_BATCH_SIZE, DistanceResult.getBatchLimit(unsettled.length));
+      int[] batch =
+          candidates.subList(start, Math.min(candidates.size(), start + batchSize)).stream()
+              .filter(candidate -> candidate.minDistance() <= bound)
+              .mapToInt(Candidate::source)
+              .sorted()
+              .toArray();
+      int[] localIndexes = new int[unsettled.length];
+      Arrays.setAll(localIndexes, index -> vertices[unsettled[index]]);
+      result.readTable(
+          cellIndex,
+          batch,
+          localIndexes,
+          bound,
+          (sourceDistances, source) -> nearest.addSource(source, unsettled, sourceDistances));
+      start += batch.length;
+    }
+    return nearest;
+  }
+
+  private int[] listUnsettled(long minDistance) {
+    IntArrayList unsettled = new IntArrayList(distances.length);
+    for (int vertex = 0; vertex < distances.length; vertex++) {
+      if (distances[vertex] >= minDistance) {
+        unsettled.add(vertex);
+      }
+    }
+    return unsettled.toIntArray();
+  }
+
+  private void addWave(NearestSweep.Nearest wave, int firstSource, int[] localIndexes) {
+    for (int vertex = 0; vertex < localIndexes.length; vertex++) {
+      int localIndex = localIndexes[vertex];
+      if (wave.sources()[localIndex] != NO_SOURCE) {
+        offerSource(vertex, firstSource + wave.sources()[localIndex], wave.distances()[localIndex]);
+      }
+    }
+  }
+
+  private void addSource(int source, int[] vertices, long[] sourceDistances) {
+    for (int index = 0; index < vertices.length; index++) {
+      offerSource(vertices[index], source, sourceDistances[index]);
+    }
+  }
+
+  private void offerSource(int vertex, int source, long distance) {
+    if (distance < distances[vertex]
+        || (distance == distances[vertex] && source < sourceIndexes[vertex])) {
+      distances[vertex] = distance;
+      sourceIndexes[vertex] = source;
+    }
+  }
+}

@@ -1,0 +1,398 @@
+package io.deltaspan.query.rows;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.OrderedWindow;
+import io.deltaspan.common.SingleFlight;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.ScatterGather;
+import io.deltaspan.query.ScatterGather.Request;
+import io.deltaspan.query.ScatterGather.Workload;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.query.artifact.CatalogLocator;
+import io.deltaspan.query.legacy.WideCellSurvey;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.result.WeightLength;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.RowWriter;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.ExportHeader;
+import io.deltaspan.tables.parquet.ParquetColumn;
+import io.deltaspan.transport.rpc.RpcMethod;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports the edges of a snapshot as a table that a load reads. A piece is a range of one cell's
+ * rows, without the second copies of cut edges, so rows are ordered by cell, weight and edge id.
+ * After its edges, a cell has a row without an arc for each isolated vertex.
+ */
+public final class SnapshotExporter {
+  /**
+   * Everything that a holder needs to encode the pieces of one snapshot.
+   *
+   * @param idsPerCell the edge ids that each cell has for the rows of isolated vertices
+   */
+  private record Source(
+      long artifactId,
+      WeightFormat weightFormat,
+      @Nullable TextIds textIds,
+      boolean directed,
+      boolean hasReverseWeights,
+      long idsPerCell,
+      int maxWeightBytes) {}
+
+  private record Task(Source source, ExportPiece piece) {}
+
+  /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
+  private record CellSize(
+      int rowsPerPiece, Map<CsvIdNote, String> idNotes, CellStatistics survey) {}
+
+  private record Description(Source source, SnapshotLayout layout) {}
+
+  private record DescriptionKey(long artifactId, TableFormat format) {}
+
+  private static final int MAX_WINDOW_SIZE = 16;
+  private static final int MAX_MEASURED_CELL_COUNT = 256;
+
+  private final ControlPlane control;
+  private final CatalogLocator locator;
+  private final ArtifactReader artifacts;
+  private final ScatterGather holders;
+  private final ReadResources resources;
+  private final WideCellSurvey weightSurvey;
+  private final ScatterGather.Service<Task, byte[]> encoding;
+  private final ScatterGather.Service<Task, CellSize> measuring;
+  private final Cache<DescriptionKey, Description> descriptions =
+      Caffeine.newBuilder().maximumSize(4).expireAfterWrite(Duration.ofSeconds(10)).build();
+  private final SingleFlight<DescriptionKey, Description> descriptionLoads = new SingleFlight<>();
+
+  public SnapshotExporter(
+      ControlPlane control,
+      CatalogLocator locator,
+      ArtifactReader artifacts,
+      ScatterGather holders,
+      ReadResources resources,
+      WideCellSurvey weightSurvey) {
+    this.weightSurvey = weightSurvey;
+    this.control = control;
+    this.locator = locator;
+    this.artifacts = artifacts;
+    this.holders = holders;
+    this.resources = resources;
+    RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
+    encoding =
+        holders.registerService(
+            new RpcMethod<>("edges.encode", codec, RpcMethod.Codec.BYTES),
+            task ->
+                resources.submitRead(
+                    resources.exports(),
+                    3L * SplitPlanner.MAX_PIECE_BYTES,
+                    () -> encodePiece(task.source(), task.piece())));
+    measuring =
+        holders.registerService(
+            new RpcMethod<>("edges.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
+            task ->
+                resources.tables().submitTask(0, () -> measureCell(task.source(), task.piece())));
+  }
+
+  public ExportPlan planExport(String name, ExportRequest request) {
+    ExportSelection.requireValid(
+        request.sources() == null
+            && request.targets() == null
+            && request.maxDistance() == null
+            && !Boolean.TRUE.equals(request.nearest()),
+        "the export of a snapshot takes only format, verbatim_ids and edges_only");
+    var _ = TableFormat.parse(request.format());
+    Description description = findPlanned(name, request);
+    Source source = description.source();
+    SnapshotLayout layout = description.layout();
+    boolean isEdgesOnly = Boolean.TRUE.equals(request.edgesOnly());
+    int[] edgeCounts = layout.cellEdgeCounts();
+    List<CellSize> sizes =
+        IntStream.range(0, edgeCounts.length)
+            .mapToObj(cell -> createRequest(source, new ExportPiece(request, cell, 0, null)))
+            .gather(Gatherers.windowFixed(MAX_MEASURED_CELL_COUNT))
+            .flatMap(
+                requests ->
+                    source.textIds() == null && !needsSurvey(source, request)
+                        ? requests.stream().map(each -> measureCell(source, each.content().piece()))
+                        : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
+            .toList();
+    List<ExportPlan.CellPieces> cells = new ArrayList<>();
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    CellStatistics survey =
+        sizes.stream()
+            .map(CellSize::survey)
+            .reduce(CellStatistics.EMPTY, CellStatistics::mergeSurvey);
+    long maxPieceBytes = 0;
+    long isolatedCount = 0;
+    for (int cell = 0; cell < edgeCounts.length; cell++) {
+      int[] isolatedHubs = isEdgesOnly ? new int[0] : survey.listIsolatedHubs(layout, cell);
+      int rowCount =
+          edgeCounts[cell]
+              + (isEdgesOnly ? 0 : sizes.get(cell).survey().isolatedCount())
+              + isolatedHubs.length;
+      isolatedCount += rowCount - edgeCounts[cell];
+      int rowsPerPiece = sizes.get(cell).rowsPerPiece();
+      sizes.get(cell).idNotes().forEach(idNotes::putIfAbsent);
+      maxPieceBytes =
+          Math.max(
+              maxPieceBytes,
+              (long) SplitPlanner.MAX_PIECE_BYTES
+                  / rowsPerPiece
+                  * Math.min(rowsPerPiece, rowCount));
+      if (rowCount > 0) {
+        List<String> addresses =
+            locator.findLiveHolders(new BlobId(source.artifactId(), cell)).stream()
+                .map(NodeRecord::httpAddress)
+                .toList();
+        cells.add(
+            new ExportPlan.CellPieces(
+                cell,
+                Math.ceilDiv(rowCount, rowsPerPiece),
+                isolatedHubs.length == 0 ? null : isolatedHubs,
+                addresses,
+                null));
+      }
+    }
+    ExportRequest export =
+        request.withSnapshot(
+            source.artifactId(),
+            isolatedCount == 0
+                ? null
+                : survey.findUnusedIds(source.idsPerCell() * layout.countCells()),
+            survey.needsFormatMarker(source.weightFormat(), layout.edgeCount() + isolatedCount)
+                ? Boolean.valueOf(!source.weightFormat().float64())
+                : null);
+    return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
+  }
+
+  /** Reserves the memory in which a piece waits for its client. */
+  public MemoryPool.Reservation reservePiece() {
+    return resources.reserveResponse(SplitPlanner.MAX_PIECE_BYTES);
+  }
+
+  /** Returns a client's piece as a whole file. */
+  public byte[] fetchPiece(String name, ExportPiece piece) {
+    ExportSelection.requireValid(piece.export() != null, "a piece needs the plan's export");
+    Description description = findPlanned(name, piece.export());
+    ExportSelection.requireValid(
+        piece.cell() >= 0 && piece.cell() < description.layout().countCells(),
+        "the snapshot has no cell " + piece.cell());
+    return holders
+        .gatherResponses(
+            Workload.BULK, encoding, List.of(createRequest(description.source(), piece)))
+        .getFirst();
+  }
+
+  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  public void writeExport(String name, ExportPlan plan, OutputStream output) throws IOException {
+    Description description = findPlanned(name, plan.export());
+    Source source = description.source();
+    ScatterGather.Read read = holders.startRead(Workload.BULK);
+    int windowSize =
+        resources.fitWindow(plan.pieceSizeBytes(), Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
+    TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
+    try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * plan.pieceSizeBytes())) {
+      OrderedWindow.runTasks(
+          plan.streamPieces().iterator(),
+          () -> windowSize,
+          piece -> read.scatterRequests(encoding, List.of(createRequest(source, piece))),
+          tables -> joiner.appendTable(tables.getFirst()));
+      joiner.finishFile();
+    }
+  }
+
+  /** Fails if the name has been given to another snapshot, so that no export mixes two. */
+  private Description findPlanned(String name, ExportRequest export) {
+    SnapshotRecord snapshot = control.getSnapshot(name).requireId(export.snapshotId());
+    return descriptionLoads.getOrLoad(
+        descriptions.asMap(),
+        new DescriptionKey(snapshot.load().artifactId(), TableFormat.parse(export.format())),
+        () -> describeSnapshot(snapshot, export));
+  }
+
+  private Description describeSnapshot(SnapshotRecord snapshot, ExportRequest export) {
+    LoadDetail detail = LoadDetail.decode(snapshot);
+    WeightLength length = weightSurvey.createWeightLength(snapshot.load().artifactId(), detail);
+    Map<ColumnRole, String> columns = Objects.requireNonNullElse(detail.columnNames(), Map.of());
+    boolean hasReverseWeights =
+        detail.layout().directed()
+            && (columns.containsKey(ColumnRole.REVERSE_WEIGHT)
+                || columns.containsKey(ColumnRole.DIRECTION));
+    return new Description(
+        new Source(
+            snapshot.load().artifactId(),
+            detail.layout().weightFormat(),
+            detail.textIds(),
+            detail.layout().directed(),
+            hasReverseWeights,
+            Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow(),
+            length.boundBytes(TableFormat.parse(export.format()))),
+        detail.layout());
+  }
+
+  private static Request<Task> createRequest(Source source, ExportPiece piece) {
+    return new Request<>(new BlobId(source.artifactId(), piece.cell()), new Task(source, piece));
+  }
+
+  private @Nullable VertexNames findNames(Source source, int cell) {
+    return source.textIds() == null
+        ? null
+        : new VertexResolver.NameSource(
+                artifacts.openArtifact(source.artifactId()), source.textIds())
+            .getNames(cell);
+  }
+
+  private static int countRowsPerPiece(Source source, @Nullable VertexNames names) {
+    int idBytes = names == null ? ExportSelection.MAX_NUMBER_BYTES : names.findMaxLength();
+    return SplitPlanner.MAX_PIECE_BYTES
+        / (2 * (idBytes + source.maxWeightBytes()) + ExportSelection.MAX_NUMBER_BYTES);
+  }
+
+  private CellSize measureCell(Source source, ExportPiece piece) {
+    VertexNames names = findNames(source, piece.cell());
+    Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
+    if (names != null && TableFormat.parse(piece.export().format()) == TableFormat.CSV) {
+      for (int vertex = 0; vertex < names.offsets().length - 1; vertex++) {
+        CsvIdNote.recordExample(
+            idNotes, names.getName(vertex), Boolean.TRUE.equals(piece.export().verbatimIds()));
+      }
+    }
+    return new CellSize(
+        countRowsPerPiece(source, names),
+        idNotes,
+        needsSurvey(source, piece.export())
+            ? CellStatistics.surveyCell(readCell(source, piece), source.weightFormat())
+            : CellStatistics.EMPTY);
+  }
+
+  /** Returns whether the export may have the rows of isolated vertices, or a format marker. */
+  private static boolean needsSurvey(Source source, ExportRequest request) {
+    return !Boolean.TRUE.equals(request.edgesOnly())
+        || source.weightFormat().decimalCount() > 0
+        || source.weightFormat().exactSums() != null;
+  }
+
+  private Cell readCell(Source source, ExportPiece piece) {
+    return artifacts
+        .openArtifact(source.artifactId())
+        .getDecoded(piece.cell(), PartSource.CELL_ROWS);
+  }
+
+  private byte[] encodePiece(Source source, ExportPiece piece) {
+    Cell cell = readCell(source, piece);
+    VertexNames names = findNames(source, piece.cell());
+    int rowsPerPiece = countRowsPerPiece(source, names);
+    long start = (long) piece.index() * rowsPerPiece;
+    Long firstVertexRowId = piece.export().firstVertexRowId();
+    int[] isolated =
+        firstVertexRowId == null || start + rowsPerPiece <= cell.getEdgeCount()
+            ? new int[0]
+            : CellStatistics.listIsolatedVertices(cell, piece.vertexIndexes());
+    int rowCount = cell.getEdgeCount() + isolated.length;
+    long firstOwnId =
+        Objects.requireNonNullElse(firstVertexRowId, 0L) + piece.cell() * source.idsPerCell();
+    // A load accepts a row without a weight only beside a reverse_weight column.
+    boolean hasReverseWeights = source.hasReverseWeights() || firstVertexRowId != null;
+    Boolean fixedPoint = piece.export().fixedPoint();
+    // The plan counts the rows of isolated vertices even if a client drops firstVertexRowId.
+    ExportSelection.requireValid(
+        start >= 0 && start < Math.max(1, cell.getEdgeCount() + cell.vertexIds().length),
+        "the cell has no piece with index " + piece.index());
+
+    return TableFormat.parse(piece.export().format())
+        .encodeTable(
+            listColumns(source, hasReverseWeights, fixedPoint),
+            source.weightFormat(),
+            Boolean.TRUE.equals(piece.export().verbatimIds()),
+            rows -> {
+              rows.markAsEdgeList();
+              for (int row = (int) start; row < Math.min(start + rowsPerPiece, rowCount); row++) {
+                if (row >= cell.getEdgeCount()) {
+                  int vertex = isolated[row - cell.getEdgeCount()];
+                  rows.addId(firstOwnId + row - cell.getEdgeCount());
+                  addVertex(rows, cell, names, vertex);
+                  addVertex(rows, cell, names, vertex);
+                  rows.addEmpty();
+                  rows.addEmpty();
+                } else if (cell.edgeSources()[row] < cell.layout().getFirstGhost()) {
+                  rows.addId(cell.edgeIds()[row]);
+                  addVertex(rows, cell, names, cell.edgeSources()[row]);
+                  addVertex(rows, cell, names, cell.edgeTargets()[row]);
+                  addArc(rows, cell, row, false);
+                  if (hasReverseWeights) {
+                    addArc(rows, cell, row, source.directed());
+                  }
+                } else {
+                  continue;
+                }
+                if (fixedPoint != null) {
+                  rows.addId(1);
+                }
+                rows.endRow();
+              }
+            });
+  }
+
+  private static List<ParquetColumn> listColumns(
+      Source source, boolean hasReverseWeights, @Nullable Boolean fixedPoint) {
+    List<ParquetColumn> columns = new ArrayList<>();
+    for (String name : ExportHeader.listNames(hasReverseWeights, fixedPoint)) {
+      columns.add(
+          name.endsWith("weight")
+              ? ParquetColumn.forWeights(
+                  name, source.weightFormat(), WeightFormat.OVERFLOW, hasReverseWeights)
+              : ParquetColumn.forIds(
+                  name, source.textIds() != null && name.matches("source|target"), false));
+    }
+    return columns;
+  }
+
+  private static void addVertex(
+      RowWriter rows, Cell cell, @Nullable VertexNames names, int vertex) {
+    if (names == null) {
+      rows.addVertexId(vertex, cell.vertexIds()[vertex]);
+    } else {
+      rows.addVertexName(vertex, names.bytes(), names.offsets()[vertex], names.getLength(vertex));
+    }
+  }
+
+  private static void addArc(RowWriter rows, Cell cell, int edge, boolean reverse) {
+    long weight = CellStatistics.getArcWeight(cell, edge, reverse);
+    if (weight == EdgeBatch.NO_ARC) {
+      rows.addEmpty();
+    } else {
+      rows.addWeight(weight);
+    }
+  }
+}

@@ -1,0 +1,380 @@
+package io.deltaspan.query.rows;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.engine.mst.ForestOutput;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.result.ForestPart;
+import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.query.artifact.ArtifactReader;
+import io.deltaspan.query.result.DistanceResult;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.SsspSpec;
+import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.tables.CsvIdNote;
+import io.deltaspan.tables.RowWriter;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.parquet.ParquetColumn;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Encodes one piece of an export as a whole file. Distances are ordered by source, in the job's
+ * order, and then by the vertex's index in its cell; nearest sources by that index; and forest
+ * edges by weight and edge id.
+ */
+final class SplitEncoder {
+  private record IdsKey(int cellIndex) implements PartSource.DerivedKey<long[]> {}
+
+  /** Writes the id of a vertex or a source. */
+  private interface IdWriter {
+    void addId(RowWriter rows, int index);
+  }
+
+  /** Passes each source of {@code selected}, with its distances to the items, to the consumer. */
+  private interface TableReader {
+    void readTable(SplitPlanner.Rows selected, ObjIntConsumer<long[]> consumer);
+  }
+
+  private final ExportSelection selection;
+  private final ResultCatalog.Result result;
+  private final ArtifactReader artifacts;
+  private final ExportPiece piece;
+
+  /** Whether the request has targets, which get their rows even where they are unreachable. */
+  private final boolean hasTargets;
+
+  /** {@code piece} is not a batch, and {@code selection} has checked it. */
+  SplitEncoder(ExportSelection selection, ArtifactReader artifacts, ExportPiece piece) {
+    this.selection = selection;
+    this.artifacts = artifacts;
+    this.piece = piece;
+    result = selection.result();
+    hasTargets = piece.vertexIndexes() != null;
+  }
+
+  /** Returns all pieces of the cells of {@code batch} as one file, and sweeps their group once. */
+  static byte[] encodeBatch(
+      ExportSelection selection, ArtifactReader artifacts, ExportPiece batch, long maxRowBytes) {
+    List<SplitEncoder> encoders =
+        Objects.requireNonNull(batch.batch()).stream()
+            .map(cell -> new ExportPiece(batch.export(), cell.cell(), 0, cell.vertexIndexes()))
+            .map(piece -> new SplitEncoder(selection, artifacts, piece))
+            .toList();
+    long maxIdBytes = maxRowBytes - selection.findMaxSourceBytes() - selection.getDistanceBytes();
+    for (SplitEncoder encoder : encoders) {
+      ExportSelection.requireValid(
+          Arrays.stream(encoder.listVertices())
+              .map(encoder.measureVertexIds())
+              .allMatch(idBytes -> idBytes <= maxIdBytes),
+          "the batch is larger than those of the plan");
+    }
+    int[] sources = selection.nearest() ? new int[0] : selection.sourceIndexes();
+    long[][][] tables =
+        selection
+            .result()
+            .requireDistances()
+            .readTables(
+                encoders.stream().mapToInt(encoder -> encoder.piece.cell()).toArray(),
+                encoders.stream().map(SplitEncoder::listVertices).toList(),
+                sources,
+                selection.maxDistance());
+    List<byte[]> files = new ArrayList<>();
+    for (int member = 0; member < tables.length; member++) {
+      long[][] table = tables[member];
+      TableReader reader =
+          (selected, consumer) -> {
+            for (int source : selected.sources()) {
+              consumer.accept(table[Arrays.binarySearch(sources, source)], source);
+            }
+          };
+      SplitEncoder encoder = encoders.get(member);
+      SplitPlanner cuts = encoder.cutRows();
+      for (int index = 0; index < Math.max(1, cuts.countPieces()); index++) {
+        files.add(encoder.encodeRows(cuts.selectPiece(index), reader));
+      }
+    }
+    return selection.format().joinTables(files);
+  }
+
+  byte[] encodePiece() {
+    return encodeRows(cutRows().selectPiece(piece.index()), this::readTable);
+  }
+
+  private void readTable(SplitPlanner.Rows selected, ObjIntConsumer<long[]> consumer) {
+    result
+        .requireDistances()
+        .readTable(
+            piece.cell(), selected.sources(), selected.items(), selection.maxDistance(), consumer);
+  }
+
+  SplitService.CellSize measureCell() {
+    SplitPlanner cuts = cutRows();
+    return new SplitService.CellSize(
+        cuts.countPieces(),
+        cuts.getMaxPieceBytes(),
+        cuts.countPieces() == 0 ? Map.of() : findIdNotes(cuts.getRows()));
+  }
+
+  /** Cuts all selected rows of the piece's cell. */
+  private SplitPlanner cutRows() {
+    if (result.distances() == null) {
+      return cutForest();
+    }
+    int[] sources =
+        hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(piece.cell());
+    int[] vertices = sources.length == 0 ? new int[0] : listVertices();
+    IntUnaryOperator idBytes = vertices.length == 0 ? _ -> 0 : measureVertexIds();
+    int distanceBytes = selection.getDistanceBytes();
+    return new SplitPlanner(
+        new SplitPlanner.Rows(sources, vertices),
+        selection::getSourceBytes,
+        vertex -> idBytes.applyAsInt(vertex) + distanceBytes,
+        selection.nearest());
+  }
+
+  /**
+   * Returns an example of each kind of id that CSV changes, among those in the cell's rows. Every
+   * source is also a vertex of an export without targets, and the planner classifies the ids of a
+   * table, except for its nearest sources.
+   */
+  private Map<CsvIdNote, String> findIdNotes(SplitPlanner.Rows rows) {
+    Map<CsvIdNote, String> examples = new EnumMap<>(CsvIdNote.class);
+    VertexResolver.NameSource nameSource = result.names();
+    if (nameSource == null || selection.format() != TableFormat.CSV) {
+      return examples;
+    }
+    VertexNames names = nameSource.getNames(piece.cell());
+    IntPredicate hasNote =
+        vertex ->
+            CsvIdNote.classifyId(
+                    names.bytes(),
+                    names.offsets()[vertex],
+                    names.getLength(vertex),
+                    selection.verbatimIds())
+                != null;
+    IntConsumer recordVertex =
+        vertex -> CsvIdNote.recordExample(examples, names.getName(vertex), selection.verbatimIds());
+    if (result.distances() == null) {
+      if (IntStream.range(0, names.offsets().length - 1).anyMatch(hasNote)) {
+        Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
+        Arrays.stream(rows.items())
+            .flatMap(edge -> IntStream.of(cell.edgeSources()[edge], cell.edgeTargets()[edge]))
+            .filter(hasNote)
+            .forEach(recordVertex);
+      }
+    } else if (!hasTargets) {
+      int[] vertices = Arrays.stream(rows.items()).filter(hasNote).toArray();
+      int[] nearest = findNearest(new SplitPlanner.Rows(rows.sources(), vertices)).sourceIndexes();
+      IntStream.range(0, vertices.length)
+          .filter(index -> nearest[index] != NearestSources.NO_SOURCE)
+          .map(index -> vertices[index])
+          .forEach(recordVertex);
+    } else if (selection.nearest()) {
+      List<String> sourceNames = result.requireDistances().getSpec().sourceNames();
+      Arrays.stream(findNearest(rows).sourceIndexes())
+          .filter(source -> source != NearestSources.NO_SOURCE)
+          .distinct()
+          .mapToObj(sourceNames::get)
+          .forEach(name -> CsvIdNote.recordExample(examples, name, selection.verbatimIds()));
+    }
+    return examples;
+  }
+
+  private NearestSources findNearest(SplitPlanner.Rows rows) {
+    return NearestSources.compute(
+        result.requireDistances(),
+        piece.cell(),
+        rows.sources(),
+        rows.items(),
+        selection.maxDistance());
+  }
+
+  private long[] getVertexIds() {
+    return result
+        .cells()
+        .getDerived(
+            new IdsKey(piece.cell()),
+            () -> Cell.readVertexIds(result.cells(), piece.cell()),
+            ids -> 8L * ids.length);
+  }
+
+  private IntUnaryOperator measureVertexIds() {
+    VertexResolver.NameSource names = result.names();
+    if (names != null) {
+      return names.getNames(piece.cell())::getLength;
+    }
+    long[] ids = getVertexIds();
+    // A bit is 77/256 of a decimal digit, rounded down.
+    return vertex -> 1 + (Long.SIZE - Long.numberOfLeadingZeros(ids[vertex])) * 77 / 256;
+  }
+
+  /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
+  private SplitPlanner cutForest() {
+    PartSource forest = artifacts.openArtifact(result.job().steps().getFirst().artifactId());
+    int[] edges = ForestPart.decode(forest.readPart(piece.cell())).stream().toArray();
+    VertexResolver.NameSource names = result.names();
+    int idBytes =
+        names == null
+            ? ExportSelection.MAX_NUMBER_BYTES
+            : names.getNames(piece.cell()).findMaxLength();
+    int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes();
+    return new SplitPlanner(new SplitPlanner.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
+  }
+
+  private byte[] encodeRows(SplitPlanner.Rows selected, TableReader reader) {
+    return selection
+        .format()
+        .encodeTable(
+            listColumns(),
+            result.layout().weightFormat(),
+            selection.verbatimIds(),
+            rows -> writeRows(rows, selected, reader));
+  }
+
+  private List<ParquetColumn> listColumns() {
+    WeightFormat format = result.layout().weightFormat();
+    boolean text = result.names() != null;
+    DistanceResult distances = result.distances();
+    if (distances != null) {
+      return List.of(
+          ParquetColumn.forIds("source", text, hasTargets && selection.nearest()),
+          ParquetColumn.forIds("vertex", text, false),
+          ParquetColumn.forWeights("distance", format, distances.getMaxDistance(), hasTargets));
+    }
+    long weightBound =
+        StageOutput.decodeDetail(result.job().steps().getFirst(), ForestOutput.class)
+            .totalWeight()
+            .movePointRight(format.decimalCount())
+            .min(BigDecimal.valueOf(Long.MAX_VALUE))
+            .longValue();
+    return List.of(
+        ParquetColumn.forIds("edge_id", false, false),
+        ParquetColumn.forIds("source", text, false),
+        ParquetColumn.forIds("target", text, false),
+        ParquetColumn.forWeights("weight", format, weightBound, false));
+  }
+
+  private void writeRows(RowWriter rows, SplitPlanner.Rows selected, TableReader reader) {
+    DistanceResult distances = result.distances();
+    if (distances == null) {
+      writeForest(rows, selected.items());
+      return;
+    }
+    int[] vertices = selected.items();
+    int[] sources = selected.sources();
+    if (sources.length == 0 || vertices.length == 0) {
+      return;
+    }
+    IdWriter vertexIds = createVertexWriter(this::getVertexIds);
+    IdWriter sourceIds = createSourceWriter(distances.getSpec(), sources);
+    if (selection.nearest()) {
+      writeNearest(rows, findNearest(selected), vertices, sourceIds, vertexIds);
+    } else {
+      reader.readTable(
+          selected,
+          (values, source) -> writeSource(rows, source, values, vertices, sourceIds, vertexIds));
+    }
+  }
+
+  private void writeSource(
+      RowWriter rows,
+      int source,
+      long[] distances,
+      int[] vertices,
+      IdWriter sourceIds,
+      IdWriter vertexIds) {
+    long limit = selection.maxDistance();
+    for (int index = 0; index < vertices.length; index++) {
+      if (distances[index] <= limit || hasTargets) {
+        sourceIds.addId(rows, source);
+        vertexIds.addId(rows, vertices[index]);
+        if (distances[index] <= limit) {
+          rows.addWeight(distances[index]);
+        } else {
+          rows.addEmpty();
+        }
+        rows.endRow();
+      }
+    }
+  }
+
+  private void writeNearest(
+      RowWriter rows,
+      NearestSources nearest,
+      int[] vertices,
+      IdWriter sourceIds,
+      IdWriter vertexIds) {
+    for (int index = 0; index < vertices.length; index++) {
+      if (nearest.sourceIndexes()[index] != NearestSources.NO_SOURCE) {
+        sourceIds.addId(rows, nearest.sourceIndexes()[index]);
+        vertexIds.addId(rows, vertices[index]);
+        rows.addWeight(nearest.distances()[index]);
+        rows.endRow();
+      } else if (hasTargets) {
+        rows.addEmpty();
+        vertexIds.addId(rows, vertices[index]);
+        rows.addEmpty();
+        rows.endRow();
+      }
+    }
+  }
+
+  private void writeForest(RowWriter rows, int[] edges) {
+    Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
+    IdWriter vertexIds = createVertexWriter(cell::vertexIds);
+    for (int edge : edges) {
+      rows.addId(cell.edgeIds()[edge]);
+      vertexIds.addId(rows, cell.edgeSources()[edge]);
+      vertexIds.addId(rows, cell.edgeTargets()[edge]);
+      rows.addWeight(cell.weights()[edge]);
+      rows.endRow();
+    }
+  }
+
+  private IdWriter createVertexWriter(Supplier<long[]> integerIds) {
+    VertexResolver.NameSource source = result.names();
+    if (source == null) {
+      return createIntegerWriter(integerIds.get());
+    }
+    VertexNames names = source.getNames(piece.cell());
+    return (rows, index) ->
+        rows.addVertexName(index, names.bytes(), names.offsets()[index], names.getLength(index));
+  }
+
+  private IdWriter createSourceWriter(SsspSpec spec, int[] sources) {
+    if (result.names() == null) {
+      return createIntegerWriter(spec.sourceIds());
+    }
+    byte[][] names = new byte[spec.sourceNames().size()][];
+    for (int source : sources) {
+      names[source] = spec.sourceNames().get(source).getBytes(StandardCharsets.UTF_8);
+    }
+    return (rows, index) -> rows.addVertexName(index, names[index], 0, names[index].length);
+  }
+
+  private static IdWriter createIntegerWriter(long[] ids) {
+    return (rows, index) -> rows.addVertexId(index, ids[index]);
+  }
+
+  private int[] listVertices() {
+    int[] targets = piece.vertexIndexes();
+    return targets != null
+        ? targets
+        : IntStream.range(0, result.layout().cellVertexCounts()[piece.cell()]).toArray();
+  }
+}

@@ -1,2 +1,0 @@
-/** Reads and caches the parts of artifacts. */
-package io.deltaspan.server.artifact;

@@ -1,2 +1,0 @@
-/** Reads of results: distances, routes, tables and exports. */
-package io.deltaspan.server.query;

@@ -1,6 +1,0 @@
-package io.deltaspan.server.record;
-
-import java.util.List;
-
-/** The outcome of one verification step; {@code violations} lists the first few. */
-public record VerifyDetail(int sourceCount, long violationCount, List<String> violations) {}

@@ -1,2 +1,0 @@
-/** Runs a job's step on this node's workers. */
-package io.deltaspan.server.step;

@@ -1,2 +1,0 @@
-/** Records each superstep for the dashboard. */
-package io.deltaspan.server.trace;

@@ -1,2 +1,0 @@
-/** Holds uploaded input until its load ends. */
-package io.deltaspan.server.upload;
