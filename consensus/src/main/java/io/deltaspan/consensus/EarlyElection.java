@@ -73,7 +73,7 @@ final class EarlyElection {
         count++) {
       if (isBestCandidate(leaderId, term)) {
         LOG.info("the leader of term {} refuses connections; starting an election", term);
-        division.getRaftServer().startLeaderElection(createRequest(leaderId));
+        rpc.startElection(createRequest(leaderId));
         return;
       }
       LockSupport.parkNanos(settings.getPollInterval().toNanos() / SURVEYS_PER_POLL);

@@ -44,7 +44,10 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries one member's Raft messages over the node's {@link RpcEndpoint}, until it is closed. */
 final class EndpointRpc implements RaftServerRpc, ServerFactory {
@@ -74,6 +77,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
 
   private record Follower(LeaderState leader, FollowerInfo info, FollowerContact contact) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(EndpointRpc.class);
   private static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
   static final int APPEND_ENTRIES = 2;
@@ -87,7 +91,17 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private final Map<String, String> addressesById = new ConcurrentHashMap<>();
   private final Map<String, Follower> followersById = new ConcurrentHashMap<>();
   private final Set<String> stoppedMemberIds = ConcurrentHashMap.newKeySet();
+
+  /** Held from the arrival of an append or a snapshot chunk until its response. */
   private final ReentrantLock appendLock = new ReentrantLock();
+
+  /**
+   * Held by each request that can change the term or the log. Ratis releases its own lock between
+   * an append's term check and its write, so a vote in between would overlook an entry that this
+   * member then acknowledges (RATIS-2644).
+   */
+  private final ReentrantLock termLock = new ReentrantLock(true);
+
   private volatile @Nullable RaftServer server;
   private volatile boolean closed;
   private volatile boolean receivedWrite;
@@ -153,25 +167,51 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   byte[] handleMessage(RaftMessage message) throws IOException {
     checkOpen();
     RaftServer target = Objects.requireNonNull(server);
-    if (message.kind() == REQUEST_VOTE) {
-      settings.spaceProvider().accept(0);
-    }
     byte[] response =
         switch (message.kind()) {
           case PROBE -> describeMember(target.getDivision(RatisTypes.GROUP_ID)).encode();
           case REQUEST_VOTE ->
-              target
-                  .requestVote(RequestVoteRequestProto.parseFrom(message.payload()))
-                  .toByteArray();
+              handleVote(target, RequestVoteRequestProto.parseFrom(message.payload())).toByteArray();
           case START_ELECTION ->
-              target
-                  .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(message.payload()))
+              startElection(StartLeaderElectionRequestProto.parseFrom(message.payload()))
                   .toByteArray();
           case APPEND_ENTRIES, INSTALL_SNAPSHOT -> handleWrite(target, message);
           default -> throw new IOException("unknown Raft message kind " + message.kind());
         };
     checkOpen();
     return response;
+  }
+
+  private RequestVoteReplyProto handleVote(RaftServer target, RequestVoteRequestProto request)
+      throws IOException {
+    settings.spaceProvider().accept(0);
+    // A pre-vote changes nothing.
+    return request.getPreVote()
+        ? target.requestVote(request)
+        : callWithTermLock(() -> target.requestVote(request));
+  }
+
+  /** Makes this member a candidate in the next term, without a pre-vote. */
+  StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return callWithTermLock(() -> Objects.requireNonNull(server).startLeaderElection(request));
+  }
+
+  private <T> T callWithTermLock(CheckedSupplier<T, IOException> call) throws IOException {
+    Duration timeout = settings.getLeaderTimeout();
+    try {
+      if (!termLock.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new IOException("an earlier append or vote has not ended within " + timeout);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted behind an earlier append or vote");
+    }
+    try {
+      return call.get();
+    } finally {
+      termLock.unlock();
+    }
   }
 
   private ProbeReply describeMember(RaftServer.Division division) {
@@ -201,20 +241,28 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       if (append == null || append.getEntriesCount() > 0) {
         settings.spaceProvider().accept(message.payload().length);
       }
-      if (append != null) {
-        return handleAppend(target, append).toByteArray();
-      }
-      // A snapshot replaces all entries, also later ones that were never committed.
-      storageSync.unmarkEntriesAfter(0);
       MessageLite reply =
-          target.installSnapshot(InstallSnapshotRequestProto.parseFrom(message.payload()));
-      storageSync.syncSegmentNames();
-      storageSync.syncSnapshotNames();
+          callWithTermLock(
+              () ->
+                  append != null
+                      ? handleAppend(target, append)
+                      : handleSnapshot(
+                          target, InstallSnapshotRequestProto.parseFrom(message.payload())));
       return reply.toByteArray();
     } finally {
       recordLeaderContact();
       appendLock.unlock();
     }
+  }
+
+  private InstallSnapshotReplyProto handleSnapshot(
+      RaftServer target, InstallSnapshotRequestProto request) throws IOException {
+    // A snapshot replaces all entries, also later ones that were never committed.
+    storageSync.unmarkEntriesAfter(0);
+    InstallSnapshotReplyProto reply = target.installSnapshot(request);
+    storageSync.syncSegmentNames();
+    storageSync.syncSnapshotNames();
+    return reply;
   }
 
   private AppendEntriesReplyProto handleAppend(RaftServer target, AppendEntriesRequestProto request)
@@ -265,11 +313,20 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         callMember(request.getServerRequest(), INSTALL_SNAPSHOT, request));
   }
 
+  /**
+   * Reports a failed call as a refusal, so that the transfer times out. After an early exception,
+   * Ratis would keep the transfer pending, and refuse all writes of the term (RATIS-2834).
+   */
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(
-        callMember(request.getServerRequest(), START_ELECTION, request));
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    try {
+      return StartLeaderElectionReplyProto.parseFrom(
+          callMember(request.getServerRequest(), START_ELECTION, request));
+    } catch (IOException | RuntimeException failure) {
+      LOG.warn("cannot transfer the leadership: {}", failure.toString());
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
 
   private byte[] callMember(RaftRpcRequestProto header, int kind, MessageLite request)
