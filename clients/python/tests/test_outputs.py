@@ -148,3 +148,19 @@ def test_refuses_misleading_name_despite_file_format(forest, tmp_path, name):
     with pytest.raises(deltaspan.InvalidInputError, match="uncompressed CSV"):
         forest.select_rows().export_file(tmp_path / name, file_format="csv")
     assert not list(tmp_path.iterdir())
+
+
+def test_syncs_the_directory_after_the_rename(forest, tmp_path, monkeypatch):
+    path = tmp_path / "forest.csv"
+    directory_listings = []
+    sync_file = os.fsync
+
+    def record_sync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), tmp_path.stat()):
+            directory_listings.append(list(tmp_path.iterdir()))
+        sync_file(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    forest.select_rows().export_file(path)
+
+    assert directory_listings == [[path]]

@@ -82,6 +82,17 @@ def _open_replacement(target: Path) -> Iterator[IO[bytes]]:
         partial_path.replace(target)
     finally:
         partial_path.unlink(missing_ok=True)
+    _sync_directory(target.parent)
+
+
+def _sync_directory(directory: Path) -> None:
+    # Only a readable directory can be opened for a sync, and none on Windows.
+    with suppress(PermissionError):
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _copy_permissions(previous: os.stat_result, descriptor: int) -> None:

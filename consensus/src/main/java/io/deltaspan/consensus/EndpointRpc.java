@@ -171,7 +171,8 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
         switch (message.kind()) {
           case PROBE -> describeMember(target.getDivision(RatisTypes.GROUP_ID)).encode();
           case REQUEST_VOTE ->
-              handleVote(target, RequestVoteRequestProto.parseFrom(message.payload())).toByteArray();
+              handleVote(target, RequestVoteRequestProto.parseFrom(message.payload()))
+                  .toByteArray();
           case START_ELECTION ->
               startElection(StartLeaderElectionRequestProto.parseFrom(message.payload()))
                   .toByteArray();

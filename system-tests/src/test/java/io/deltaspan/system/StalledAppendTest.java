@@ -39,7 +39,8 @@ class StalledAppendTest {
     TemporaryCluster.deleteRecursively(directory);
     try (ProcessCluster cluster = new ProcessCluster(directory)) {
       LocalCluster launcher = startDebuggableNodes();
-      String snapshot = cluster.loadText("source,target,weight\n1,2,5\n", "--undirected", "--wait-for-index");
+      String snapshot =
+          cluster.loadText("source,target,weight\n1,2,5\n", "--undirected", "--wait-for-index");
       LocalNode leader =
           launcher.findNode(
               cluster.getStatus().nodes().stream()

@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileDescriptors;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -19,6 +21,7 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
@@ -155,6 +158,11 @@ public final class OutputFiles {
       Files.move(partialFile, target, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(partialFile);
+    }
+    try {
+      DurableFiles.syncDirectory(Objects.requireNonNull(target.getParent()));
+    } catch (AccessDeniedException _) {
+      // Only a readable directory can be opened for a sync, and none on Windows.
     }
   }
 
