@@ -7,7 +7,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
-import io.deltaspan.query.result.SearchPlan;
+import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.query.result.SsspDetail;
 import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;

@@ -114,8 +114,7 @@ public final class NodeStageDriver implements StageDriver {
   @Override
   public StagePlan planStage(StageAssignment draft) {
     return switch (draft.job().request().kind()) {
-      case SSSP ->
-          IndexedBatchProgram.planStage(new StageContext(draft, blobs, cache, verifier), draft);
+      case SSSP -> IndexedBatchProgram.planStage(new StageContext(draft, blobs, cache, verifier));
       case INDEX -> IndexProgram.planStage(draft);
       case LOAD -> ResumableLoad.planStage(draft);
       case MST, VERIFY -> draft.plan();
@@ -125,9 +124,7 @@ public final class NodeStageDriver implements StageDriver {
   @Override
   public boolean canHalveStage(JobRecord job, int halvingCount) {
     return switch (job.request().kind()) {
-      case SSSP ->
-          SsspProgram.canHalveWave(
-              SsspProgram.createBackoff(job, halvingCount), job.request().usesIndex());
+      case SSSP -> SsspProgram.canShrinkBatch(job, halvingCount);
       case INDEX, MST, VERIFY -> halvingCount < MAX_BUDGET_HALVING_COUNT;
       case LOAD -> false;
     };
@@ -217,7 +214,7 @@ public final class NodeStageDriver implements StageDriver {
   public double estimateOwnShare(StageAssignment draft, StagePlan plan) {
     return draft.job().request().kind() == JobKind.SSSP
         ? new IndexedBatchProgram(new StageContext(draft, blobs, cache, verifier), plan)
-            .estimateOwnShare(draft.participants())
+            .estimateOwnShare()
         : plan.memoryShare();
   }
 

@@ -1,9 +1,13 @@
 package io.deltaspan.jobs;
 
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.engine.plan.SearchPlanner;
+import io.deltaspan.engine.strategy.SearchMethod;
+import io.deltaspan.engine.strategy.SearchPlan;
+import io.deltaspan.engine.strategy.SearchStrategy;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.format.WeightFormat;
@@ -11,12 +15,9 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.SearchPlan;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -51,28 +52,6 @@ public record ResourceEstimate(long memoryBytes, long workerBytes, long diskByte
   private static final long FOREST_MEMORY_PER_BOUNDARY_VERTEX = 2 * 40;
   private static final long DISTANCE_CHECK_MEMORY_PER_EDGE = 15;
 
-  /** A distance and its flags, in an array whose length is rounded up to a power of two. */
-  private static final long SEARCH_MEMORY_PER_SLOT_WORD = 17;
-
-  /** Per edge of a cell while it is decoded: its bytes, its columns and their sort keys. */
-  private static final long DECODING_MEMORY_PER_EDGE = 24;
-
-  private static final long DECODING_MEMORY_PER_EDGE_WORD = 24;
-
-  /** The run streams the index, and narrows its waves until their rows fit. */
-  private static final long INDEXED_RUN_MEMORY_PER_EDGE = 3;
-
-  // Bytes per source and vertex, from the shapes of docs/sizing.md.
-  private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.007;
-  private static final double LARGE_CORE_BYTES_PER_DISTANCE = 0.1;
-  private static final double LANDMARK_BYTES_PER_DISTANCE = 0.25;
-
-  /** With the index, a source also stores this many times the root of its cell's vertices. */
-  private static final double UPWARD_SEARCH_BYTES = 15;
-
-  /** The other methods store the distances of boundary vertices only. */
-  private static final double BYTES_PER_BOUNDARY_DISTANCE = 1.4;
-
   /** The size of a result with fewer sources is mostly fixed costs. */
   public static final int MIN_MEASURED_SOURCE_COUNT = 64;
 
@@ -94,7 +73,7 @@ public record ResourceEstimate(long memoryBytes, long workerBytes, long diskByte
             ? CellContractionTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())
             : 0;
     // The estimate for further words includes the margin, since only the weights grow with them.
-    long oneWordBytes = cellBytes / countWords(layout);
+    long oneWordBytes = cellBytes / GraphShape.countWords(layout);
     long workerBytes =
         Math.max(
             cellBytes, oneWordBytes + Math.min(oneWordBytes / 4, MAX_CONTRACTION_MARGIN_BYTES));
@@ -151,28 +130,26 @@ public record ResourceEstimate(long memoryBytes, long workerBytes, long diskByte
   }
 
   /**
-   * The disk follows the largest of {@code earlierResults} with the same method, or else the
-   * method's typical size. The scheduler measures it again after each batch of sources.
+   * The disk follows the largest of {@code earlierResults} that agrees in the use of the index, or
+   * else the method's typical size. The scheduler measures it again after each batch of sources.
    *
    * @param earlierResults complete searches of the same snapshot
    */
   public static ResourceEstimate estimateSssp(
-      SnapshotLayout layout, SearchPlan plan, boolean indexed, List<JobTotals> earlierResults) {
+      SnapshotLayout layout, SearchPlan plan, List<JobTotals> earlierResults) {
+    SearchStrategy strategy = SearchPlanner.findStrategy(plan.method());
+    boolean usesIndex = plan.method().usesIndex();
     double bytesPerSource =
         earlierResults.stream()
-            .filter(result -> result.plan() != null && result.plan().method() == plan.method())
+            .filter(
+                result -> result.plan() != null && result.plan().method().usesIndex() == usesIndex)
             .filter(result -> result.storedSourceCount() >= MIN_MEASURED_SOURCE_COUNT)
             .max(Comparator.comparingInt(JobTotals::storedSourceCount))
             .map(result -> (double) result.resultBytes() / result.storedSourceCount())
-            .orElseGet(() -> estimateBytesPerSource(layout, plan));
-    long diskBytes = (long) (bytesPerSource * plan.sourceCount());
-    return indexed
-        ? new ResourceEstimate(
-            countWords(layout) * INDEXED_RUN_MEMORY_PER_EDGE * layout.edgeCount(),
-            estimateSweepBytes(layout),
-            diskBytes)
-        : new ResourceEstimate(
-            estimateSearchBytes(layout), estimateDecodingBytes(layout), diskBytes);
+            .orElseGet(() -> strategy.estimateBytesPerSource(layout, plan.reason()));
+    SearchStrategy.MemoryEstimate memory = strategy.estimateMemory(layout);
+    return new ResourceEstimate(
+        memory.clusterBytes(), memory.workerBytes(), (long) (bytesPerSource * plan.sourceCount()));
   }
 
   /**
@@ -192,68 +169,22 @@ public record ResourceEstimate(long memoryBytes, long workerBytes, long diskByte
    * were wide. That takes half as much again; the rest of the margin is for unequal nodes.
    */
   private static boolean dependsOnWideCells(SnapshotLayout layout, List<NodeRecord> nodes) {
+    SearchStrategy.MemoryEstimate search =
+        SearchPlanner.findStrategy(SearchMethod.DELTA_STEPPING).estimateMemory(layout);
     LongSummaryStatistics budgets =
         streamBudgets(nodes)
-            .map(bytes -> bytes - estimateDecodingBytes(layout))
+            .map(bytes -> bytes - search.workerBytes())
             .filter(bytes -> bytes > 0)
             .summaryStatistics();
-    long searchBytes = estimateSearchBytes(layout);
+    long searchBytes = search.clusterBytes();
     return layout.weightFormat().equals(WeightFormat.INTEGER)
         && (layout.twoWayRows() || searchBytes <= budgets.getSum())
         && 2 * searchBytes > budgets.getMin() * budgets.getCount();
   }
 
-  /** Returns the size of all cells' search graphs, and of one source's distances and columns. */
-  private static long estimateSearchBytes(SnapshotLayout layout) {
-    long wordCount = countWords(layout);
-    // A weight below 2^31 shares one word with its target.
-    long arcBytes =
-        Long.BYTES * wordCount
-            + (layout.weightFormat().equals(WeightFormat.INTEGER) ? 0 : Integer.BYTES);
-    long slotBytes = wordCount * SEARCH_MEMORY_PER_SLOT_WORD;
-    return 2 * layout.edgeCount() * arcBytes
-        + estimateWideCellBytes(layout)
-        + layout.vertexCount() * (Integer.BYTES + slotBytes)
-        + countCopies(layout) * (Long.BYTES + slotBytes)
-        + 2 * wordCount * Long.BYTES * layout.boundaryVertexCount();
-  }
-
-  /** Returns what the arcs of the wide cells take beyond two words per edge. */
-  private static long estimateWideCellBytes(SnapshotLayout layout) {
-    WideCells cells = Objects.requireNonNullElse(layout.wideCells(), WideCells.NONE);
-    return Math.max(
-        0, (Long.BYTES + Integer.BYTES) * cells.arcCount() - 2 * Long.BYTES * cells.edgeCount());
-  }
-
-  private static long estimateSweepBytes(SnapshotLayout layout) {
-    return IndexedBatchPlan.estimateSweepBytes(
-        layout, findMax(layout.cellVertexCounts()), findMax(layout.cellEdgeCounts()));
-  }
-
-  private static long estimateDecodingBytes(SnapshotLayout layout) {
-    return (DECODING_MEMORY_PER_EDGE + countWords(layout) * DECODING_MEMORY_PER_EDGE_WORD)
-        * layout.findMaxDecodedEdges();
-  }
-
-  private static double estimateBytesPerSource(SnapshotLayout layout, SearchPlan plan) {
-    double vertexCount = (double) layout.vertexCount();
-    return switch (plan.method()) {
-      case INDEX ->
-          countWords(layout)
-              * (vertexCount
-                      * (plan.reason() == SearchPlan.Reason.LARGE_CORE
-                          ? LARGE_CORE_BYTES_PER_DISTANCE
-                          : SMALL_CORE_BYTES_PER_DISTANCE)
-                  + UPWARD_SEARCH_BYTES * Math.sqrt(findMax(layout.cellVertexCounts())));
-      case LANDMARK_LANES -> vertexCount * LANDMARK_BYTES_PER_DISTANCE;
-      case SOURCE_LANES, DELTA_STEPPING ->
-          (double) (layout.boundaryVertexCount() + layout.hubCount()) * BYTES_PER_BOUNDARY_DISTANCE;
-    };
-  }
-
   public static ResourceEstimate estimateForest(SnapshotLayout layout) {
     long passBytes =
-        FOREST_MEMORY_PER_VERTEX * (layout.vertexCount() + countMirrors(layout))
+        FOREST_MEMORY_PER_VERTEX * (layout.vertexCount() + GraphShape.countMirrors(layout))
             + FOREST_MEMORY_PER_BOUNDARY_VERTEX
                 * (layout.boundaryVertexCount() + layout.hubCount());
     return new ResourceEstimate(
@@ -272,27 +203,10 @@ public record ResourceEstimate(long memoryBytes, long workerBytes, long diskByte
                 + ForestVerifier.estimateClaimedBytes(layout)
             : DISTANCE_CHECK_MEMORY_PER_EDGE * layout.edgeCount()
                 + DistanceVerifier.estimateBytes(
-                    layout.vertexCount(), countCopies(layout), countWords(layout)),
-        estimateDecodingBytes(layout),
+                    layout.vertexCount(),
+                    GraphShape.countCopies(layout),
+                    GraphShape.countWords(layout)),
+        GraphShape.estimateDecodingBytes(layout),
         0);
-  }
-
-  private static int countWords(SnapshotLayout layout) {
-    return layout.weightFormat().toDistanceLayout().getWordCount();
-  }
-
-  /** Returns an upper bound of the ghosts and mirrors. */
-  private static long countCopies(SnapshotLayout layout) {
-    return Math.min(2 * layout.cutEdgeCount(), layout.countCells() * layout.boundaryVertexCount())
-        + countMirrors(layout);
-  }
-
-  /** Returns an upper bound. */
-  private static long countMirrors(SnapshotLayout layout) {
-    return Math.min((long) layout.hubCount() * layout.countCells(), layout.edgeCount());
-  }
-
-  private static int findMax(int[] counts) {
-    return Arrays.stream(counts).max().orElse(0);
   }
 }

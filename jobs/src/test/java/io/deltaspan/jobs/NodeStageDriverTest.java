@@ -2,6 +2,7 @@ package io.deltaspan.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.Priority;
@@ -19,7 +20,9 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.engine.plan.TaskBatchRunner;
+import io.deltaspan.engine.strategy.SearchProblem;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -106,22 +109,24 @@ class NodeStageDriverTest {
     store.writeBlob(new BlobId(INDEX_ID, LAYOUT.countCells()), IndexSummary.encode(List.of(top)));
     MemoryArtifact index = new MemoryArtifact();
     index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top)));
-    IndexSummary summary = IndexSummary.load(index, LAYOUT.countCells());
-    IndexedBatchPlan wave =
-        IndexedBatchPlan.create(
-            LAYOUT,
-            summary,
-            new long[] {VertexAddress.pack(0, 0)},
-            1,
-            MEMORY_BYTES,
-            MemoryBackoff.NONE);
+    SearchProblem problem =
+        new SearchProblem(LAYOUT, 1, SearchProblem.IndexAvailability.READY, 0, null);
+    TaskBatchRunner<?> runner =
+        TaskBatchRunner.planBatch(
+                problem,
+                new TaskStrategy.Input(LAYOUT, index, 1, MEMORY_BYTES, MEMORY_BYTES),
+                new long[] {VertexAddress.pack(0, 0)},
+                MemoryBackoff.NONE)
+            .orElseThrow();
     StagePlan plan =
         new StagePlan(
             StagePlan.Execution.TASKS,
             StagePlan.Output.RESULT,
             List.of(1L, INDEX_ID),
-            PackedJson.pack(new IndexedBatchProgram.Parameters(INDEX_ID, wave, 1, null)),
-            wave.estimatePeakShare(LAYOUT, summary, 1, MEMORY_BYTES));
+            PackedJson.pack(
+                new IndexedBatchProgram.Parameters(
+                    INDEX_ID, Json.toTree(runner.batch()), 1, runner.describePlan(problem))),
+            runner.estimateShares().peak());
     try (NettyEndpoint endpoint =
         NettyEndpoint.start(
             "127.0.0.1:0", "127.0.0.1:0", ClusterCredentials.generate(), false, 1, 1)) {

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.engine.plan.SearchMethod;
+import io.deltaspan.engine.strategy.SearchMethod;
+import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.SearchPlan;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
@@ -62,7 +62,7 @@ class ResourceEstimateTest {
 
   private static long estimateDiskBytes(JobTotals... earlierResults) {
     SearchPlan plan = createPlan(SearchMethod.SOURCE_LANES, 16_000);
-    return ResourceEstimate.estimateSssp(LAYOUT, plan, false, List.of(earlierResults)).diskBytes();
+    return ResourceEstimate.estimateSssp(LAYOUT, plan, List.of(earlierResults)).diskBytes();
   }
 
   /** The released layout of a path with 32 parallel edges of weight 5,000,000,000 per link. */
@@ -87,7 +87,7 @@ class ResourceEstimateTest {
     SnapshotLayout completed = ResourceEstimate.completeLayout(load, createNodes(51 << 20), survey);
     SearchPlan plan = createPlan(SearchMethod.DELTA_STEPPING, 1);
 
-    assertThat(ResourceEstimate.estimateSssp(completed, plan, false, List.of()).memoryBytes())
+    assertThat(ResourceEstimate.estimateSssp(completed, plan, List.of()).memoryBytes())
         .isGreaterThanOrEqualTo(2L * edgeCount * (Long.BYTES + Integer.BYTES));
     assertThat(ResourceEstimate.completeLayout(load, createNodes(1 << 30), survey))
         .as("the layout if the memory suffices for any weights")

@@ -9,4 +9,8 @@ import java.util.List;
  * @param sources the totals of the prefix of {@link SourceBatchRequest#sourceAddresses} that was
  *     computed
  */
-public record SourceBatchOutput(List<SourceTotals> sources, WorkCounters counters) {}
+public record SourceBatchOutput(List<SourceTotals> sources, WorkCounters counters) {
+  public SourceBatchOutput addCounters(WorkCounters added) {
+    return new SourceBatchOutput(sources, counters.add(added));
+  }
+}

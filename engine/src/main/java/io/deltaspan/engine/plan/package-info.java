@@ -1,2 +1,2 @@
-/** Chooses the method that computes a batch of sources. */
+/** Chooses the strategy for each batch of sources, and runs it. */
 package io.deltaspan.engine.plan;

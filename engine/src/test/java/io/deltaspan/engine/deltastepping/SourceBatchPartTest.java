@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.engine.deltastepping.single.SourceBatchReader;
+import io.deltaspan.engine.deltastepping.single.PlainBatchReader;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -31,13 +31,13 @@ class SourceBatchPartTest {
   @Test
   void readsEachColumnBackWithinSizeBound() {
     byte[] content = encodeColumns(COLUMNS);
-    SourceBatchReader reader = createReader(content);
+    PlainBatchReader reader = createReader(content);
     for (int source = 0; source < COLUMNS.length; source++) {
-      assertThat(reader.readDistances(0, source)).isEqualTo(COLUMNS[source]);
+      assertThat(reader.readWords(0, source)).isEqualTo(COLUMNS[source]);
       assertThat((long) encodeColumns(COLUMNS[source]).length)
           .isLessThanOrEqualTo(SourceBatchPart.getMaxColumnBytes(COLUMNS[source].length));
     }
-    assertThatThrownBy(() -> reader.readDistances(0, COLUMNS.length))
+    assertThatThrownBy(() -> reader.readWords(0, COLUMNS.length))
         .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
@@ -45,7 +45,7 @@ class SourceBatchPartTest {
   void reportsDataLostForChangedDistance() {
     byte[] content = encodeColumns(COLUMNS);
     content[content.length - 100] ^= 4;
-    assertThatThrownBy(() -> createReader(content).readDistances(0, COLUMNS.length - 1))
+    assertThatThrownBy(() -> createReader(content).readWords(0, COLUMNS.length - 1))
         .isInstanceOfSatisfying(
             DeltaspanException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.DATA_LOST));
@@ -71,11 +71,11 @@ class SourceBatchPartTest {
     return part.toByteArray();
   }
 
-  private static SourceBatchReader createReader(byte[] content) {
+  private static PlainBatchReader createReader(byte[] content) {
     MemoryArtifact batch = new MemoryArtifact();
     batch.writePart(0, content);
     SnapshotLayout layout =
         new SnapshotLayout(false, WeightFormat.INTEGER, 0, 0, 0, 0, 0, 1, new int[1], new int[1]);
-    return new SourceBatchReader(batch, new MemoryArtifact(), layout);
+    return new PlainBatchReader(batch, new MemoryArtifact(), layout);
   }
 }

@@ -8,9 +8,13 @@ import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.deltastepping.single.CellTable;
-import io.deltaspan.engine.deltastepping.single.SourceBatchReader;
+import io.deltaspan.engine.deltastepping.single.PlainBatchReader;
 import io.deltaspan.engine.graph.SearchGraph;
-import io.deltaspan.engine.plan.SourceBatchRunner;
+import io.deltaspan.engine.plan.CollectiveBatchRunner;
+import io.deltaspan.engine.strategy.CollectiveStrategy;
+import io.deltaspan.engine.strategy.SearchMethod;
+import io.deltaspan.engine.strategy.SearchProblem;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -19,6 +23,7 @@ import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -72,6 +77,23 @@ public final class TestJobs {
     return Arrays.stream(sourceIds).map(id -> snapshot.addresses().get(id)).toArray();
   }
 
+  public static CollectiveStrategy.Input createInput(AssignedSnapshot snapshot) {
+    return new CollectiveStrategy.Input(snapshot, snapshot, null);
+  }
+
+  /** Runs the landmark strategy if the snapshot suits it, and otherwise the single-source one. */
+  public static SourceBatchOutput runPlainBatch(
+      Worker worker, AssignedSnapshot snapshot, SourceBatchRequest request) {
+    SearchProblem problem =
+        new SearchProblem(
+            snapshot.layout(),
+            request.sourceAddresses().length,
+            SearchProblem.IndexAvailability.DECLINED,
+            0,
+            SearchMethod.DELTA_STEPPING);
+    return CollectiveBatchRunner.runBatch(worker, problem, createInput(snapshot), request).output();
+  }
+
   /**
    * Runs all batches of a job, checks every distance and total, and returns the summed counters.
    */
@@ -99,10 +121,7 @@ public final class TestJobs {
       MemoryArtifact batch = new MemoryArtifact();
       output =
           TestWorkers.runWorkers(
-                  workerCount,
-                  orderSeed,
-                  batch,
-                  worker -> SourceBatchRunner.runBatch(worker, assigned, request))
+                  workerCount, orderSeed, batch, worker -> runPlainBatch(worker, assigned, request))
               .getFirst();
       assertThat(batch.getPartCount()).isEqualTo(snapshot.layout().countCells());
       assertThat(output.sources()).isNotEmpty();
@@ -151,9 +170,14 @@ public final class TestJobs {
 
   public static long[] readDistances(
       TestSnapshot snapshot, MemoryArtifact batch, int source, long[] vertexIds) {
-    SourceBatchReader reader = new SourceBatchReader(batch, snapshot.parts(), snapshot.layout());
+    PlainBatchReader reader = new PlainBatchReader(batch, snapshot.parts(), snapshot.layout());
+    DistanceLayout arithmetic = snapshot.layout().weightFormat().toDistanceLayout();
     long[][] distancesByCell = new long[snapshot.layout().countCells()][];
-    Arrays.setAll(distancesByCell, cell -> reader.readDistances(cell, source));
+    Arrays.setAll(
+        distancesByCell,
+        cell ->
+            arithmetic.roundDistances(
+                reader.readWords(cell, source), snapshot.layout().cellVertexCounts()[cell]));
     return selectDistances(snapshot, distancesByCell, vertexIds);
   }
 

@@ -9,7 +9,7 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.hierarchy.query.CoreBatchRunner;
+import io.deltaspan.engine.hierarchy.query.CoreBatch;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -51,7 +51,7 @@ class IndexBalanceTest {
                 0,
                 new MemoryArtifact(),
                 worker ->
-                    CoreBatchRunner.runBatch(worker, snapshot, index, request, true).orElseThrow())
+                    new CoreBatch(worker, snapshot, index, true).runBatch(request).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
     return output.counters();

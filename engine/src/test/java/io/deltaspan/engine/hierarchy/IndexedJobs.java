@@ -16,7 +16,7 @@ import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
-import io.deltaspan.engine.hierarchy.query.CoreBatchRunner;
+import io.deltaspan.engine.hierarchy.query.CoreBatch;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
@@ -132,7 +132,7 @@ public record IndexedJobs(
             orderSeed,
             batch,
             worker ->
-                CoreBatchRunner.runBatch(worker, assigned, index, request, usesLanes).orElseThrow())
+                new CoreBatch(worker, assigned, index, usesLanes).runBatch(request).orElseThrow())
         .getFirst();
   }
 
@@ -169,8 +169,7 @@ public record IndexedJobs(
           graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
     long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
-    IndexedBatchReader reader =
-        new IndexedBatchReader(batch, index, graph.weightFormat().toDistanceLayout());
+    IndexedBatchReader reader = new IndexedBatchReader(batch, index, snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
           reader,

@@ -10,7 +10,7 @@ import io.deltaspan.engine.hierarchy.build.BaseIndex;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.mst.WarmUpForest;
-import io.deltaspan.engine.plan.SourceBatchRunner;
+import io.deltaspan.engine.plan.CollectiveBatchRunner;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -137,7 +137,7 @@ public final class IndexProgram implements StageProgram {
                         0,
                         0,
                         0,
-                        SourceBatchRunner.prepareLandmark(worker, interleavedSnapshot),
+                        CollectiveBatchRunner.prepareSnapshot(worker, interleavedSnapshot),
                         false));
     return new Outcome(index, index.counters(), true);
   }

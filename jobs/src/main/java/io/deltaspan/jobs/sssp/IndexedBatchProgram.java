@@ -1,136 +1,108 @@
 package io.deltaspan.jobs.sssp;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.engine.batch.MemoryBackoff;
-import io.deltaspan.engine.batch.SourceBatchOutput;
-import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
-import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
-import io.deltaspan.engine.hierarchy.query.SweepTotals;
-import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.engine.plan.TaskBatchRunner;
+import io.deltaspan.engine.strategy.SearchPlan;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.jobs.stage.TaskStageProgram;
-import io.deltaspan.query.result.IndexState;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.SearchPlan;
-import io.deltaspan.query.result.SsspDetail;
-import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 
-/** Computes the next wave of a job's sources with the index, as a task stage. */
+/** Computes the next batch of a job's sources with the index, as a task stage. */
 public final class IndexedBatchProgram implements TaskStageProgram {
-  /** {@code remainingCount} includes the sources of this wave. */
+  /**
+   * @param wave the {@link TaskBatchRunner#batch}
+   * @param remainingCount includes the sources of this batch
+   */
   public record Parameters(
-      long indexArtifactId, IndexedBatchPlan wave, int remainingCount, SearchPlan plan) {}
+      long indexArtifactId, JsonNode wave, int remainingCount, SearchPlan plan) {}
 
-  private final StageContext context;
   private final Parameters parameters;
-  private final SnapshotLayout layout;
+  private final TaskBatchRunner<?> runner;
 
   public IndexedBatchProgram(StageContext context, StagePlan plan) {
-    this.context = context;
     parameters = plan.parameters().unpackStrictly(Parameters.class);
-    layout = LoadDetail.decodeLayout(context.getSnapshot());
+    runner =
+        TaskBatchRunner.decode(
+            parameters.plan().method(),
+            createInput(context, parameters.indexArtifactId()),
+            parameters.wave());
   }
 
-  /** Keeps the draft's collective step if the job has no index, or its top graph is too large. */
-  public static StagePlan planStage(StageContext context, StageAssignment draft) {
-    long indexArtifactId =
-        SsspSpec.Search.decode(draft.job()).noIndex()
-            ? 0
-            : IndexState.findUsableIndex(context.getSnapshot());
-    if (indexArtifactId == 0) {
-      return draft.plan();
+  /** Keeps the collective stage of the context's plan unless a task strategy takes the batch. */
+  public static StagePlan planStage(StageContext context) {
+    NextBatch batch = NextBatch.read(context);
+    long[] remaining = batch.request().sourceAddresses();
+    TaskBatchRunner<?> runner =
+        TaskBatchRunner.planBatch(
+                batch.problem(),
+                createInput(context, batch.indexArtifactId()),
+                remaining,
+                batch.request().backoff())
+            .orElse(null);
+    if (runner == null) {
+      return context.getPlan();
     }
-    SnapshotLayout layout = LoadDetail.decodeLayout(context.getSnapshot());
-    IndexSummary summary =
-        IndexSummary.load(context.getReader().openArtifact(indexArtifactId), layout.countCells());
-    long[] remaining = SsspProgram.listRemainingSources(draft.job());
-    List<NodeRecord> nodes = draft.participants();
-    int workerCount = nodes.stream().mapToInt(NodeRecord::threadCount).sum();
-    long workerBytes =
-        nodes.stream()
-            .mapToLong(node -> node.memoryBytes() / node.threadCount())
-            .min()
-            .orElseThrow();
-    long nodeBytes = findMinMemoryBytes(nodes);
-    MemoryBackoff backoff =
-        SsspProgram.createBackoff(draft.job(), draft.plan().decodeHalvingCount());
-    if (!IndexedBatchPlan.canReplicateTop(
-        layout, summary, remaining.length, workerCount, workerBytes, nodeBytes, backoff)) {
-      return draft.plan();
-    }
-    IndexedBatchPlan wave =
-        IndexedBatchPlan.create(layout, summary, remaining, workerCount, workerBytes, backoff);
+    TaskStrategy.MemoryShares shares = runner.estimateShares();
     return new StagePlan(
         StagePlan.Execution.TASKS,
         StagePlan.Output.RESULT,
-        draft.plan().inputIds(),
+        context.getPlan().inputIds(),
         PackedJson.pack(
             new Parameters(
-                indexArtifactId,
-                wave,
+                batch.indexArtifactId(),
+                Json.toTree(runner.batch()),
                 remaining.length,
-                SearchPlan.create(
-                    context.getSnapshot(),
-                    false,
-                    false,
-                    SsspSpec.Search.decode(draft.job()).sourceAddresses().length,
-                    workerCount))),
-        draft.job().request().interactive()
-            ? wave.estimatePeakShare(layout, summary, workerCount, nodeBytes)
-            : wave.estimateMemoryShare(layout, summary, workerCount, nodeBytes));
+                runner.describePlan(batch.problem()))),
+        context.getJob().request().interactive() ? shares.peak() : shares.total());
   }
 
-  private static long findMinMemoryBytes(List<NodeRecord> nodes) {
-    return nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow();
+  private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId) {
+    List<NodeRecord> nodes = context.listParticipants();
+    return new TaskStrategy.Input(
+        LoadDetail.decodeLayout(context.getSnapshot()),
+        context.getReader().openArtifact(indexArtifactId),
+        nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
+        nodes.stream()
+            .mapToLong(node -> node.memoryBytes() / node.threadCount())
+            .min()
+            .orElseThrow(),
+        nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow());
   }
 
-  /** See {@link IndexedBatchPlan#estimateOwnShare}. */
-  public double estimateOwnShare(List<NodeRecord> nodes) {
-    return parameters
-        .wave()
-        .estimateOwnShare(
-            layout,
-            IndexSummary.load(
-                context.getReader().openArtifact(parameters.indexArtifactId()),
-                layout.countCells()),
-            nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
-            findMinMemoryBytes(nodes));
+  /** See {@link TaskStrategy.MemoryShares#own}. */
+  public double estimateOwnShare() {
+    return runner.estimateShares().own();
   }
 
   @Override
   public TaskSet createTasks(StageNode node) {
-    return new IndexedBatchTasks(
-        node,
-        layout,
-        context.getReader().openArtifact(parameters.indexArtifactId()),
-        parameters.wave());
+    return runner.createTasks(node);
   }
 
   @Override
   public JobRecord.Progress describeProgress(double fraction) {
     return new JobRecord.Progress(
         fraction == 0 ? "search" : "sweep",
-        fraction * parameters.wave().sourceAddresses().length / parameters.remainingCount());
+        fraction * runner.countSources() / parameters.remainingCount());
   }
 
   @Override
   public StageProgram.Outcome describeResult(List<byte[]> totals, WorkCounters counters) {
-    SourceBatchOutput sweeps = SweepTotals.decodeBatch(layout, parameters.wave(), totals);
-    SourceBatchOutput wave =
-        new SourceBatchOutput(sweeps.sources(), sweeps.counters().add(counters));
-    return new StageProgram.Outcome(
-        new SsspDetail(wave, parameters.indexArtifactId(), false, parameters.plan()),
-        wave.counters(),
-        wave.sources().size() == parameters.remainingCount());
+    return NextBatch.describeOutcome(
+        runner.decodeOutput(totals).addCounters(counters),
+        parameters.plan(),
+        parameters.indexArtifactId(),
+        parameters.remainingCount());
   }
 }

@@ -117,6 +117,10 @@ public final class StageContext {
     return assignment.job();
   }
 
+  public List<NodeRecord> listParticipants() {
+    return assignment.participants();
+  }
+
   public StagePlan getPlan() {
     return assignment.plan();
   }

@@ -6,7 +6,6 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 
 /** Whether jobs can use a snapshot's index. */
@@ -27,12 +26,6 @@ public enum IndexState {
     return index != null && StageOutput.decodeDetail(index, IndexOutput.class).useful()
         ? index.artifactId()
         : 0;
-  }
-
-  /** Returns whether the snapshot has no index, although its graph is worth one. */
-  public static boolean lacksIndex(SnapshotRecord snapshot) {
-    return snapshot.index() == null
-        && IndexBuilder.isWorthBuilding(LoadDetail.decodeLayout(snapshot));
   }
 
   public static IndexState readState(SnapshotRecord snapshot, ControlPlane control) {

@@ -2,6 +2,7 @@ package io.deltaspan.query.result;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.format.WeightFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,11 +3,11 @@ package io.deltaspan.query.result;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
-import io.deltaspan.engine.deltastepping.single.SourceBatchReader;
-import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.LazySweep;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.plan.SearchPlanner;
+import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -18,11 +18,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The distances of one wave, in either encoding. Sources are indexes within the wave. */
+/** The distances of one batch, in any encoding. Sources are indexes within the batch. */
 final class StoredBatch {
   private final PartSource parts;
   private final Cache<Integer, long[]> minimaOfCell =
@@ -31,9 +30,7 @@ final class StoredBatch {
   private final int sourceCount;
   private final SnapshotLayout layout;
   private final List<Long> artifactIds;
-  private final PartSource indexParts;
-  private final SourceBatchReader plainReader;
-  private final @Nullable IndexedBatchReader indexedReader;
+  private final BatchReader reader;
 
   StoredBatch(
       CommittedStage step,
@@ -45,13 +42,14 @@ final class StoredBatch {
     this.layout = layout;
     artifactIds =
         Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0).toList();
-    indexParts = artifacts.openArtifact(detail.indexArtifactId());
     parts = artifacts.openArtifact(step.artifactId());
-    plainReader = new SourceBatchReader(parts, artifacts.openArtifact(snapshotArtifactId), layout);
-    indexedReader =
-        detail.indexArtifactId() == 0
-            ? null
-            : new IndexedBatchReader(parts, indexParts, layout.weightFormat().toDistanceLayout());
+    reader =
+        SearchPlanner.findStrategy(detail.findMethod())
+            .openReader(
+                layout,
+                artifacts.openArtifact(snapshotArtifactId),
+                artifacts.openArtifact(detail.indexArtifactId()),
+                parts);
   }
 
   /** Returns each source's smallest distance in the cell. */
@@ -70,29 +68,12 @@ final class StoredBatch {
 
   /** Returns the cell's group in the index; without one, each cell is a group. */
   int findGroup(int cellIndex) {
-    return indexedReader == null
-        ? cellIndex
-        : IndexSummary.load(indexParts, layout.countCells())
-            .levels
-            .getFirst()
-            .groups()
-            .findGroup(cellIndex);
+    return reader.findGroupIndex(cellIndex);
   }
 
   /** Returns the unrounded distances of all owned vertices, for each of {@code sources}. */
   List<long[]> readWords(int cellIndex, int[] sources) {
-    IndexedBatchReader reader = indexedReader;
-    if (reader != null && sources.length > 1) {
-      int[] vertices = IntStream.range(0, layout.cellVertexCounts()[cellIndex]).toArray();
-      return List.of(reader.readTables(new int[] {cellIndex}, List.of(vertices), sources)[0]);
-    }
-    return Arrays.stream(sources)
-        .mapToObj(
-            source ->
-                reader != null
-                    ? reader.readWords(cellIndex, source)
-                    : plainReader.readWords(cellIndex, source))
-        .toList();
+    return reader.readColumns(cellIndex, sources);
   }
 
   /**
@@ -107,9 +88,8 @@ final class StoredBatch {
       ColumnCache cache,
       Supplier<long[]> wholeReader) {
     long artifactId = artifactIds.getFirst();
-    IndexedBatchReader reader = indexedReader;
     ColumnCache.Key key = new ColumnCache.Key(artifactId, cellIndex, source);
-    if (reader == null) {
+    if (!(reader instanceof IndexedBatchReader indexed)) {
       return cache.getValue(
           key,
           () -> {
@@ -129,8 +109,8 @@ final class StoredBatch {
               LazySweep group =
                   cache.getValue(
                       new ColumnCache.Key(artifactId, ~findGroup(cellIndex), source),
-                      () -> createEntry(reader.openGroup(cellIndex, source)));
-              return createEntry(reader.openCell(cellIndex, source, group));
+                      () -> createEntry(indexed.openGroup(cellIndex, source)));
+              return createEntry(indexed.openCell(cellIndex, source, group));
             });
     return cell::getDistance;
   }
@@ -144,29 +124,16 @@ final class StoredBatch {
     return localIndex -> arithmetic.getDistance(words, localIndex);
   }
 
-  /** See {@link IndexedBatchReader#readTables}; the cells may be of several groups. */
+  /** See {@link BatchReader#readTables}; the cells may be of several groups. */
   long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
     long[][][] tables = new long[cellIndexes.length][sources.length][];
-    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
     for (int start = 0, end = 1; start < tables.length && sources.length > 0; end++) {
       if (end < tables.length && findGroup(cellIndexes[end]) == findGroup(cellIndexes[start])) {
         continue;
       }
-      if (indexedReader != null) {
-        int[] cells = Arrays.copyOfRange(cellIndexes, start, end);
-        long[][][] group =
-            indexedReader.readTables(cells, localIndexes.subList(start, end), sources);
-        System.arraycopy(group, 0, tables, start, group.length);
-      } else {
-        for (int member = start; member < end; member++) {
-          for (int row = 0; row < sources.length; row++) {
-            tables[member][row] =
-                arithmetic.selectDistances(
-                    plainReader.readWords(cellIndexes[member], sources[row]),
-                    localIndexes.get(member));
-          }
-        }
-      }
+      int[] cells = Arrays.copyOfRange(cellIndexes, start, end);
+      long[][][] group = reader.readTables(cells, localIndexes.subList(start, end), sources);
+      System.arraycopy(group, 0, tables, start, group.length);
       start = end;
     }
     return tables;
@@ -174,8 +141,8 @@ final class StoredBatch {
 
   /** See {@link IndexedBatchReader#findNearest}; null too without the index. */
   NearestSweep.@Nullable Nearest findNearest(int cellIndex, int[] sources, long maxDistance) {
-    return indexedReader == null
-        ? null
-        : indexedReader.findNearest(cellIndex, sources, maxDistance);
+    return reader instanceof IndexedBatchReader indexed
+        ? indexed.findNearest(cellIndex, sources, maxDistance)
+        : null;
   }
 }

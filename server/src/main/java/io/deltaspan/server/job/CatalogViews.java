@@ -9,9 +9,9 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.jobs.sssp.SearchPlans;
 import io.deltaspan.query.result.IndexState;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.SearchPlan;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.storage.StorageNode;
 import java.time.Instant;
@@ -27,7 +27,7 @@ public final class CatalogViews {
 
   /** Returns a function that describes any number of snapshots with one view of the cluster. */
   public static Function<SnapshotRecord, Snapshot> createDescriber(ControlPlane control) {
-    int workerCount = SearchPlan.countWorkers(control.getClusterView().nodes());
+    int workerCount = SearchPlans.countWorkers(control.getClusterView().nodes());
     return snapshot -> describeSnapshot(snapshot, control, workerCount);
   }
 
@@ -54,9 +54,9 @@ public final class CatalogViews {
         state.name().toLowerCase(Locale.ROOT),
         snapshot.indexJobId(),
         snapshot.index() == null ? 0 : StageOutput.decode(snapshot.index()).sizeBytes(),
-        SearchPlan.create(
-                snapshot, false, state == IndexState.BUILDING, TYPICAL_SOURCE_COUNT, workerCount)
-            .describeSearch(),
+        SearchPlans.describePlan(
+            SearchPlans.predictPlan(
+                snapshot, false, state == IndexState.BUILDING, TYPICAL_SOURCE_COUNT, workerCount)),
         detail.derivation() == null ? null : detail.derivation().base(),
         snapshot.user(),
         Instant.ofEpochMilli(snapshot.createdAtMillis()).toString(),

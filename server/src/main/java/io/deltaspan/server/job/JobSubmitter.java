@@ -19,7 +19,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputSchema;
@@ -29,6 +29,7 @@ import io.deltaspan.jobs.JobTotals;
 import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.load.LoadSpec;
 import io.deltaspan.jobs.mst.MstSpec;
+import io.deltaspan.jobs.sssp.SearchPlans;
 import io.deltaspan.jobs.verify.VerifySpec;
 import io.deltaspan.query.UserValues;
 import io.deltaspan.query.legacy.WideCellSurvey;
@@ -36,7 +37,6 @@ import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.IndexState;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.query.result.SearchPlan;
 import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.tables.edges.InputRules;
@@ -71,11 +71,6 @@ public record JobSubmitter(
    * The row of two 63-bit ids. A load with shorter rows checks its memory when it has counted them.
    */
   private static final int ESTIMATED_ROW_BYTES = 48;
-
-  /**
-   * An index build costs about as much as this many plain searches; a smaller job starts at once.
-   */
-  private static final int MIN_SOURCES_TO_WAIT = 64;
 
   /** A submission before its validation. */
   private record Submission(Caller caller, JobKind kind, long requestDigest, Priority priority) {
@@ -395,19 +390,15 @@ public record JobSubmitter(
             : Math.max(
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
     VertexResolver.Vertices sources = resolver.resolveVertices(snapshot, "source", sourceNames);
-    boolean indexable = !request.noIndex() && IndexBuilder.isWorthBuilding(layout);
-    IndexState index = indexable ? IndexState.readState(snapshot, control) : IndexState.NONE;
-    boolean usesIndex =
-        index == IndexState.READY
-            || (index == IndexState.BUILDING && sourceNames.size() >= MIN_SOURCES_TO_WAIT);
     List<NodeRecord> nodes = control.getClusterView().nodes();
     SearchPlan plan =
-        SearchPlan.create(
+        SearchPlans.predictPlan(
             snapshot,
             request.noIndex(),
-            usesIndex,
+            IndexState.readState(snapshot, control) == IndexState.BUILDING,
             sources.keys().length,
-            SearchPlan.countWorkers(nodes));
+            SearchPlans.countWorkers(nodes));
+    boolean usesIndex = plan.method().usesIndex();
     SsspSpec spec =
         new SsspSpec(
             layout.weightFormat(),
@@ -416,7 +407,7 @@ public record JobSubmitter(
             sources.addresses(),
             delta,
             request.noIndex(),
-            indexable && !usesIndex && index != IndexState.UNUSED,
+            plan.lacksIndex(),
             plan);
     List<JobTotals> earlierResults =
         plan.sourceCount() < ResourceEstimate.MIN_MEASURED_SOURCE_COUNT
@@ -424,7 +415,7 @@ public record JobSubmitter(
             : listSearchResults(snapshot);
     ResourceEstimate estimate =
         usesIndex
-            ? ResourceEstimate.estimateSssp(layout, plan, true, earlierResults)
+            ? ResourceEstimate.estimateSssp(layout, plan, earlierResults)
             : estimateResources(
                 snapshot,
                 ResourceEstimate.completeLayout(
@@ -432,7 +423,7 @@ public record JobSubmitter(
                     nodes,
                     () -> wideCells.measureSnapshot(snapshot.load().artifactId(), layout)),
                 measured ->
-                    ResourceEstimate.estimateSssp(measured, plan, false, earlierResults)
+                    ResourceEstimate.estimateSssp(measured, plan, earlierResults)
                         .addNodeOverhead(nodes));
     return submission.createRequest(snapshot, null, usesIndex, estimate, spec);
   }

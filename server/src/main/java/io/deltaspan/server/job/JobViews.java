@@ -12,6 +12,7 @@ import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.jobs.JobTotals;
 import io.deltaspan.jobs.mst.MstSpec;
+import io.deltaspan.jobs.sssp.SearchPlans;
 import io.deltaspan.jobs.trace.StageTrace;
 import io.deltaspan.jobs.verify.VerifyDetail;
 import io.deltaspan.query.result.SsspDetail;
@@ -105,7 +106,7 @@ public final class JobViews {
         totals.indexUse() == JobTotals.IndexUse.NOT_APPLICABLE
             ? null
             : totals.indexUse() == JobTotals.IndexUse.USED,
-        totals.plan() == null ? null : totals.plan().describeSearch(),
+        totals.plan() == null ? null : SearchPlans.describePlan(totals.plan()),
         listNotes(job, totals));
   }
 

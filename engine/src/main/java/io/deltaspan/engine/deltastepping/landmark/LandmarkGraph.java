@@ -19,7 +19,7 @@ import java.util.List;
  * D(u) - D(v), which is never negative. An arc with w >= A(u) + D(v) is no shorter than the detour
  * over the landmark and is left out.
  */
-public final class LandmarkGraph {
+final class LandmarkGraph {
   /**
    * The values of a cell that its rows are built from, by local index. In an undirected snapshot
    * {@code offsets} is {@code potentials}.

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.PackedCell;
@@ -20,25 +21,19 @@ import org.jspecify.annotations.Nullable;
  * largest hub. In a small-world graph most edges are longer than the detour over it and lie on no
  * shortest path, so that search makes all further ones cheaper (journal/landmark-pruning.md).
  *
- * <p>The argument regroups additions, so it is used only for fixed-point snapshots. A directed one
- * needs a second search, on the reversed arcs.
+ * <p>The snapshot must be fixed-point and have a hub. A directed one needs a second search, on the
+ * reversed arcs.
  */
-public final class LandmarkPruning {
+final class LandmarkPruning {
   /**
    * @param graph null on all workers if the batch must search the snapshot's own graph
    * @param work the cluster-wide work spent on the landmark's search
    */
-  public record Result(@Nullable LandmarkGraph graph, WorkCounters work) {}
+  record Result(@Nullable LandmarkGraph graph, WorkCounters work) {}
 
   private record CacheKey(int rank, IntList rankOfCell) implements PartSource.DerivedKey<Result> {}
 
   private static final Result NOT_PRUNED = new Result(null, WorkCounters.ZERO);
-
-  /** The fewest sources that repay the landmark's search. */
-  private static final int MIN_SOURCE_COUNT = 4;
-
-  /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
-  private static final int BOUNDARY_SHARE_DIVISOR = 8;
 
   /**
    * Lanes pay if at least this share of the edges that pruning keeps touch a hub or leave their
@@ -56,23 +51,24 @@ public final class LandmarkPruning {
   /**
    * Collective: returns the graph from the cache, or builds it if {@code sourceCount} repays it.
    */
-  public static Result loadGraph(Worker worker, AssignedSnapshot snapshot, int sourceCount) {
-    if (!isApplicable(snapshot.layout())) {
-      return NOT_PRUNED;
-    }
+  static Result loadGraph(Worker worker, AssignedSnapshot snapshot, int sourceCount) {
     Exchange exchange = worker.getExchange();
     CacheKey key = new CacheKey(exchange.getRank(), IntList.of(snapshot.rankOfCell()));
     Result cached = snapshot.parts().findDerived(key);
-    // A worker keeps its entry when the others rebuild theirs with a different outcome.
-    long[] counts = {cached == null ? 1 : 0, cached != null && cached.graph() == null ? 1 : 0};
-    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
-    if (counts[1] > 0) {
+    // The caches may differ: one worker may have evicted its entry, and another have NOT_PRUNED.
+    record Votes(long missCount, long notPrunedCount) {}
+    Votes votes =
+        Reductions.reduceRecord(
+            exchange,
+            new Votes(cached == null ? 1 : 0, cached != null && cached.graph() == null ? 1 : 0),
+            Exchange.Reducer.SUM);
+    if (votes.notPrunedCount() > 0) {
       return NOT_PRUNED;
     }
-    if (counts[0] == 0) {
+    if (votes.missCount() == 0) {
       return Objects.requireNonNull(cached);
     }
-    if (sourceCount < MIN_SOURCE_COUNT) {
+    if (sourceCount < PlainStrategy.MIN_LANE_SOURCE_COUNT) {
       return NOT_PRUNED;
     }
     Result result = buildGraph(worker, snapshot);
@@ -82,12 +78,6 @@ public final class LandmarkPruning {
         .putDerived(
             key, new Result(graph, WorkCounters.ZERO), graph == null ? 0 : graph.getMemoryBytes());
     return result;
-  }
-
-  private static boolean isApplicable(SnapshotLayout layout) {
-    return layout.weightFormat().toDistanceLayout().isFixedPoint()
-        && layout.hubCount() > 0
-        && layout.boundaryVertexCount() > layout.vertexCount() / BOUNDARY_SHARE_DIVISOR;
   }
 
   private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
@@ -171,7 +161,7 @@ public final class LandmarkPruning {
     long requiredBytes =
         inputBytes
             + rowCount
-                * (LandmarkGraph.BYTES_PER_ROW + LandmarkBatchRunner.MAX_ONE_SOURCE_BYTES_PER_ROW)
+                * (LandmarkGraph.BYTES_PER_ROW + LandmarkStrategy.MAX_ONE_SOURCE_BYTES_PER_ROW)
             + keptCount * LandmarkGraph.BYTES_PER_ARC;
     boolean fits =
         requiredBytes <= worker.getMemoryBudgetBytes()

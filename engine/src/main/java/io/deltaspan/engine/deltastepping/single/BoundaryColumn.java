@@ -16,14 +16,14 @@ import java.util.Arrays;
  * search of the cell alone therefore restores all distances, with the same additions in the same
  * order, so it is exact for float64 too (journal/plain-results.md).
  */
-public final class BoundaryColumn {
+final class BoundaryColumn {
   /** A cell is stored in full unless that takes at least this many times more values. */
   private static final int MIN_SAVING_FACTOR = 4;
 
   private BoundaryColumn() {}
 
   /** Returns the values that a batch stores per source of this cell; fewer than it owns, or all. */
-  public static int countStoredValues(CellLayout layout) {
+  static int countStoredValues(CellLayout layout) {
     int count = layout.boundaryCount() + layout.hubIndexes().length + 1;
     return count <= layout.ownedCount() / MIN_SAVING_FACTOR ? count : layout.ownedCount();
   }

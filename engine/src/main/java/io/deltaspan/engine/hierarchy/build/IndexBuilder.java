@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.build;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.GhostValues;
+import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupAssigner;
@@ -9,7 +10,6 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
-import io.deltaspan.engine.plan.SearchMethod;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.IndexCache;
@@ -79,8 +79,8 @@ public final class IndexBuilder {
    */
   public static boolean isWorthBuilding(SnapshotLayout layout) {
     return layout.weightFormat().toDistanceLayout().isAssociative()
-        && layout.cutEdgeCount() <= layout.edgeCount() / 2
-        && !SearchMethod.isPowerLaw(layout);
+        && !GraphShape.hasMostlyCutEdges(layout)
+        && !GraphShape.isPowerLaw(layout);
   }
 
   /**

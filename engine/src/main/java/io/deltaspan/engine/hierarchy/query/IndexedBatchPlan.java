@@ -4,8 +4,10 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -34,22 +36,10 @@ public record IndexedBatchPlan(
   private static final int MIN_BLOCK_WIDTH = 16;
 
   /** Each searcher's node loads the top graph, so their number is bounded. */
-  private static final int MAX_SEARCHER_COUNT = 128;
+  static final int MAX_SEARCHER_COUNT = 128;
 
   /** A top graph with fewer arcs is searched where the last level needs its distances. */
   private static final long SMALL_TOP_ARC_COUNT = 50_000;
-
-  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
-  private static final long SMALL_TOP_BYTES = 256 << 20;
-
-  /** The arcs of the merged graph are one array of ints. */
-  private static final long MAX_TOP_BYTES = 6L << 30;
-
-  /**
-   * A larger top graph is replicated if at least one worker in this many has a source to search.
-   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
-   */
-  private static final int DISTRIBUTED_IMBALANCE = 4;
 
   /** Merging the top graph briefly takes this many times its size, once per node. */
   private static final int MERGE_MEMORY_FACTOR = 3;
@@ -58,10 +48,7 @@ public record IndexedBatchPlan(
    * The merge reserves nothing and runs beside the upward searches and the loading of the groups,
    * so it may take only this share of a node's memory.
    */
-  private static final double MAX_MERGE_SHARE = 1.0 / 3;
-
-  /** Retries keep replicating a top graph whose merge takes at most this share. */
-  private static final double MIN_MERGE_SHARE = MAX_MERGE_SHARE / 4;
+  static final double MAX_MERGE_SHARE = 1.0 / 3;
 
   /** Per word, in a cell: its part, the decoded program and the rows of a sweep. */
   private static final int SWEEP_BYTES_PER_VERTEX = 100;
@@ -89,46 +76,9 @@ public record IndexedBatchPlan(
   /** Per word and vertex of an upward search: the search, its encoded forms and their copies. */
   private static final int UPWARD_BYTES_PER_WORD = 48;
 
-  /**
-   * Returns whether nodes should search copies of the top graph. If not, a batch needs the {@link
-   * CoreBatchRunner}. Each halving of {@code backoff} halves the top graph's share of the memory.
-   */
-  public static boolean canReplicateTop(
-      SnapshotLayout layout,
-      IndexSummary summary,
-      int sourceCount,
-      int workerCount,
-      long workerMemoryBytes,
-      long nodeMemoryBytes,
-      MemoryBackoff backoff) {
-    IndexLevel top = summary.levels.getLast();
-    int searcherCount = Math.min(sourceCount, MAX_SEARCHER_COUNT);
-    long maxBytes =
-        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES;
-    long searchBytes =
-        top.remainingVertexCount()
-            * layout.weightFormat().toDistanceLayout().getWordCount()
-            * LevelDataflow.SEARCH_BYTES_PER_WORD;
-    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
-    return !CoreBatchRunner.isFasterThanReplication(layout, summary)
-        && estimateSourceBytes(layout, summary, 1) <= workerCount * workerMemoryBytes
-        && top.remainingBytes() <= maxBytes
-        && mergeShare <= computeMaxMergeShare(backoff)
-        && mergeShare + (double) searchBytes / (double) workerMemoryBytes <= 1;
-  }
-
-  /** Returns whether a further halving lowers the share of a replicated top graph. */
-  public static boolean canHalveMergeShare(MemoryBackoff backoff) {
-    return computeMaxMergeShare(backoff) > MIN_MERGE_SHARE;
-  }
-
-  private static double computeMergeShare(IndexSummary summary, long nodeMemoryBytes) {
+  static double computeMergeShare(IndexSummary summary, long nodeMemoryBytes) {
     return (double) (MERGE_MEMORY_FACTOR * summary.levels.getLast().remainingBytes())
         / (double) nodeMemoryBytes;
-  }
-
-  private static double computeMaxMergeShare(MemoryBackoff backoff) {
-    return Math.max(MIN_MERGE_SHARE, Math.scalb(MAX_MERGE_SHARE, -backoff.halvingCount()));
   }
 
   /**
@@ -174,45 +124,35 @@ public record IndexedBatchPlan(
   }
 
   /**
-   * Returns the share of every node's budget, at most 1, in which the batch's unreserved values
-   * take no larger fractions than they may of the whole budget. Batches whose shares add up to 1
-   * therefore stay within the limits of a single batch.
+   * Returns the batch's shares of every node's budget. In {@code totalShare} the unreserved values
+   * take no larger fractions than they may of the whole budget, so batches whose shares add up to 1
+   * stay within the limits of a single batch. {@code peakShare} suits a batch with few sources: its
+   * merge runs beside one upward search per source only, and its sweeps begin after the merge.
    */
-  public double estimateMemoryShare(
+  TaskStrategy.MemoryShares estimateShares(
       SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
-    double indexShare =
-        computeMergeShare(summary, nodeMemoryBytes)
-            + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
-    return Math.min(
-        1,
-        Math.max(
-            SOURCE_MEMORY_DIVISOR * estimateSourceShare(layout, summary, workerCount),
-            indexShare / MAX_MERGE_SHARE));
-  }
-
-  /**
-   * Like {@link #estimateMemoryShare}, but for the peak of a batch with few sources: its merge runs
-   * beside one upward search per source only, and its sweeps begin after the merge.
-   */
-  public double estimatePeakShare(
-      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
-    double cellBytes =
-        (double)
-            estimateSweepBytes(
-                layout,
-                Arrays.stream(layout.cellVertexCounts()).max().orElse(0),
-                Arrays.stream(layout.cellEdgeCounts()).max().orElse(0));
+    long sourceBytes = estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount);
+    double sourceShare =
+        (double) (sourceAddresses.length * sourceBytes)
+            / (double) (workerCount * workerMemoryBytes);
+    double groupShare = estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
+    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
+    double totalShare =
+        Math.min(
+            1,
+            Math.max(
+                SOURCE_MEMORY_DIVISOR * sourceShare, (mergeShare + groupShare) / MAX_MERGE_SHARE));
+    double cellBytes = (double) estimateLargestCellBytes(layout);
     double sweepShare = cellBytes / (double) workerMemoryBytes;
     double searchShare =
         Math.min(sweepShare, sourceAddresses.length * cellBytes / (double) nodeMemoryBytes);
-    double mergeShare = computeMergeShare(summary, nodeMemoryBytes);
+    double ownShare = sourceShare + groupShare;
     double peakShare =
-        Math.max(
-            mergeShare + subtractGuaranteedShare(searchShare),
-            mergeShare / MERGE_MEMORY_FACTOR + subtractGuaranteedShare(sweepShare));
-    return Math.min(
-        estimateMemoryShare(layout, summary, workerCount, nodeMemoryBytes),
-        peakShare + estimateOwnShare(layout, summary, workerCount, nodeMemoryBytes));
+        ownShare
+            + Math.max(
+                mergeShare + subtractGuaranteedShare(searchShare),
+                mergeShare / MERGE_MEMORY_FACTOR + subtractGuaranteedShare(sweepShare));
+    return new TaskStrategy.MemoryShares(totalShare, Math.min(totalShare, peakShare), ownShare);
   }
 
   /** Tasks have a part of the budget beside any stage. */
@@ -220,25 +160,11 @@ public record IndexedBatchPlan(
     return Math.max(0, taskShare - 1.0 / MemoryPool.GUARANTEED_DIVISOR);
   }
 
-  /** Returns the share of the batch's rows and groups; batches on one index share the top graph. */
-  public double estimateOwnShare(
-      SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
-    return estimateSourceShare(layout, summary, workerCount)
-        + estimateGroupShare(layout, summary, workerCount, nodeMemoryBytes);
-  }
-
-  private double estimateSourceShare(SnapshotLayout layout, IndexSummary summary, int workerCount) {
-    return (double)
-            (sourceAddresses.length
-                * estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount))
-        / (double) (workerCount * workerMemoryBytes);
-  }
-
   private double estimateGroupShare(
       SnapshotLayout layout, IndexSummary summary, int workerCount, long nodeMemoryBytes) {
     double memoryBytes = (double) (workerCount * workerMemoryBytes);
     double share = 0;
-    int arcBytes = GROUP_BYTES_PER_WORD * layout.weightFormat().toDistanceLayout().getWordCount();
+    int arcBytes = GROUP_BYTES_PER_WORD * GraphShape.countWords(layout);
     for (int level = 0; level < summary.levels.size(); level++) {
       long levelBytes = arcBytes * Arrays.stream(summary.levels.get(level).groupArcCounts()).sum();
       // The node of each block loads the group, at most once.
@@ -263,10 +189,17 @@ public record IndexedBatchPlan(
         estimateSweepBytes(layout, layout.cellVertexCounts()[cell], layout.cellEdgeCounts()[cell]));
   }
 
-  /** Returns the memory for decoding and sweeping cells of this size. */
-  public static long estimateSweepBytes(SnapshotLayout layout, long vertexCount, long edgeCount) {
+  /** Returns the memory for decoding and sweeping the largest cell. */
+  static long estimateLargestCellBytes(SnapshotLayout layout) {
+    return estimateSweepBytes(
+        layout,
+        Arrays.stream(layout.cellVertexCounts()).max().orElse(0),
+        Arrays.stream(layout.cellEdgeCounts()).max().orElse(0));
+  }
+
+  private static long estimateSweepBytes(SnapshotLayout layout, long vertexCount, long edgeCount) {
     return (SWEEP_BYTES_PER_VERTEX * vertexCount + SWEEP_BYTES_PER_EDGE * edgeCount)
-        * layout.weightFormat().toDistanceLayout().getWordCount();
+        * GraphShape.countWords(layout);
   }
 
   private static int findMaxWidth(
@@ -275,7 +208,7 @@ public record IndexedBatchPlan(
       long[] sourceAddresses,
       int workerCount,
       long workerMemoryBytes) {
-    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    int wordCount = GraphShape.countWords(layout);
     IndexLevel first = summary.levels.getFirst();
     long memoryBytes = workerCount * workerMemoryBytes;
     long sourceBytes = estimateSourceBytes(layout, summary, 1);
@@ -304,7 +237,7 @@ public record IndexedBatchPlan(
   /** Returns the memory of one of {@code sourceAddresses}, with all copies of its cells' rows. */
   private static long estimateSourceBytesWithCopies(
       SnapshotLayout layout, IndexSummary summary, long[] sourceAddresses, int workerCount) {
-    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+    int wordCount = GraphShape.countWords(layout);
     // The searches of one cell's sources are all on one node.
     double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
     long copyBytes =
@@ -318,9 +251,8 @@ public record IndexedBatchPlan(
    * Returns what one source keeps until the stage ends: its rows, some fetched copies of them, and
    * its upward searches. The result is positive.
    */
-  private static long estimateSourceBytes(
-      SnapshotLayout layout, IndexSummary summary, double skew) {
-    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
+  static long estimateSourceBytes(SnapshotLayout layout, IndexSummary summary, double skew) {
+    int wordCount = GraphShape.countWords(layout);
     long rowCount =
         estimateCoreVertexCount(layout, summary.levels.getFirst())
             + 2 * summary.levels.stream().mapToLong(IndexLevel::remainingVertexCount).sum();

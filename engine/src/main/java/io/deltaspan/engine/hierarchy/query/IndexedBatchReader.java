@@ -1,37 +1,39 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads the distances of a batch that ran on the index, by sweeping a cell's group and then the
- * cell. Distances are encoded, with {@link io.deltaspan.format.WeightFormat#UNREACHABLE} where the
- * source has no path, and sources are indexes in the batch. A read throws {@code DATA_LOST} if a
- * whole sweep does not yield the stored checksum. Thread-safe.
- */
-public final class IndexedBatchReader {
+/** Reads a batch that ran on the index, by sweeping a cell's group and then the cell. */
+public final class IndexedBatchReader implements BatchReader {
+  private final SnapshotLayout snapshot;
   private final PartSource batchParts;
   private final PartSource indexParts;
   private final DistanceLayout layout;
 
-  public IndexedBatchReader(PartSource batchParts, PartSource indexParts, DistanceLayout layout) {
-    this.layout = layout;
+  public IndexedBatchReader(PartSource batchParts, PartSource indexParts, SnapshotLayout snapshot) {
+    this.snapshot = snapshot;
+    layout = snapshot.weightFormat().toDistanceLayout();
     this.batchParts = batchParts;
     this.indexParts = indexParts;
   }
 
-  /** Returns the distances of the cell's owned vertices by local index. */
+  /** Returns {@link #readWords}, rounded. */
   public long[] readDistances(int cellIndex, int source) {
     return roundDistances(readWords(cellIndex, source));
   }
 
-  /** Returns the same distances unrounded, in the words of the {@link DistanceLayout}. */
+  @Override
   public long[] readWords(int cellIndex, int source) {
     int[] sources = {source};
     GroupSweep group = findGroup(cellIndex).createSweep(new int[] {cellIndex});
@@ -53,11 +55,23 @@ public final class IndexedBatchReader {
         .toArray(long[][]::new);
   }
 
-  /**
-   * Returns the unrounded distances from {@code sources[j]} to the vertices {@code localIndexes[i]}
-   * of the cell {@code cellIndexes[i]} as element {@code [i][j]}. The cells are of one group, which
-   * is swept once for all of them. Sources and vertices may be in any order, with duplicates.
-   */
+  @Override
+  public List<long[]> readColumns(int cellIndex, int[] sources) {
+    if (sources.length <= 1) {
+      return BatchReader.super.readColumns(cellIndex, sources);
+    }
+    int[] vertices = IntStream.range(0, snapshot.cellVertexCounts()[cellIndex]).toArray();
+    return List.of(readTables(new int[] {cellIndex}, List.of(vertices), sources)[0]);
+  }
+
+  @Override
+  public int findGroupIndex(int cellIndex) {
+    IndexLevel first = IndexSummary.load(indexParts, snapshot.countCells()).levels.getFirst();
+    return first.groups().findGroup(cellIndex);
+  }
+
+  /** Sweeps the group once for all of {@code cellIndexes}. */
+  @Override
   public long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
     return new TableSweep(findGroup(cellIndexes[0]), cellIndexes, localIndexes)
         .computeTables(sources);

@@ -8,7 +8,11 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.plan.SourceBatchRunner;
+import io.deltaspan.engine.plan.CollectiveBatchRunner;
+import io.deltaspan.engine.plan.SearchPlanner;
+import io.deltaspan.engine.strategy.CollectiveStrategy;
+import io.deltaspan.engine.strategy.SearchMethod;
+import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -19,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,13 +105,53 @@ class LandmarkSearchTest {
                   0,
                   budgetBytes,
                   new MemoryArtifact(),
-                  worker -> SourceBatchRunner.runBatch(worker, assigned, request))
+                  worker -> TestJobs.runPlainBatch(worker, assigned, request))
               .getFirst();
       TestJobs.verifyTotals(graph.weightFormat(), output.sources().getFirst(), expected);
       boolean usedLanes = loadGraphs(snapshot, 3, 1).getFirst().graph() != null;
       outcomes.add(!usedLanes ? "separate" : output.sources().size() == 64 ? "full" : "narrow");
     }
     assertThat(outcomes.stream().distinct()).containsExactly("full", "narrow", "separate");
+  }
+
+  /** The planner predicts the single-source search, which runs only until the graph is cached. */
+  @Test
+  void reportsTheMethodThatRanOneSource() {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createSmallWorld(1, 255, false), 7, 60, 1);
+    assertThat(runAndReportMethod(snapshot, 1)).isEqualTo(SearchMethod.DELTA_STEPPING);
+    loadGraphs(snapshot, 3, 8);
+    assertThat(runAndReportMethod(snapshot, 1)).isEqualTo(SearchMethod.LANDMARK_LANES);
+  }
+
+  /** The planner predicts the landmark search, which declines distances above 2^60. */
+  @Test
+  void reportsTheMethodThatRanAfterTheLandmarkDeclined() {
+    TestGraph graph = createSmallWorld(1, Long.MAX_VALUE / 4, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+    assertThat(SearchPlanner.predictPlan(createProblem(snapshot, 4), 3).method())
+        .isEqualTo(SearchMethod.LANDMARK_LANES);
+    assertThat(runAndReportMethod(snapshot, 4)).isEqualTo(SearchMethod.DELTA_STEPPING);
+  }
+
+  private static SearchProblem createProblem(TestSnapshot snapshot, int sourceCount) {
+    return new SearchProblem(
+        snapshot.layout(), sourceCount, SearchProblem.IndexAvailability.UNUSED, 0, null);
+  }
+
+  private static SearchMethod runAndReportMethod(TestSnapshot snapshot, int sourceCount) {
+    long[] sourceIds = LongStream.rangeClosed(1, sourceCount).toArray();
+    SourceBatchRequest request =
+        new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+    SearchProblem problem = createProblem(snapshot, sourceCount);
+    CollectiveStrategy.Input input = TestJobs.createInput(snapshot.assignCells(3));
+    return TestWorkers.runWorkers(
+            3,
+            0,
+            new MemoryArtifact(),
+            worker -> CollectiveBatchRunner.runBatch(worker, problem, input, request))
+        .getFirst()
+        .plan()
+        .method();
   }
 
   @Test
@@ -130,7 +175,7 @@ class LandmarkSearchTest {
             3,
             1,
             output,
-            worker -> SourceBatchRunner.prepareLandmark(worker, snapshot.assignCells(3)));
+            worker -> CollectiveBatchRunner.prepareSnapshot(worker, snapshot.assignCells(3)));
     assertThat(counters.getFirst().relaxationCount()).isPositive();
     assertThat(output.getPartCount()).isZero();
     assertThat(loadGraphs(snapshot, 3, 1).getFirst().graph()).isNotNull();

@@ -113,7 +113,8 @@ class MultiSourceTableTest {
                 0,
                 batch,
                 worker ->
-                    MultiSourceBatchRunner.runBatch(worker, snapshot.assignCells(4), request)))
+                    new MultiSourceStrategy()
+                        .runBatch(worker, TestJobs.createInput(snapshot.assignCells(4)), request)))
         .containsOnly(Optional.empty());
     assertThat(batch.getPartCount()).isZero();
   }
@@ -129,7 +130,10 @@ class MultiSourceTableTest {
                 workerCount,
                 orderSeed,
                 batch,
-                worker -> MultiSourceBatchRunner.runBatch(worker, assigned, request).orElseThrow())
+                worker ->
+                    new MultiSourceStrategy()
+                        .runBatch(worker, TestJobs.createInput(assigned), request)
+                        .orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(sourceIds.length);
     SequentialDijkstra oracle = new SequentialDijkstra(graph);

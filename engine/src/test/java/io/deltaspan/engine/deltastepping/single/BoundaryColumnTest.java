@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.plan.SourceBatchRunner;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.ingest.partition.PartitionOptions;
@@ -45,10 +44,7 @@ class BoundaryColumnTest {
     SourceBatchRequest request =
         new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
     TestWorkers.runWorkers(
-        1,
-        0,
-        batch,
-        worker -> SourceBatchRunner.runBatch(worker, snapshot.assignCells(1), request));
+        1, 0, batch, worker -> TestJobs.runPlainBatch(worker, snapshot.assignCells(1), request));
     assertThat(
             IntStream.range(0, snapshot.layout().countCells())
                 .map(cell -> SourceBatchPart.readColumn(batch, cell, 0).distances().length)

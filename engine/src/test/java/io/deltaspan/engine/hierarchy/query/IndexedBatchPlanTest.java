@@ -68,7 +68,8 @@ class IndexedBatchPlanTest {
 
   private static double estimateMemoryShare(int sourceCount) {
     return createPlan(sourceCount)
-        .estimateMemoryShare(createLayout(), createSummary(), WORKER_COUNT, 2 * WORKER_BYTES);
+        .estimateShares(createLayout(), createSummary(), WORKER_COUNT, 2 * WORKER_BYTES)
+        .total();
   }
 
   @Test
@@ -82,14 +83,16 @@ class IndexedBatchPlanTest {
     long nodeBytes = 2 * WORKER_BYTES;
     assertThat(
             createPlan(1)
-                .estimatePeakShare(
-                    createLayout(), createSummary(nodeBytes / 9), WORKER_COUNT, nodeBytes))
+                .estimateShares(
+                    createLayout(), createSummary(nodeBytes / 9), WORKER_COUNT, nodeBytes)
+                .peak())
         .isBetween(1.0 / 3, 0.5);
   }
 
   private static double estimateOwnShare(int sourceCount, long topBytes) {
     return createPlan(sourceCount)
-        .estimateOwnShare(createLayout(), createSummary(topBytes), WORKER_COUNT, 2 * WORKER_BYTES);
+        .estimateShares(createLayout(), createSummary(topBytes), WORKER_COUNT, 2 * WORKER_BYTES)
+        .own();
   }
 
   @Test

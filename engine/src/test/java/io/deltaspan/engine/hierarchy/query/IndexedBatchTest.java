@@ -19,7 +19,6 @@ import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
 import io.deltaspan.engine.hierarchy.build.IndexBuilder;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -110,8 +109,7 @@ class IndexedBatchTest {
     int[] sources = IntStream.range(0, 12).toArray();
     int[] targets = {3, 50, 90, 110};
     long[][] expected =
-        new IndexedBatchReader(batch, index, DistanceLayout.FIXED_POINT)
-            .readDistances(0, sources, targets);
+        new IndexedBatchReader(batch, index, snapshot.layout()).readDistances(0, sources, targets);
     int detectedCount = 0;
     for (int trial = 0; trial < 2000; trial++) {
       MemoryArtifact damaged = new MemoryArtifact();
@@ -122,7 +120,7 @@ class IndexedBatchTest {
       content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(7));
       try {
         assertThat(
-                new IndexedBatchReader(damaged, index, DistanceLayout.FIXED_POINT)
+                new IndexedBatchReader(damaged, index, snapshot.layout())
                     .readDistances(0, sources, targets))
             .as("trial %d", trial)
             .isDeepEqualTo(expected);
@@ -262,8 +260,7 @@ class IndexedBatchTest {
     MemoryArtifact otherIndex = buildIndex(otherGraph, other, 1, LARGE_BUDGET_BYTES).index();
     MemoryArtifact batch = new MemoryArtifact();
     jobs.runTasks(jobs.planBatch(new long[] {0, 1, 2}, 1), 1, 0, batch);
-    IndexedBatchReader reader =
-        new IndexedBatchReader(batch, otherIndex, DistanceLayout.FIXED_POINT);
+    IndexedBatchReader reader = new IndexedBatchReader(batch, otherIndex, snapshot.layout());
     assertThatThrownBy(() -> reader.readDistances(0, 0)).hasMessageContaining("checksum");
     assertThatThrownBy(() -> reader.readDistances(0, new int[] {0, 1, 2}, new int[] {0}))
         .hasMessageContaining("checksum");

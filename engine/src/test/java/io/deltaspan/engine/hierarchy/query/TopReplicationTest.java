@@ -10,6 +10,8 @@ import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.strategy.TaskStrategy;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.testing.TestGraph;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,19 +33,14 @@ class TopReplicationTest {
       int memoryFactor, int halvingCount, boolean expected) {
     TestGraph graph = createGrid(100, false, new SplittableRandom(4));
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 8, NO_HUBS, 0);
-    IndexSummary summary =
-        IndexSummary.load(buildIndex(graph, snapshot, 2, LARGE_BUDGET_BYTES).index(), 8);
-    long topBytes = summary.levels.getLast().remainingBytes();
+    PartSource index = buildIndex(graph, snapshot, 2, LARGE_BUDGET_BYTES).index();
+    long topBytes = IndexSummary.load(index, 8).levels.getLast().remainingBytes();
     assertThat(topBytes).isPositive();
-    assertThat(
-            IndexedBatchPlan.canReplicateTop(
-                snapshot.layout(),
-                summary,
-                500,
-                1,
-                LARGE_BUDGET_BYTES,
-                memoryFactor * topBytes,
-                new MemoryBackoff(500, halvingCount)))
+    TaskStrategy.Input input =
+        new TaskStrategy.Input(
+            snapshot.layout(), index, 1, LARGE_BUDGET_BYTES, memoryFactor * topBytes);
+    MemoryBackoff backoff = new MemoryBackoff(500, halvingCount);
+    assertThat(new ReplicatedTopStrategy().planBatch(input, new long[500], backoff).isPresent())
         .isEqualTo(expected);
   }
 }

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SourceBatchRunnerTest {
+class PlainBatchTest {
 
   @ParameterizedTest
   @MethodSource("io.deltaspan.engine.TestSnapshots#listSeeds")
@@ -220,7 +220,7 @@ class SourceBatchRunnerTest {
             0,
             memoryBudgetBytes,
             new MemoryArtifact(),
-            worker -> SourceBatchRunner.runBatch(worker, snapshot.assignCells(3), request))
+            worker -> TestJobs.runPlainBatch(worker, snapshot.assignCells(3), request))
         .getFirst();
   }
 
@@ -266,7 +266,7 @@ class SourceBatchRunnerTest {
         worker ->
             org.junit.jupiter.api.Assertions.assertThrows(
                     DeltaspanException.class,
-                    () -> SourceBatchRunner.runBatch(worker, snapshot.assignCells(3), request))
+                    () -> TestJobs.runPlainBatch(worker, snapshot.assignCells(3), request))
                 .getCode());
   }
 

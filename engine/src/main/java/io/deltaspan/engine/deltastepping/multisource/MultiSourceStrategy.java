@@ -6,9 +6,12 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
-import io.deltaspan.engine.deltastepping.single.SourceBatchWriter;
+import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
+import io.deltaspan.engine.deltastepping.single.PlainStrategy;
+import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
-import io.deltaspan.engine.plan.SourceBatchRunner;
+import io.deltaspan.engine.strategy.SearchMethod;
+import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -20,39 +23,60 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Computes and stores one batch by a {@link MultiSourceTable} of the whole snapshot, which suits a
- * graph without locality. Its parts are those of {@link SourceBatchRunner}.
+ * Searches the whole snapshot with a {@link MultiSourceTable}, which suits a graph without
+ * locality. It declines if one lane does not fit the memory, or if paths have too many hops.
  */
-public final class MultiSourceBatchRunner {
+public final class MultiSourceStrategy extends PlainStrategy {
+  private static final double JOB_NANOS_PER_ARC = 30;
+
+  /** A search from fewer sources costs as much as one from this many. */
+  private static final int MIN_COST_SOURCE_COUNT = 24;
+
+  /** Sizes the first batch; later ones follow the measured time. */
   private static final double ESTIMATED_NANOS_PER_ARC = 20;
+
   private static final double SEARCH_PROGRESS_SHARE = 0.8;
 
   /** The sources that are transposed in one pass over a cell's rows. */
   private static final int MAX_COLUMN_COUNT = 16;
 
-  private MultiSourceBatchRunner() {}
-
-  /**
-   * Collective: does what {@link SourceBatchRunner#runBatch} does, unless a lane does not fit the
-   * memory or paths have too many hops.
-   */
-  public static Optional<SourceBatchOutput> runBatch(
-      Worker worker, AssignedSnapshot snapshot, SourceBatchRequest request) {
-    List<SearchGraph> graphs = SearchGraph.loadOwned(worker.getExchange(), snapshot);
-    return createBatchSizer(graphs).fitsMemory(worker)
-        ? runBatch(worker, snapshot, request, graphs)
-        : Optional.empty();
+  @Override
+  public SearchMethod getMethod() {
+    return SearchMethod.SOURCE_LANES;
   }
 
-  private static Optional<SourceBatchOutput> runBatch(
-      Worker worker,
-      AssignedSnapshot snapshot,
-      SourceBatchRequest request,
-      List<SearchGraph> graphs) {
+  /** Giving up costs most of a search, so a job whose previous batch did so does not try again. */
+  @Override
+  public Applicability assessProblem(SearchProblem problem) {
+    SearchMethod previous = problem.previousMethod();
+    return problem.sourceCount() >= MIN_LANE_SOURCE_COUNT
+            && GraphShape.hasMostlyCutEdges(problem.layout())
+            && !GraphShape.isPowerLaw(problem.layout())
+            && (previous == null || previous == getMethod() || previous.usesIndex())
+        ? Applicability.LIKELY
+        : Applicability.NEVER;
+  }
+
+  @Override
+  public double estimateNanos(SearchProblem problem) {
+    return JOB_NANOS_PER_ARC
+        * problem.getLaneCostFactor()
+        * problem.countSourceArcs(MIN_COST_SOURCE_COUNT);
+  }
+
+  @Override
+  public Optional<SourceBatchOutput> runBatch(
+      Worker worker, Input input, SourceBatchRequest request) {
     Exchange exchange = worker.getExchange();
+    AssignedSnapshot snapshot = input.interleavedSnapshot();
+    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
+    BatchSizer sizer = createBatchSizer(graphs);
+    if (!sizer.fitsMemory(worker)) {
+      return Optional.empty();
+    }
     WeightFormat format = snapshot.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
-    int width = createBatchSizer(graphs).chooseWidth(worker, request);
+    int width = sizer.chooseWidth(worker, request);
     // Equal addresses keep the lanes in the order of the sources, in which they are stored.
     MultiSourceTable table =
         new MultiSourceTable(exchange, snapshot.rankOfCell(), graphs, format, new long[width]);
@@ -75,14 +99,14 @@ public final class MultiSourceBatchRunner {
             work -> storeBatch(worker, format, graphs, table, sourceAddresses).collectOutput(work));
   }
 
-  private static SourceBatchWriter storeBatch(
+  private static PlainBatchWriter storeBatch(
       Worker worker,
       WeightFormat format,
       List<SearchGraph> graphs,
       MultiSourceTable table,
       long[] sourceAddresses) {
     int width = sourceAddresses.length;
-    SourceBatchWriter writer = new SourceBatchWriter(worker, format, sourceAddresses);
+    PlainBatchWriter writer = new PlainBatchWriter(worker, format, sourceAddresses);
     long[][] columns = new long[Math.clamp(width / 4, 1, MAX_COLUMN_COUNT)][countWords(graphs)];
     for (int index = 0; index < graphs.size(); index++) {
       CellLayout cell = graphs.get(index).getLayout();

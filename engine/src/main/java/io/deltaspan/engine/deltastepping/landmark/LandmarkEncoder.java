@@ -3,51 +3,32 @@ package io.deltaspan.engine.deltastepping.landmark;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static io.deltaspan.format.result.LaneFormat.MAX_LANE_COUNT;
 
-import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.batch.BatchSizer;
-import io.deltaspan.engine.batch.SourceBatchOutput;
-import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.batch.SourceBatchTotals;
-import io.deltaspan.engine.plan.SourceBatchRunner;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.LaneFormat;
 import io.deltaspan.format.result.SavingCodec;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
-import io.deltaspan.runtime.WorkCounters;
-import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Computes and stores one batch of sources by {@link LandmarkSearch}. */
-public final class LandmarkBatchRunner {
-  private static final double ESTIMATED_NANOS_PER_ROW = 60;
-  private static final int MIN_WIDTH = 16;
-  private static final int TILE_LENGTH = 128;
-  private static final double SEARCH_SHARE = 0.6;
-
+/** Holds one worker's savings of a {@link LandmarkSearch}, and encodes them as a part per cell. */
+final class LandmarkEncoder {
   /** The arrays of one cell's length that {@link #encodeCell} holds. */
-  private static final int ENCODING_ARRAY_COUNT = 4;
+  static final int ENCODING_ARRAY_COUNT = 4;
 
-  /**
-   * Bounds {@link #createBatchSizer} for one source; five words are its lane, column, padding and
-   * share of a block.
-   */
-  static final int MAX_ONE_SOURCE_BYTES_PER_ROW =
-      LandmarkQueue.BYTES_PER_ROW + (ENCODING_ARRAY_COUNT + 5) * Long.BYTES;
+  private static final int TILE_LENGTH = 128;
 
   private final LandmarkGraph graph;
   private final LaneFormat format;
-  private final LandmarkTable[] tables;
+  final LandmarkTable[] tables;
   private final long[] sourceOffsets;
-  private final SourceBatchTotals totals;
+  final SourceBatchTotals totals;
 
   /** Per word of a row, its values in the cell and block being encoded. */
   private final long[][] wordColumns;
 
-  private LandmarkBatchRunner(
+  LandmarkEncoder(
       LandmarkGraph graph, LaneFormat format, long[] sourceOffsets, WeightFormat weightFormat) {
     this.graph = graph;
     this.format = format;
@@ -59,89 +40,15 @@ public final class LandmarkBatchRunner {
     wordColumns = new long[format.countWords(countLanes(0))][findLargestCell(graph)];
   }
 
-  /**
-   * Collective: does what {@link SourceBatchRunner#runBatch} does, on this worker's {@code graph}.
-   */
-  public static SourceBatchOutput runBatch(
-      Worker worker,
-      AssignedSnapshot snapshot,
-      SourceBatchRequest request,
-      LandmarkGraph graph,
-      WorkCounters pruningWork) {
-    Exchange exchange = worker.getExchange();
-    WeightFormat weightFormat = snapshot.layout().weightFormat();
-    int[] sourceRows =
-        Arrays.stream(request.sourceAddresses())
-            .limit(BatchSizer.MAX_WIDTH)
-            .mapToInt(graph::findRow)
-            .toArray();
-    // Each source's offset, then the largest saving.
-    long[] values = new long[sourceRows.length + 1];
-    for (int source = 0; source < sourceRows.length; source++) {
-      if (sourceRows[source] >= 0) {
-        values[source] = graph.getOffset(sourceRows[source]);
-        long saving = values[source] + graph.getPotential(sourceRows[source]);
-        values[sourceRows.length] = Math.max(values[sourceRows.length], saving);
-      }
-    }
-    values = exchange.allReduce(values, Exchange.Reducer.MAX);
-    LaneFormat format = new LaneFormat(values[sourceRows.length]);
-    int width = createBatchSizer(graph, format).chooseWidth(worker, request);
-    long[] offsets = Arrays.copyOf(values, width);
-    LandmarkBatchRunner batch = new LandmarkBatchRunner(graph, format, offsets, weightFormat);
-    long originKey = Arrays.stream(offsets).max().orElse(0);
-    LandmarkSearch search =
-        new LandmarkSearch(exchange, snapshot.rankOfCell(), graph, batch.tables, originKey);
-    for (int source = 0; source < width; source++) {
-      if (sourceRows[source] >= 0) {
-        search.addSource(source, sourceRows[source]);
-      }
-    }
-    WorkCounters work =
-        search.runSearch(
-            weightFormat,
-            request.delta(),
-            fraction -> worker.reportProgress("search", SEARCH_SHARE * fraction));
-    worker.reportProgress("store", SEARCH_SHARE);
-    for (LandmarkGraph.OwnedCell cell : graph.cells) {
-      exchange.checkAborted();
-      worker.writePart(cell.cellIndex(), batch.encodeCell(cell));
-    }
-    long reachedArcCount = Reductions.sumValue(exchange, batch.countReachedArcs());
-    return new SourceBatchOutput(
-        batch.totals.collectTotals(exchange),
-        work.withRelaxations(0, reachedArcCount)
-            .add(pruningWork)
-            .add(WorkCounters.collectTraffic(exchange)));
-  }
-
   private int countLanes(int block) {
     return Math.min(MAX_LANE_COUNT, sourceOffsets.length - block * MAX_LANE_COUNT);
   }
 
-  private static int findLargestCell(LandmarkGraph graph) {
+  static int findLargestCell(LandmarkGraph graph) {
     return graph.cells.stream().mapToInt(LandmarkGraph.OwnedCell::ownedCount).max().orElse(0);
   }
 
-  private static BatchSizer createBatchSizer(LandmarkGraph graph, LaneFormat format) {
-    long rowCount = graph.getRowCount();
-    int largestCell = findLargestCell(graph);
-    // One more word per row covers the unused lanes of its last word.
-    long blockBytes = rowCount * (LandmarkQueue.BYTES_PER_ROW + Long.BYTES);
-    return new BatchSizer(
-        graph.getMemoryBytes()
-            + blockBytes
-            + (long) ENCODING_ARRAY_COUNT * Long.BYTES * largestCell,
-        Math.ceilDiv((rowCount + largestCell) * Long.BYTES, format.lanesPerWord)
-            + Math.ceilDiv(blockBytes, MAX_LANE_COUNT),
-        // A saving is narrower than the 64-bit distance that the column length stands for.
-        (int) Math.ceilDiv((long) largestCell * format.laneBits, Long.SIZE),
-        ESTIMATED_NANOS_PER_ROW * (double) rowCount,
-        MIN_WIDTH,
-        MAX_LANE_COUNT);
-  }
-
-  private byte[] encodeCell(LandmarkGraph.OwnedCell cell) {
+  byte[] encodeCell(LandmarkGraph.OwnedCell cell) {
     int count = cell.ownedCount();
     long[] reference = new long[count];
     for (int index = 0; index < count; index++) {
@@ -217,7 +124,7 @@ public final class LandmarkBatchRunner {
   }
 
   /** Returns the sum over the sources of this worker's arcs that leave a reached vertex. */
-  private long countReachedArcs() {
+  long countReachedArcs() {
     long arcCount = 0;
     for (int block = 0; block < tables.length; block++) {
       long attachedLanes = 0;

@@ -23,7 +23,6 @@ import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceCodec;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
@@ -39,23 +38,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/**
- * Computes and stores one batch as a collective stage, if the top graph is large. It uses only the
- * first level of the index, and searches what that leaves with Δ-stepping. Its parts are those of
- * {@link IndexedBatchTasks}.
- */
-public final class CoreBatchRunner {
+/** One worker's part of a batch of the {@link CoreSearchStrategy}. */
+public final class CoreBatch {
   /** The cost per source of a search in lanes, and of a separate one, on a small-world core. */
-  private static final double NANOS_PER_LANE_ARC = 4;
+  static final double NANOS_PER_LANE_ARC = 4;
 
-  private static final double NANOS_PER_SEPARATE_ARC = 40;
+  static final double NANOS_PER_SEPARATE_ARC = 40;
   private static final double NANOS_PER_SWEPT_VERTEX = 3;
-
-  /** A top graph with less than one arc per this many vertices costs less than the sweeps. */
-  private static final int MAX_VERTICES_PER_TOP_ARC = 16;
-
-  /** With this many hubs, most paths through the core have few hops. */
-  private static final int MIN_SMALL_WORLD_HUB_COUNT = 32;
 
   /** The lanes of the widest sweep. Only the memory makes a batch narrower. */
   private static final int FULL_WIDTH = 512;
@@ -84,7 +73,8 @@ public final class CoreBatchRunner {
   private final double searchProgressShare;
   private long sweptArcCount;
 
-  private CoreBatchRunner(
+  /** Searches with a {@link MultiSourceTable} if {@code usesLanes}, or else a {@link CellTable}. */
+  public CoreBatch(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, boolean usesLanes) {
     this.usesLanes = usesLanes;
     this.worker = worker;
@@ -110,53 +100,15 @@ public final class CoreBatchRunner {
     }
   }
 
-  /**
-   * Returns whether this runner beats separate searches of the top graph. It does where long edges
-   * or hubs have kept that graph large: a single search then misses the cache at every arc, while
-   * all sources reach a vertex after about equally many hops (journal/row-search.md).
-   */
-  public static boolean isFasterThanReplication(SnapshotLayout layout, IndexSummary summary) {
-    IndexLevel top = summary.levels.getLast();
-    return isSmallWorld(layout, summary)
-        && top.remainingArcCount() > layout.vertexCount() / MAX_VERTICES_PER_TOP_ARC
-        && NANOS_PER_LANE_ARC * (double) summary.levels.getFirst().remainingArcCount()
-            < NANOS_PER_SEPARATE_ARC * (double) top.remainingArcCount();
-  }
-
-  /** Returns whether the top graph has many hubs, or consists of the ends of long edges. */
-  private static boolean isSmallWorld(SnapshotLayout layout, IndexSummary summary) {
-    long topCount = summary.levels.getLast().remainingVertexCount();
-    return layout.hubCount() >= MIN_SMALL_WORLD_HUB_COUNT
-        || (topCount <= 2 * layout.boundaryVertexCount()
-            && layout.boundaryVertexCount() <= 4 * topCount);
-  }
-
   /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */
-  public static Optional<SourceBatchOutput> runBatch(
-      Worker worker, AssignedSnapshot snapshot, PartSource indexParts, SourceBatchRequest request) {
-    IndexSummary summary = IndexSummary.load(indexParts, snapshot.layout().countCells());
-    return runBatch(
-        worker, snapshot, indexParts, request, isSmallWorld(snapshot.layout(), summary));
-  }
-
-  /**
-   * Searches the core with a {@link MultiSourceTable} if {@code usesLanes}, or else a {@link
-   * CellTable}.
-   */
-  public static Optional<SourceBatchOutput> runBatch(
-      Worker worker,
-      AssignedSnapshot snapshot,
-      PartSource indexParts,
-      SourceBatchRequest request,
-      boolean usesLanes) {
-    CoreBatchRunner runner = new CoreBatchRunner(worker, snapshot, indexParts, usesLanes);
-    return runner.createBatchSizer().fitsMemory(worker)
-        ? Optional.of(runner.runBatch(request))
+  public Optional<SourceBatchOutput> runBatch(SourceBatchRequest request) {
+    BatchSizer sizer = createBatchSizer();
+    return sizer.fitsMemory(worker)
+        ? Optional.of(searchSources(request, sizer.chooseWidth(worker, request)))
         : Optional.empty();
   }
 
-  private SourceBatchOutput runBatch(SourceBatchRequest request) {
-    int width = createBatchSizer().chooseWidth(worker, request);
+  private SourceBatchOutput searchSources(SourceBatchRequest request, int width) {
     long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
     WeightFormat format = snapshot.layout().weightFormat();
     SourceBatchSearch search =

@@ -19,14 +19,14 @@ import java.util.Map;
  * Stores one worker's distances of a plain batch, as a {@link SourceBatchPart} per cell, and sums
  * them.
  */
-public final class SourceBatchWriter {
+public final class PlainBatchWriter {
   private final Worker worker;
   private final DistanceLayout arithmetic;
   private final long[] sourceAddresses;
   private final SourceBatchTotals totals;
   private final Map<Integer, SourceBatchPart> openParts = new HashMap<>();
 
-  public SourceBatchWriter(Worker worker, WeightFormat format, long[] sourceAddresses) {
+  public PlainBatchWriter(Worker worker, WeightFormat format, long[] sourceAddresses) {
     this.worker = worker;
     arithmetic = format.toDistanceLayout();
     this.sourceAddresses = sourceAddresses;

@@ -1,0 +1,104 @@
+package io.deltaspan.engine.hierarchy.query;
+
+import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.engine.graph.GraphShape;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.strategy.TaskStrategy;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs {@link IndexedBatchTasks}, in which nodes search their own copies of the index's top graph.
+ * It declines if that graph is too large to copy, or {@link CoreSearchStrategy} is faster.
+ */
+public final class ReplicatedTopStrategy extends IndexStrategy
+    implements TaskStrategy<IndexedBatchPlan> {
+  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
+  private static final long SMALL_TOP_BYTES = 256 << 20;
+
+  /** The arcs of the merged graph are one array of ints. */
+  private static final long MAX_TOP_BYTES = 6L << 30;
+
+  /**
+   * A larger top graph is replicated if at least one worker in this many has a source to search.
+   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
+   */
+  private static final int DISTRIBUTED_IMBALANCE = 4;
+
+  /** Retries keep replicating a top graph whose merge takes at most this share. */
+  private static final double MIN_MERGE_SHARE = IndexedBatchPlan.MAX_MERGE_SHARE / 4;
+
+  @Override
+  public Class<IndexedBatchPlan> getBatchType() {
+    return IndexedBatchPlan.class;
+  }
+
+  @Override
+  public Optional<IndexedBatchPlan> planBatch(
+      Input input, long[] sourceAddresses, MemoryBackoff backoff) {
+    SnapshotLayout layout = input.layout();
+    IndexSummary summary = loadSummary(input);
+    IndexLevel top = summary.levels.getLast();
+    int workerCount = input.workerCount();
+    long workerBytes = input.workerMemoryBytes();
+    int searcherCount = Math.min(sourceAddresses.length, IndexedBatchPlan.MAX_SEARCHER_COUNT);
+    long maxTopBytes =
+        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES;
+    long searchBytes =
+        top.remainingVertexCount()
+            * GraphShape.countWords(layout)
+            * LevelDataflow.SEARCH_BYTES_PER_WORD;
+    double mergeShare = IndexedBatchPlan.computeMergeShare(summary, input.nodeMemoryBytes());
+    boolean fits =
+        IndexedBatchPlan.estimateSourceBytes(layout, summary, 1) <= workerCount * workerBytes
+            && top.remainingBytes() <= maxTopBytes
+            && mergeShare <= computeMaxMergeShare(backoff)
+            && mergeShare + (double) searchBytes / (double) workerBytes <= 1;
+    return fits && !CoreSearchStrategy.isFasterThanReplication(layout, summary)
+        ? Optional.of(
+            IndexedBatchPlan.create(
+                layout, summary, sourceAddresses, workerCount, workerBytes, backoff))
+        : Optional.empty();
+  }
+
+  /** Even a batch of one source shrinks, once its top graph exceeds the halved share. */
+  @Override
+  public boolean canShrinkBatch(MemoryBackoff backoff) {
+    return backoff.canHalveWidth() || computeMaxMergeShare(backoff) > MIN_MERGE_SHARE;
+  }
+
+  private static double computeMaxMergeShare(MemoryBackoff backoff) {
+    return Math.max(
+        MIN_MERGE_SHARE, Math.scalb(IndexedBatchPlan.MAX_MERGE_SHARE, -backoff.halvingCount()));
+  }
+
+  @Override
+  public int countSources(IndexedBatchPlan batch) {
+    return batch.sourceAddresses().length;
+  }
+
+  @Override
+  public MemoryShares estimateShares(Input input, IndexedBatchPlan batch) {
+    return batch.estimateShares(
+        input.layout(), loadSummary(input), input.workerCount(), input.nodeMemoryBytes());
+  }
+
+  @Override
+  public TaskSet createTasks(StageNode node, Input input, IndexedBatchPlan batch) {
+    return new IndexedBatchTasks(node, input.layout(), input.indexParts(), batch);
+  }
+
+  @Override
+  public SourceBatchOutput decodeOutput(Input input, IndexedBatchPlan batch, List<byte[]> totals) {
+    return SweepTotals.decodeBatch(input.layout(), batch, totals);
+  }
+
+  private static IndexSummary loadSummary(Input input) {
+    return IndexSummary.load(input.indexParts(), input.layout().countCells());
+  }
+}

@@ -1,0 +1,53 @@
+package io.deltaspan.engine.strategy;
+
+import io.deltaspan.engine.batch.MemoryBackoff;
+import io.deltaspan.engine.batch.SourceBatchOutput;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A strategy whose batch is a task stage on the index.
+ *
+ * @param <P> the choices of one batch, which the leader commits as JSON
+ */
+public interface TaskStrategy<P> extends SearchStrategy {
+  /**
+   * The stored inputs of a stage, and the size of the cluster.
+   *
+   * @param workerMemoryBytes the smallest memory budget of any worker
+   * @param nodeMemoryBytes the smallest memory budget of any node
+   */
+  record Input(
+      SnapshotLayout layout,
+      PartSource indexParts,
+      int workerCount,
+      long workerMemoryBytes,
+      long nodeMemoryBytes) {}
+
+  /**
+   * Shares of every node's memory budget.
+   *
+   * @param total what the batch reserves
+   * @param peak what it reserves if its job is interactive; at most {@code total}
+   * @param own the part that it does not share with other batches on the same index
+   */
+  record MemoryShares(double total, double peak, double own) {}
+
+  Class<P> getBatchType();
+
+  /** Plans a batch of a prefix of {@code sourceAddresses}, or declines by returning empty. */
+  Optional<P> planBatch(Input input, long[] sourceAddresses, MemoryBackoff backoff);
+
+  int countSources(P batch);
+
+  MemoryShares estimateShares(Input input, P batch);
+
+  TaskSet createTasks(StageNode node, Input input, P batch);
+
+  /** {@code totals} are the results of {@link TaskSet#addTotals} on all nodes. */
+  SourceBatchOutput decodeOutput(Input input, P batch, List<byte[]> totals);
+}
