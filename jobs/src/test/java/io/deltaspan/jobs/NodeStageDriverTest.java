@@ -20,6 +20,8 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
+import io.deltaspan.engine.hierarchy.query.ReplicatedTopStrategy;
 import io.deltaspan.engine.plan.TaskBatchRunner;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.engine.strategy.TaskStrategy;
@@ -111,13 +113,19 @@ class NodeStageDriverTest {
     index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top)));
     SearchProblem problem =
         new SearchProblem(LAYOUT, 1, SearchProblem.IndexAvailability.READY, 0, null);
+    IndexedBatchPlan batch =
+        IndexedBatchPlan.create(
+            LAYOUT,
+            IndexSummary.load(index, LAYOUT.countCells()),
+            new long[] {VertexAddress.pack(0, 0)},
+            1,
+            MEMORY_BYTES,
+            MemoryBackoff.NONE);
     TaskBatchRunner<?> runner =
-        TaskBatchRunner.planBatch(
-                problem,
-                new TaskStrategy.Input(LAYOUT, index, 1, MEMORY_BYTES, MEMORY_BYTES),
-                new long[] {VertexAddress.pack(0, 0)},
-                MemoryBackoff.NONE)
-            .orElseThrow();
+        new TaskBatchRunner<>(
+            new ReplicatedTopStrategy(),
+            new TaskStrategy.Input(LAYOUT, index, 1, MEMORY_BYTES, MEMORY_BYTES),
+            batch);
     StagePlan plan =
         new StagePlan(
             StagePlan.Execution.TASKS,
