@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.deltaspan</groupId>
   <artifactId>deltaspan-parent</artifactId>
-  <version>0.1.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>deltaspan</name>
   <description>Exact shortest paths and minimum spanning trees on a cluster.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.deltaspan</groupId>
     <artifactId>deltaspan-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>deltaspan-cli</artifactId>
   <description>Commands and the local cluster launcher.</description>
@@ -47,9 +47,6 @@
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
                   <mainClass>io.deltaspan.cli.Main</mainClass>
-                  <manifestEntries>
-                    <Implementation-Version>${project.version}</Implementation-Version>
-                  </manifestEntries>
                 </transformer>
               </transformers>
               <filters>

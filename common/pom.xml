@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.deltaspan</groupId>
     <artifactId>deltaspan-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>deltaspan-common</artifactId>
   <description>Errors, JSON and binary encoding.</description>
@@ -18,4 +18,12 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

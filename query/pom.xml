@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.deltaspan</groupId>
     <artifactId>deltaspan-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>deltaspan-query</artifactId>
   <description>Reads of snapshots and results: lookups, rows and exports.</description>

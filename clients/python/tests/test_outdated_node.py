@@ -57,7 +57,7 @@ def test_refuses_to_load_partitions_by_direction(tmp_path):
         create_client(address).load_snapshot("roads", tmp_path, directed=True)
 
 
-@pytest.mark.parametrize("revision_header", ["", "Deltaspan-Api-Revision: 0\r\n"])
+@pytest.mark.parametrize("revision_header", ["", "Deltaspan-Api-Revision: 1\r\n"])
 def test_refuses_reads_and_sends_no_change(revision_header):
     with start_node(revision_header) as (address, methods):
         client = create_client(address)

@@ -25,6 +25,8 @@ from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.tokens import DashboardToken, Identity, Token
 
+__version__ = "0.3.0"
+
 __all__ = [
     "BusyError",
     "Client",

@@ -33,7 +33,7 @@ from deltaspan.parallel import complete_future
 MAX_CONNECTION_COUNT = 32
 REQUEST_ID_HEADER = "Deltaspan-Request-Id"
 _REVISION_HEADER = "Deltaspan-Api-Revision"
-_MIN_REVISION = 1
+_MIN_REVISION = 2
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
 _CONTROL_TIMEOUT_SECONDS = 30

@@ -1,5 +1,6 @@
 package io.deltaspan.api;
 
+import io.deltaspan.common.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +10,17 @@ import org.jspecify.annotations.Nullable;
  *     {@code request_id}; absent without that parameter
  * @param leaderTimeMillis the node's estimate of the leader's time since the Unix epoch, from which
  *     a client computes its {@code Deltaspan-Deadline}
+ * @param version the node's release
  */
 public record Health(
-    String status, @Nullable Boolean requestActive, @Nullable Long leaderTimeMillis) {
+    String status,
+    @Nullable Boolean requestActive,
+    @Nullable Long leaderTimeMillis,
+    String version) {
   public static final Health OK = new Health("ok", null, null);
+
+  /** Describes a node of this release. */
+  public Health(String status, @Nullable Boolean requestActive, @Nullable Long leaderTimeMillis) {
+    this(status, requestActive, leaderTimeMillis, Release.VERSION);
+  }
 }

@@ -6,6 +6,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.JobFailedException;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Release;
 import io.deltaspan.tables.PartFiles;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -75,11 +76,10 @@ public final class Main {
     this.standardError = standardError;
   }
 
-  /** Reads the version from the jar's manifest. */
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
-      return new String[] {"deltaspan " + Main.class.getPackage().getImplementationVersion()};
+      return new String[] {"deltaspan " + Release.VERSION};
     }
   }
 

@@ -6,6 +6,7 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FileModes;
 import io.deltaspan.common.PeriodicTask;
+import io.deltaspan.common.Release;
 import io.deltaspan.control.ControlNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -69,6 +70,7 @@ public final class DataDirectory implements AutoCloseable {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "another node is using the data directory " + path);
     }
+    LOG.info("deltaspan {} opens the data directory {}", Release.VERSION, path);
     restrictModes(path);
     syncStoredFiles(path);
     return new DataDirectory(path, lockFile);

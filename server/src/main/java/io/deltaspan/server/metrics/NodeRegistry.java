@@ -1,5 +1,6 @@
 package io.deltaspan.server.metrics;
 
+import io.deltaspan.common.Release;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.storage.BlobStore;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -11,6 +12,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmThreadsMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** The Prometheus objects behind {@link NodeMetrics}. */
@@ -34,6 +36,11 @@ final class NodeRegistry {
       addCounter("deltaspan_step_written_bytes", "Bytes of parts that workers wrote, per replica.");
 
   NodeRegistry(BlobStore store, LongSupplier decodedColumnCount) {
+    metrics.addGauges(
+        "deltaspan_build_info",
+        "Always 1; the label is the node's release.",
+        List.of("version"),
+        callback -> callback.call(1, Release.VERSION));
     CounterWithCallback.builder()
         .name("deltaspan_decoded_columns")
         .help("Decodings of one source's distances in one cell, for reads.")
