@@ -265,6 +265,8 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Isolated vertices were lost in a load and in an export](bug-isolated-vertices-dropped.md)
 - [Python's `list_jobs` mixed the jobs of snapshots with one name](bug-jobs-of-snapshot-object.md)
 - [A trailing `--json` printed no document after a bad value](bug-json-after-bad-value.md)
+- [A repeated key got `NOT_FOUND` during the deletion of its job](bug-key-during-deletion.md)
+- [A delayed HTTP deletion removed a later snapshot](bug-late-deletion-by-name.md)
 - [A paused node started a finished or cancelled export again](bug-late-export-start.md)
 - [A node that knew a rebuild followed the leader of obsolete voters](bug-late-node-follows-obsolete-voters.md)
 - [The leader marked nodes down that answered its other calls](bug-late-probes.md)

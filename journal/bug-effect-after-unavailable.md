@@ -21,8 +21,8 @@ No clock of a client or follower has to agree with the leader's. A delay only ma
 
 - An entry that was appended in time may be committed later, when a majority returns. A new leader cannot tell it from one that was acknowledged, so it must keep it.
 - A new leader whose clock is behind its predecessor's accepts an attempt for that much longer.
-- Without the header, a delayed attempt has the same bytes as a retry after `Retry-After`, which must be accepted. No node can refuse one and accept the other:
-  `deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` is expected to fail.
+- Without the header, a delayed attempt has the same bytes as a retry after `Retry-After`, which must be accepted. No node can refuse one and accept the other.
+  It [acts only on the object whose id it names](bug-late-deletion-by-name.md).
 
 **The same elsewhere.** A rebuild, and the start or cancellation of a server-side export, are no log entries. The node checks their deadline before it begins, so one that has begun in time may end later:
 `ServerExportCancellationTest.cancellationAndStartHaveNoEffectAfterTheirCallsHaveEnded` and `CatalogLossTest`.

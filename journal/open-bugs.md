@@ -44,7 +44,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [A vote that moves within the last machine](bug-two-votes-on-one-machine.md) | `VoterManagerTest.movesAVoteWithinTheLastMachineWithoutGivingItTwo` | The two votes, not the faults |
 | [A vote that moves within a zone](bug-three-votes-in-one-zone.md) | `VoterManagerTest.movesAVoteWithinAZoneWithoutGivingItThree` | The three votes, not the fault |
 | [A silently damaged copy counts](bug-slow-scrubber.md) | `DeviceFaultTest.silentlyDamagedCopyStopsCountingBeforeItIsRead` | One node's listing, without a scrubber |
-| [An HTTP request without a deadline takes effect late](bug-effect-after-unavailable.md) | `DelayedRequestTest.deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded` | Not the rebuild or the export |
 | [A stage that is longer than the time between faults](bug-stage-longer-than-faults.md) | `JobProgressTest.completesAStageThatIsLongerThanTheTimeBetweenFaults` | Planted faults |
 | [Slow near the least memory](bug-cell-decoded-per-source.md) | `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` | The number of waves |
 | [One source waits beside a large stage](bug-waiting-wave-blocks-small-jobs.md) | `TaskStageTest.runsAnInteractiveJobWithALargeIndexBesideALargeStageOfAnotherSnapshot` | Planted shares |

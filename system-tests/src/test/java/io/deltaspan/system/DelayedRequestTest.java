@@ -8,8 +8,8 @@ import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.Token;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command acts on the object that had the name when it began, and only until it returns. */
 class DelayedRequestTest {
@@ -93,16 +96,47 @@ class DelayedRequestTest {
     cluster.run("snapshot", "show", name).requireFailure(2, "does not exist");
   }
 
-  @Test
-  @ExpectedFailure("the status of the snapshot")
-  void deletionWithoutADeadlineHasNoEffectAfterItsCallHasEnded() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedPlainDeletionKeepsLaterSnapshot(boolean hasId) throws Exception {
     loadSnapshot(5);
+    Snapshot first = proxy.run("snapshot", "show", name, "--json").decodeJson(Snapshot.class);
+    String query = hasId ? "?snapshot_id=" + first.snapshotId() : "";
     proxy.delayRequest("DELETE");
-    assertThat(proxy.sendPlainRequest("DELETE", "/v1/snapshots/" + name)).isEqualTo(503);
+    assertThat(proxy.sendPlainRequest("DELETE", "/v1/snapshots/" + name + query)).isEqualTo(503);
+    replaceSnapshot(7);
     proxy.sendDelayedRequest();
-    assertThat(cluster.run("snapshot", "show", name).exitCode())
-        .as("the status of the snapshot")
-        .isZero();
+    assertThat(exportEdges(name)).endsWith("0,1,2,7");
+  }
+
+  @Test
+  void delayedPlainRevocationKeepsLaterToken() throws Exception {
+    try (InterceptingProxy root =
+        new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
+      createToken(name);
+      root.delayRequest("DELETE");
+      assertThat(root.sendPlainRequest("DELETE", "/v1/tokens/" + name)).isEqualTo(503);
+      cluster.run("token", "revoke", name).requireSuccess();
+      createToken(name);
+      root.sendDelayedRequest();
+      assertThat(listTokenNames()).contains(name);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE, /v1/snapshots/roads, snapshot_id, GET /v1/snapshots/roads",
+    "POST, /v1/snapshots/roads/reindex, snapshot_id, GET /v1/snapshots/roads",
+    "DELETE, /v1/tokens/ada, token_id, GET /v1/tokens",
+    "DELETE, /v1/server-exports/table, started_at, GET /v1/server-exports",
+    "POST, /v1/cluster/rebuild, generation, GET /v1/cluster/rebuild"
+  })
+  void refusesDestructiveRequestWithoutId(String method, String path, String idName, String source)
+      throws Exception {
+    HttpResponse<String> response =
+        cluster.sendAsRoot(
+            cluster.createRequest(method, path, ""), HttpResponse.BodyHandlers.ofString());
+    assertThat(response.body()).contains("INVALID_INPUT", idName, source);
   }
 
   /** Only the connection stalls, so the node answers the client's probes. */

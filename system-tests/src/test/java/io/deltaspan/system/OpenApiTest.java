@@ -8,6 +8,7 @@ import com.atlassian.oai.validator.model.SimpleRequest;
 import com.atlassian.oai.validator.model.SimpleResponse;
 import com.atlassian.oai.validator.report.ValidationReport;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.Token;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.common.Json;
 import java.net.URI;
@@ -98,6 +99,16 @@ class OpenApiTest {
     return response.body();
   }
 
+  private String createIdQuery(String snapshotName) throws Exception {
+    String snapshot = callOperation(200, "GET /v1/snapshots/" + snapshotName, "");
+    return "?snapshot_id=" + Json.MAPPER.readTree(snapshot).required("snapshot_id");
+  }
+
+  private void revokeToken(String tokenJson) throws Exception {
+    Token token = Json.MAPPER.readValue(tokenJson, Token.class);
+    callOperation(204, "DELETE /v1/tokens/" + token.name() + "?token_id=" + token.tokenId(), "");
+  }
+
   private String getBody(String path) throws Exception {
     return callOperation(200, "GET " + path, "");
   }
@@ -158,7 +169,7 @@ class OpenApiTest {
         "POST /v1/snapshots/described/compare",
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
-    callOperation(200, "POST /v1/snapshots/described/reindex", "");
+    callOperation(200, "POST /v1/snapshots/described/reindex" + createIdQuery("described"), "");
     callOperation(200, "POST /v1/snapshots/described/export", "{}");
     callOperation(200, "POST /v1/snapshots/described/export-plan", "{}");
     callOperation(
@@ -174,22 +185,23 @@ class OpenApiTest {
     callOperation(
         200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
     getBody("/v1/server-exports");
-    callOperation(404, "DELETE /v1/server-exports/described", "");
+    callOperation(404, "DELETE /v1/server-exports/described?started_at=2026-01-31T00:00:00Z", "");
     getBody(search + "/path?source=0&vertex=2");
     getBody(search + "/path?source=0&vertex=8");
     callOperation(200, "POST " + forest + "/cancel", "");
     callOperation(204, "DELETE " + forest, "");
     callOperation(404, "GET " + forest, "");
-    callOperation(409, "DELETE /v1/snapshots/described", "");
-    callOperation(204, "DELETE /v1/snapshots/described-generated", "");
+    callOperation(409, "DELETE /v1/snapshots/described" + createIdQuery("described"), "");
+    callOperation(
+        204, "DELETE /v1/snapshots/described-generated" + createIdQuery("described-generated"), "");
     callOperation(404, "POST /v1/nodes/999/drain", "");
     callOperation(409, "GET /v1/cluster/rebuild", "");
-    callOperation(409, "POST /v1/cluster/rebuild", "");
+    callOperation(409, "POST /v1/cluster/rebuild?generation=0", "");
     callOperation(204, "POST /v1/cluster/resume", "");
-    callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
+    String token = callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
     callOperation(200, "POST /v1/dashboard-tokens", "{}");
     getBody("/v1/tokens");
-    callOperation(204, "DELETE /v1/tokens/described", "");
+    revokeToken(token);
 
     assertThat(listOperations().keySet())
         .allMatch(
@@ -231,7 +243,7 @@ class OpenApiTest {
     assertThat(first).contains("dsp_");
     assertThat(sendRequest("POST", "/v1/tokens", body, config.token(), "one").body())
         .isEqualTo(first);
-    callOperation(204, "DELETE /v1/tokens/retried", "");
+    revokeToken(first);
     assertThat(sendRequest("POST", "/v1/tokens", body, config.token(), "one").statusCode())
         .isEqualTo(409);
   }

@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.Json;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -10,6 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,15 +124,52 @@ class RepeatedRequestTest {
   @Test
   void keyOfReindexKeepsItsBuild() throws Exception {
     String snapshot = cluster.loadText(EDGES, "--directed", "--wait-for-index");
-    String path = "/v1/snapshots/" + snapshot + "/reindex";
+    String path = createReindexPath(snapshot);
     String jobId = awaitJob(post(path, Map.of(), name));
-    assertConflict(post(path + "?priority=low", Map.of(), name), "another request");
+    assertConflict(post(path + "&priority=low", Map.of(), name), "another request");
     // Like those of version 2, the stored digest lacks the job's priority.
-    assertThat(awaitJob(post(path + "?priority=normal", Map.of(), name))).isEqualTo(jobId);
+    assertThat(awaitJob(post(path + "&priority=normal", Map.of(), name))).isEqualTo(jobId);
     cluster.run("snapshot", "delete", snapshot).requireSuccess();
     assertThat(post(path, Map.of(), name).path("job_id").asText()).isEqualTo(jobId);
     loadReplacement(snapshot);
-    assertConflict(post(path, Map.of(), name), "another snapshot");
+    assertConflict(post(createReindexPath(snapshot), Map.of(), name), "another snapshot");
+  }
+
+  @Test
+  void keyGetsItsJobOrConflictDuringTheDeletion() throws Exception {
+    Map<String, String> tree = Map.of("snapshot", cluster.loadText(EDGES, "--directed"));
+    DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (int round = 0; round < 10; round++) {
+        String key = name + "-" + round;
+        String jobId = awaitJob(post("/v1/jobs/mst", tree, key));
+        List<Future<JsonNode>> refusals =
+            Stream.generate(() -> executor.submit(() -> repeatUntilRefused(tree, key, jobId)))
+                .limit(8)
+                .toList();
+        client.deleteJob(jobId);
+        for (Future<JsonNode> refusal : refusals) {
+          assertConflict(refusal.get(), jobId + ", which has been deleted");
+        }
+      }
+    }
+  }
+
+  /** Returns the first response that is not the job {@code jobId}. */
+  private JsonNode repeatUntilRefused(Object tree, String key, String jobId) throws Exception {
+    while (true) {
+      JsonNode response = post("/v1/jobs/mst", tree, key);
+      if (!response.path("job_id").asText().equals(jobId)) {
+        return response;
+      }
+    }
+  }
+
+  private String createReindexPath(String snapshot) {
+    return "/v1/snapshots/%s/reindex?snapshot_id=%d"
+        .formatted(
+            snapshot,
+            new DeltaspanClient(cluster.getClientConfig()).getSnapshot(snapshot).snapshotId());
   }
 
   @Test

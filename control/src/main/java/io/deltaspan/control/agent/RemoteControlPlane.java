@@ -1,6 +1,7 @@
 package io.deltaspan.control.agent;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.common.DeletedJobConflict;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -124,15 +125,11 @@ public final class RemoteControlPlane implements ControlPlane {
   public JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId) {
     JsonNode job = commitCommand(new Command.JoinBuild(user, idempotencyKey, requestDigest, jobId));
     JobStatus build = Json.fromTree(job, JobStatus.class);
-    try {
-      return getJob(build.jobId());
-    } catch (DeltaspanException failure) {
-      // The join has succeeded, even if the build has ended and been deleted since.
-      if (failure.getCode() != ErrorCode.NOT_FOUND || build.state() == JobState.COMPLETE) {
-        throw failure;
-      }
-      return new JobRecord(build, JobDetails.fromStatus(build));
-    }
+    // The join has succeeded, even if the build has ended and been deleted since.
+    return build.state() == JobState.COMPLETE
+        ? getSubmittedJob(build, idempotencyKey)
+        : findJob(build.jobId())
+            .orElseGet(() -> new JobRecord(build, JobDetails.fromStatus(build)));
   }
 
   @Override
@@ -150,7 +147,7 @@ public final class RemoteControlPlane implements ControlPlane {
     JobStatus job = Objects.requireNonNull(submission.job());
     return job.state() == JobState.QUEUED
         ? new JobRecord(job, JobDetails.fromRequest(request))
-        : getJob(job.jobId());
+        : getSubmittedJob(job, request.idempotencyKey());
   }
 
   @Override
@@ -160,7 +157,24 @@ public final class RemoteControlPlane implements ControlPlane {
         new LeaderProtocol.KeyQuery(user, idempotencyKey, requestDigest);
     return Stream.of(leader.callLeader(LeaderProtocol.FIND_SUBMISSION, query))
         .findFirst()
-        .map(job -> getJob(job.jobId()));
+        .map(job -> getSubmittedJob(job, idempotencyKey));
+  }
+
+  /** Reads the job that the leader has named for a key, which a deletion may have followed. */
+  private JobRecord getSubmittedJob(JobStatus job, String idempotencyKey) {
+    return findJob(job.jobId())
+        .orElseThrow(() -> DeletedJobConflict.createException(idempotencyKey, job.jobId()));
+  }
+
+  private Optional<JobRecord> findJob(String jobId) {
+    try {
+      return Optional.of(getJob(jobId));
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
   }
 
   @Override

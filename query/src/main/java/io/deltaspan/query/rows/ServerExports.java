@@ -132,15 +132,14 @@ public final class ServerExports {
   /**
    * Stops the unfinished export with this name, and deletes its parts.
    *
-   * @param startedAt selects the export that the list showed with this time; the request then also
+   * @param startedAt selects the export that the list showed with this time; the request also
    *     succeeds if that export has been cancelled
    */
-  public void cancelExport(String name, @Nullable String startedAt, Requester requester)
-      throws IOException {
+  public void cancelExport(String name, String startedAt, Requester requester) throws IOException {
     for (ExportDirectory directory : listStaged()) {
       ExportDirectory.Origin origin =
           directory.name().equals(name) ? directory.findOrigin().orElse(null) : null;
-      if (origin != null && (startedAt == null || startedAt.equals(origin.formatStartTime()))) {
+      if (origin != null && startedAt.equals(origin.formatStartTime())) {
         requester
             .identity()
             .checkOwner("the export " + name, () -> resolveOwner(origin, requester));
@@ -151,11 +150,11 @@ public final class ServerExports {
         }
       }
     }
-    if (startedAt == null || !wasCancelled(name, startedAt)) {
+    if (!wasCancelled(name, startedAt)) {
       throw new DeltaspanException(
           ErrorCode.NOT_FOUND,
-          "no unfinished export has the name '%s'%s"
-              .formatted(name, startedAt == null ? "" : " and the start time " + startedAt));
+          "no unfinished export has the name '%s' and the start time %s"
+              .formatted(name, startedAt));
     }
   }
 

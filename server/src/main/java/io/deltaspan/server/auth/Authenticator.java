@@ -220,7 +220,7 @@ public final class Authenticator {
     return control.listTokens().stream().map(record -> describeToken(record, null)).toList();
   }
 
-  public void revokeToken(ControlPlane boundControl, String name, @Nullable String tokenId) {
+  public void revokeToken(ControlPlane boundControl, String name, String tokenId) {
     boundControl.revokeToken(name, tokenId);
     lookupsByHash.clear();
   }

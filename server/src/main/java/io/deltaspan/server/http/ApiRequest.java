@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -180,6 +181,25 @@ final class ApiRequest implements AutoCloseable {
             new TreeMap<>(query),
             getHeader(REQUEST_ID_HEADER, ""));
     return HexFormat.of().formatHex(Hashing.computeSha256(Json.encode(scope)), 0, REQUEST_ID_BYTES);
+  }
+
+  /**
+   * Returns the query parameter {@code name}, without which a delayed destructive request could act
+   * on a later object. {@code source} is the request whose response has the value.
+   */
+  String getTargetId(String name, String source) {
+    return findQueryParameter(name)
+        .orElseThrow(
+            () ->
+                new DeltaspanException(
+                    ErrorCode.INVALID_INPUT,
+                    "this request needs the query parameter '%s', so that it cannot act on a later object if it is delayed; read the value from %s"
+                        .formatted(name, source)));
+  }
+
+  /** Like {@link #getTargetId}, for an integer. */
+  long getNumericTargetId(String name, String source) {
+    return Objects.requireNonNull(parseLong(name, getTargetId(name, source)));
   }
 
   /** Returns the query parameter {@code name}, the id that the request's target must have. */

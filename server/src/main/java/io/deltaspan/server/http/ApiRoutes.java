@@ -196,7 +196,7 @@ public record ApiRoutes(
                         PrunePlanner.planPrune(control, request.getIdentity().user(), body)),
             declare(
                     ANALYST,
-                    "POST /v1/snapshots/{name}/reindex?[priority]&[snapshot_id]",
+                    "POST /v1/snapshots/{name}/reindex?snapshot_id&[priority]",
                     "reindexSnapshot",
                     "Builds a snapshot's index again, or returns the build that is under way. For its owner or an administrator.")
                 .withResponse(Job.class)
@@ -206,7 +206,7 @@ public record ApiRoutes(
                         mutations.runIdempotent(request, bound -> reindexSnapshot(bound, request))),
             declare(
                     ANALYST,
-                    "DELETE /v1/snapshots/{name}?[snapshot_id]",
+                    "DELETE /v1/snapshots/{name}?snapshot_id",
                     "deleteSnapshot",
                     "Deletes a snapshot that no result pins. For its owner or an administrator.")
                 .serveAction(
@@ -279,18 +279,20 @@ public record ApiRoutes(
             .submitReindex(
                 request.getCaller(),
                 new ReindexRequest(
-                    request.getPathParameter(),
-                    request.findId("snapshot_id"),
-                    request.findPriority()),
+                    request.getPathParameter(), getSnapshotId(request), request.findPriority()),
                 snapshot -> checkOwner(request, snapshot)),
         control.estimateClusterMillis());
   }
 
-  /** The command has the id of the snapshot whose owner was checked. */
-  private void deleteSnapshot(ControlPlane control, ApiRequest request) {
-    SnapshotRecord snapshot = getSnapshot(request);
-    checkOwner(request, snapshot);
-    control.deleteSnapshot(snapshot.name(), snapshot.load().artifactId());
+  private static void deleteSnapshot(ControlPlane control, ApiRequest request) {
+    long snapshotId = getSnapshotId(request);
+    checkOwner(request, control.getSnapshot(request.getPathParameter()).requireId(snapshotId));
+    control.deleteSnapshot(request.getPathParameter(), snapshotId);
+  }
+
+  private static long getSnapshotId(ApiRequest request) {
+    return request.getNumericTargetId(
+        "snapshot_id", "GET /v1/snapshots/" + request.getPathParameter());
   }
 
   private static void checkOwner(ApiRequest request, SnapshotRecord snapshot) {

@@ -78,7 +78,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .serve(_ -> rebuildCatalog(true)),
         declare(
                 ADMIN,
-                "POST /v1/cluster/rebuild?[generation]",
+                "POST /v1/cluster/rebuild?generation",
                 "rebuildCatalog",
                 "Rebuilds the catalog from the surviving voters, if no leader can be elected.")
             .withResponse(CatalogRebuild.class)
@@ -132,7 +132,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                         .toList()),
         declare(
                 ADMIN,
-                "DELETE /v1/tokens/{name}?[token_id]",
+                "DELETE /v1/tokens/{name}?token_id",
                 "revokeToken",
                 "Revokes a token within 5 s.")
             .serveAction(
@@ -143,7 +143,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                             authenticator.revokeToken(
                                 bound,
                                 request.getPathParameter(),
-                                request.findQueryParameter("token_id").orElse(null)))),
+                                request.getTargetId("token_id", "GET /v1/tokens")))),
         declare(
                 READER,
                 "GET /v1/jobs/{job_id}/trace",
@@ -178,8 +178,8 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
   /** A delayed request must not rebuild the catalog again in a later outage. */
   private CatalogRebuild rebuildGeneration(ApiRequest request) {
     request.checkDeadline(node.getControlPlane()::estimateLeaderMillis);
-    Long generation = request.findId("generation");
-    if (generation != null && generation != rebuildCatalog(true).generation()) {
+    long generation = request.getNumericTargetId("generation", "GET /v1/cluster/rebuild");
+    if (generation != rebuildCatalog(true).generation()) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
           "the best log is no longer of generation %d; check the cluster, and plan the rebuild again"

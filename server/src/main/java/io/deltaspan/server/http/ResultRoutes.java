@@ -120,7 +120,7 @@ public record ResultRoutes(
             .serve(_ -> serverExports.listExports()),
         declare(
                 ANALYST,
-                "DELETE /v1/server-exports/{name}?[started_at]",
+                "DELETE /v1/server-exports/{name}?started_at",
                 "cancelServerExport",
                 "Stops an unfinished server-side export, and deletes its parts.")
             .serve(
@@ -128,7 +128,7 @@ public record ResultRoutes(
                   request.checkDeadline(serverExports::fetchLeaderMillis);
                   serverExports.cancelExport(
                       request.getPathParameter(),
-                      request.findQueryParameter("started_at").orElse(null),
+                      request.getTargetId("started_at", "GET /v1/server-exports"),
                       request.getRequester());
                   return Route.NO_CONTENT;
                 }));

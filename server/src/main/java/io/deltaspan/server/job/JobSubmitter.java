@@ -240,8 +240,6 @@ public record JobSubmitter(
           throw failure;
         }
       }
-      request =
-          new ReindexRequest(request.snapshot(), snapshot.load().artifactId(), request.priority());
     }
   }
 

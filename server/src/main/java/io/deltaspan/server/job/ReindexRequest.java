@@ -5,6 +5,5 @@ import io.deltaspan.common.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of a reindex, which fails if {@code snapshot} has an id other than the given. */
-public record ReindexRequest(
-    String snapshot, @Nullable Long snapshotId, @Nullable Priority priority)
+public record ReindexRequest(String snapshot, long snapshotId, @Nullable Priority priority)
     implements JobSubmission {}

@@ -41,6 +41,20 @@ record RepetitionChecker(
 
   /** Fails with {@code CONFLICT} unless {@code request} repeats that of the earlier job. */
   void requireSameRequest(JobKind kind, JobSubmission request) {
+    try {
+      compareRequest(kind, request);
+    } catch (DeltaspanException failure) {
+      if (failure.getCode() == ErrorCode.NOT_FOUND) {
+        // Fails with CONFLICT if the job has been deleted during the comparison.
+        var _ =
+            control.findSubmission(
+                caller.user(), caller.idempotencyKey(), earlier.status().requestDigest());
+      }
+      throw failure;
+    }
+  }
+
+  private void compareRequest(JobKind kind, JobSubmission request) {
     if (caller.requestId() != null && caller.requestId().equals(earlier.request().requestId())) {
       return;
     }
@@ -52,9 +66,7 @@ record RepetitionChecker(
     switch (request) {
       case SsspRequest sssp -> requireSameSnapshot(sssp.snapshot(), sssp.snapshotId());
       case MstRequest mst -> requireSameSnapshot(mst.snapshot(), mst.snapshotId());
-      case ReindexRequest reindex ->
-          requireSameSnapshot(
-              reindex.snapshot(), resolveId(reindex.snapshot(), reindex.snapshotId()));
+      case ReindexRequest reindex -> requireSameSnapshot(reindex.snapshot(), reindex.snapshotId());
       case LoadRequest load -> {
         if (load.base() != null) {
           requireSameSnapshot(load.base(), resolveId(load.base(), load.baseId()));

@@ -62,7 +62,7 @@ class JobSubmitterTest {
         new JobSubmitter(control, null, null, null, null)
             .submitReindex(
                 new Caller("ana", "key", null, Priority.HIGH),
-                new ReindexRequest("roads", null, null),
+                new ReindexRequest("roads", load.artifactId(), null),
                 _ -> {});
 
     assertThat(build.jobId()).isEqualTo("job-2");
