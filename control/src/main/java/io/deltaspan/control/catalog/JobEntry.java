@@ -95,7 +95,7 @@ public record JobEntry(
 
   /** A failed index build keeps its small request, from which the leader retries it. */
   static boolean keepsDetails(JobKind kind, JobState state) {
-    return state != JobState.CANCELLED && (state != JobState.FAILED || kind == JobKind.INDEX);
+    return state != JobState.CANCELLED && (state != JobState.FAILED || kind.buildsIndex());
   }
 
   /** Returns the job; its details must not be in a blob. */

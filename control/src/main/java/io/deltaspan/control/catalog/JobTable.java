@@ -90,7 +90,7 @@ final class JobTable {
     if (request.requestId() != null) {
       idempotency.checkNotRefused(request.requestId());
     }
-    if (request.kind() == JobKind.LOAD) {
+    if (request.kind().createsSnapshot()) {
       checkNameUnbound(request.snapshotName());
       var _ = findSnapshot(request);
     } else {
@@ -151,12 +151,11 @@ final class JobTable {
   private void closeStage(
       JobEntry entry, StagePlan plan, CommittedStage step, boolean lastStep, long nowMillis) {
     JobKind kind = entry.status().kind();
-    // Nothing reads a verification's artifact, so it does not keep a deleted snapshot's blobs.
-    // A build shares single blobs of its base, and does not keep the others.
-    if (kind != JobKind.VERIFY && kind != JobKind.LOAD) {
+    // A result refers to all its inputs, and an index to its snapshot. A derived snapshot or index
+    // shares single blobs of its base, so it has no reference to the base's whole artifact.
+    if (kind.storesResult() || kind.buildsIndex()) {
       plan.inputIds().stream()
-          .filter(
-              inputId -> kind != JobKind.INDEX || inputId == entry.status().snapshotArtifactId())
+          .filter(inputId -> kind.storesResult() || inputId == entry.status().snapshotArtifactId())
           .filter(inputId -> !entry.listCheckpointIds().contains(inputId))
           .forEach(inputId -> artifacts.addReference(step.artifactId(), inputId));
     }
@@ -227,7 +226,7 @@ final class JobTable {
 
   /** Returns the snapshot that the job reads: for a load its base, if it is a derivation. */
   Optional<SnapshotRecord> findSnapshot(JobRequest request) {
-    if (request.kind() != JobKind.LOAD) {
+    if (!request.kind().createsSnapshot()) {
       return Optional.of(snapshots.getSnapshot(request.snapshotName()));
     }
     return request.snapshotArtifactId() == 0
@@ -246,10 +245,10 @@ final class JobTable {
   /** Returns the artifacts that the next step of {@code request} reads, the snapshot's first. */
   List<Long> listInputIds(JobRequest request, SnapshotRecord snapshot) {
     Set<Long> inputIds = new LinkedHashSet<>(List.of(snapshot.load().artifactId()));
-    if (request.kind() == JobKind.SSSP && snapshot.index() != null) {
+    if (request.kind().readsIndex() && snapshot.index() != null) {
       inputIds.add(snapshot.index().artifactId());
     }
-    if (request.kind() == JobKind.INDEX && snapshot.index() == null) {
+    if (request.kind().buildsIndex() && snapshot.index() == null) {
       snapshots.findBaseIndexId(snapshot).ifPresent(inputIds::add);
     }
     if (request.inputJobId() != null) {
@@ -291,7 +290,9 @@ final class JobTable {
     long artifactId = snapshot.load().artifactId();
     checkUnpinned(
         "snapshot " + name,
-        jobs.streamJobs().map(JobEntry::status).filter(job -> pinsSnapshot(job, artifactId)));
+        jobs.streamJobs()
+            .map(JobEntry::status)
+            .filter(job -> job.snapshotArtifactId() == artifactId && job.pinsSnapshot()));
     if (snapshot.indexJobId() != null) {
       abandonJob(snapshot.indexJobId(), JobState.CANCELLED, null, nowMillis);
     }
@@ -335,7 +336,7 @@ final class JobTable {
     if (request.requestId() != null) {
       idempotency.recordOutcome(request.requestId(), null, nowMillis);
     }
-    if (request.kind() == JobKind.INDEX) {
+    if (request.kind().buildsIndex()) {
       snapshots.setIndexJob(request.snapshotName(), entry.status().jobId());
     }
     return entry.status();
@@ -358,9 +359,9 @@ final class JobTable {
     entry.listCheckpointIds().forEach(artifacts::release);
     jobs.putJob(entry.finishJob(JobState.COMPLETE, null, nowMillis));
     JobStatus job = entry.status();
-    if (job.kind() == JobKind.INDEX) {
+    if (job.kind().buildsIndex()) {
       snapshots.replaceIndex(job.snapshotName(), lastStep);
-    } else if (job.kind() == JobKind.LOAD) {
+    } else if (job.kind().createsSnapshot()) {
       snapshots.putSnapshot(
           new SnapshotRecord(job.snapshotName(), job.user(), nowMillis, lastStep, null, null));
       JobRequest followUp = entry.job().request().followUp();
@@ -394,7 +395,7 @@ final class JobTable {
           "snapshot " + name + " already exists; delete it or choose another name");
     }
     for (JobRecord job : streamUnfinished().toList()) {
-      if (job.request().kind() == JobKind.LOAD && job.request().snapshotName().equals(name)) {
+      if (job.request().kind().createsSnapshot() && job.request().snapshotName().equals(name)) {
         throw createConflict("snapshot " + name + " is already being loaded by " + job.jobId());
       }
     }
@@ -405,7 +406,7 @@ final class JobTable {
     if (snapshot.load().artifactId() != request.snapshotArtifactId()) {
       throw createConflict("snapshot " + snapshot.name() + " was replaced during the submission");
     }
-    if (request.kind() == JobKind.INDEX && jobs.isUnfinished(snapshot.indexJobId())) {
+    if (request.kind().buildsIndex() && jobs.isUnfinished(snapshot.indexJobId())) {
       throw createConflict(
           "the index of snapshot %s is already being built by %s"
               .formatted(snapshot.name(), snapshot.indexJobId()));
@@ -418,14 +419,6 @@ final class JobTable {
 
   private Stream<JobRecord> streamUnfinished() {
     return jobs.listUnfinishedJobs().stream().map(JobEntry::job);
-  }
-
-  private static boolean pinsSnapshot(JobStatus job, long snapshotArtifactId) {
-    boolean hasResults =
-        job.state() == JobState.COMPLETE && job.kind() != JobKind.VERIFY && !job.kind().isBuild();
-    return job.snapshotArtifactId() == snapshotArtifactId
-        && job.kind() != JobKind.INDEX
-        && (hasResults || !job.state().isTerminal());
   }
 
   private static void checkUnpinned(String subject, Stream<JobStatus> pinningJobs) {

@@ -3,7 +3,6 @@ package io.deltaspan.control.catalog;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobDetails;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
@@ -120,11 +119,11 @@ record ReleasedImage(
     }
     for (JobEntry entry : jobs.streamJobs().toList()) {
       JobStatus status = entry.status();
-      if (status.kind() == JobKind.SSSP || status.kind() == JobKind.MST) {
+      if (status.kind().storesResult()) {
         for (CommittedStage step : entry.job().steps()) {
           artifacts.addReference(step.artifactId(), status.snapshotArtifactId());
           CommittedStage index = snapshots.getSnapshot(status.snapshotName()).index();
-          if (index != null && status.kind() == JobKind.SSSP) {
+          if (index != null && status.kind().readsIndex()) {
             artifacts.addReference(step.artifactId(), index.artifactId());
           }
         }

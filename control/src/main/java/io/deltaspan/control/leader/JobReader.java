@@ -16,6 +16,7 @@ import io.deltaspan.control.scheduler.Scheduler;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +46,7 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
 
   CatalogTotals getTotals() {
     Map<JobState, Long> jobCounts = new EnumMap<>(JobState.class);
-    Map<JobKind, JobEntry> latestOfKind = new EnumMap<>(JobKind.class);
+    Map<JobKind, JobEntry> latestOfKind = new LinkedHashMap<>();
     for (JobEntry entry : catalog.listAllJobs()) {
       jobCounts.merge(entry.status().state(), 1L, Long::sum);
       if (entry.status().state() == JobState.COMPLETE) {

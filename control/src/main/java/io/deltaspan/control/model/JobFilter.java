@@ -51,7 +51,7 @@ public record JobFilter(
   private static boolean hasWord(JobStatus job, String word) {
     return containsWord(job.user(), word)
         || containsWord(job.snapshotName(), word)
-        || containsWord(job.kind().name(), word)
+        || containsWord(job.kind().getName(), word)
         || containsWord(job.state().name(), word)
         || containsWord(job.jobId(), word);
   }

@@ -92,7 +92,7 @@ public record JobRequest(
    * released most of that when it contracts its cells.
    */
   public long computeOverheadBytes(long workerCount) {
-    return Math.max(0, workerCount * workerBytes - (kind == JobKind.INDEX ? memoryBytes : 0));
+    return Math.max(0, workerCount * workerBytes - (kind.buildsIndex() ? memoryBytes : 0));
   }
 
   public JobRequest withPriority(Priority newPriority) {

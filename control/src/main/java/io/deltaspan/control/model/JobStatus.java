@@ -3,7 +3,6 @@ package io.deltaspan.control.model;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,13 +76,19 @@ public record JobStatus(
     return formatId(jobNumber);
   }
 
+  /** Returns whether the job prevents the deletion of the snapshot that it reads. */
+  public boolean pinsSnapshot() {
+    return state.isTerminal()
+        ? state == JobState.COMPLETE && kind.storesResult()
+        : !kind.buildsIndex();
+  }
+
   /** Returns the refusal of this job's idempotency key for another request. */
   public DeltaspanException createKeyConflict(String idempotencyKey) {
     return new DeltaspanException(
         ErrorCode.CONFLICT,
         "idempotency key %s created %s from another request (%s of snapshot %s); repeat that request, or submit with a new key"
-            .formatted(
-                idempotencyKey, jobId(), kind.name().toLowerCase(Locale.ROOT), snapshotName));
+            .formatted(idempotencyKey, jobId(), kind.getName(), snapshotName));
   }
 
   public JobStatus withState(

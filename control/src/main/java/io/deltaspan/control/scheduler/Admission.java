@@ -6,7 +6,6 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Placements;
 import io.deltaspan.control.membership.Member;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import java.util.Arrays;
 import java.util.Collection;
@@ -136,7 +135,7 @@ public final class Admission {
         "free beyond what unfinished jobs reserve; retry when they have finished");
     int writableCount =
         Member.countMachines(up.stream().filter(member -> member.getUsableBytes() > 0).toList());
-    if (request.kind() != JobKind.VERIFY && writableCount < settings.countReplicas()) {
+    if (request.kind().needsDisk() && writableCount < settings.countReplicas()) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "%d machines have free disk, and %d copies need as many; retry after deleting jobs or snapshots"

@@ -7,7 +7,6 @@ import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.membership.Member;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
@@ -338,7 +337,7 @@ public final class Scheduler {
     JobRequest request = job.request();
     Priority awaited = awaitedPriorities.getOrDefault(request.snapshotName(), Priority.LOW);
     scheduled.request =
-        request.kind() == JobKind.INDEX && awaited.exceeds(request.priority())
+        request.kind().buildsIndex() && awaited.exceeds(request.priority())
             ? request.withPriority(awaited)
             : request;
     boolean expectsTasks;

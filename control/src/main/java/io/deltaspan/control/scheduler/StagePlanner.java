@@ -7,7 +7,6 @@ import io.deltaspan.control.membership.Exclusions;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.model.ArtifactRecord;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeFault;
@@ -192,7 +191,7 @@ public final class StagePlanner {
     int replicaCount = catalog.getSettings().countReplicas();
     List<Member> candidates = members.stream().filter(Member::isUp).toList();
     checkMachineCount(candidates, replicaCount, ErrorCode.UNAVAILABLE, "are up");
-    if (request.kind() != JobKind.VERIFY) {
+    if (request.kind().needsDisk()) {
       candidates = selectWritable(candidates);
       checkMachineCount(
           candidates, replicaCount, ErrorCode.INSUFFICIENT_CAPACITY, "have free disk");

@@ -1,7 +1,6 @@
 package io.deltaspan.control.scheduler;
 
 import io.deltaspan.control.membership.Member;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.ReplicaSelector;
@@ -116,7 +115,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
     boolean separatesZones = hasEnoughZones(candidates, replicaCount);
     return candidates.stream()
         .flatMapToLong(WorkerAllocation::streamWorkerBytes)
-        .filter(bytes -> request.kind() != JobKind.LOAD || bytes <= maxThreadBytes)
+        .filter(bytes -> !request.kind().createsSnapshot() || bytes <= maxThreadBytes)
         .distinct()
         .sorted()
         .mapToObj(bytes -> create(request, candidates, bytes))
@@ -132,7 +131,7 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
     long workerCount = sumWorkers(participants, workerBytes);
     // A load alone divides its work in proportion to the budgets.
     boolean usesAllMemory =
-        request.kind() == JobKind.LOAD
+        request.kind().createsSnapshot()
             || participants.stream()
                 .allMatch(
                     each -> getMemoryBytes(each) / countWorkers(each, workerBytes) == workerBytes);

@@ -32,8 +32,11 @@ final class ListQueries {
           "search", "at most " + MAX_SEARCH_WORDS + " words", String.join(" ", words));
     }
     return new JobFilter(
-        parseConstant(request, "state", JobState.values()),
-        parseConstant(request, "kind", JobKind.values()),
+        parseConstant(request, "state", List.of(JobState.values())),
+        parseConstant(
+            request,
+            "kind",
+            List.of(JobKind.LOAD, JobKind.INDEX, JobKind.SSSP, JobKind.MST, JobKind.VERIFY)),
         request.findQueryParameter("snapshot").orElse(null),
         request.findQueryParameter("user").orElse(null),
         words,
@@ -78,15 +81,14 @@ final class ListQueries {
     return jobId == null ? null : JobStatus.parseId(jobId);
   }
 
-  private static <T extends Enum<T>> @Nullable T parseConstant(
-      ApiRequest request, String name, T[] constants) {
+  private static <T> @Nullable T parseConstant(ApiRequest request, String name, List<T> constants) {
     String text = request.findQueryParameter(name).orElse(null);
     List<String> names =
-        Stream.of(constants).map(each -> each.name().toLowerCase(Locale.ROOT)).toList();
+        constants.stream().map(each -> each.toString().toLowerCase(Locale.ROOT)).toList();
     if (text != null && !names.contains(text)) {
       throw createRefusal(name, "one of " + String.join(", ", names), text);
     }
-    return text == null ? null : constants[names.indexOf(text)];
+    return text == null ? null : constants.get(names.indexOf(text));
   }
 
   private static DeltaspanException createRefusal(String name, String expectation, String text) {

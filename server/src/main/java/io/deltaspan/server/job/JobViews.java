@@ -78,7 +78,7 @@ public final class JobViews {
   }
 
   private static @Nullable Long selectSnapshotId(JobStatus job, @Nullable Long createdId) {
-    return job.kind() == JobKind.LOAD ? createdId : Long.valueOf(job.snapshotArtifactId());
+    return job.kind().createsSnapshot() ? createdId : Long.valueOf(job.snapshotArtifactId());
   }
 
   private static Job createJob(
@@ -90,7 +90,7 @@ public final class JobViews {
     JobRecord.Failure failure = job.failure();
     return new Job(
         job.jobId(),
-        job.kind().name().toLowerCase(Locale.ROOT),
+        job.kind().getName(),
         job.state().name().toLowerCase(Locale.ROOT),
         job.snapshotName(),
         snapshotId,

@@ -7,8 +7,6 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.JobFilter;
-import io.deltaspan.control.model.JobState;
-import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -43,8 +41,8 @@ public record PrunePlanner(String owner, String prefix) {
                         job.jobId(),
                         job.submittedAtMillis(),
                         job.snapshotArtifactId(),
-                        pinsSnapshot(job)));
-              } else if (pinsSnapshot(job)) {
+                        job.pinsSnapshot()));
+              } else if (job.pinsSnapshot()) {
                 pinnedIds.add(job.snapshotArtifactId());
               }
             });
@@ -104,15 +102,6 @@ public record PrunePlanner(String owner, String prefix) {
 
   private boolean isSelected(String user, String snapshotName) {
     return user.equals(owner) && snapshotName.startsWith(prefix);
-  }
-
-  /** Predicts the catalog's refusal to delete the snapshot. */
-  private static boolean pinsSnapshot(JobStatus job) {
-    return switch (job.kind()) {
-      case SSSP, MST -> !job.state().isTerminal() || job.state() == JobState.COMPLETE;
-      case VERIFY, LOAD -> !job.state().isTerminal();
-      default -> false;
-    };
   }
 
   private static Instant parseTime(String text) {
