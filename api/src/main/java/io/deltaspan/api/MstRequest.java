@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId the submission fails if {@code snapshot} has another id
  */
 public record MstRequest(String snapshot, @Nullable Priority priority, @Nullable Long snapshotId)
-    implements JobSubmission {
+    implements SnapshotQuery {
   public MstRequest(String snapshot, @Nullable Priority priority) {
     this(snapshot, priority, null);
   }
@@ -18,6 +18,7 @@ public record MstRequest(String snapshot, @Nullable Priority priority, @Nullable
     this(snapshot, null);
   }
 
+  @Override
   public MstRequest withSnapshotId(@Nullable Long id) {
     return new MstRequest(snapshot, priority, id);
   }

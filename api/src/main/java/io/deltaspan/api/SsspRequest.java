@@ -16,7 +16,7 @@ public record SsspRequest(
     boolean noIndex,
     @Nullable Priority priority,
     @Nullable Long snapshotId)
-    implements JobSubmission {
+    implements SnapshotQuery {
   public SsspRequest(
       String snapshot,
       List<String> sources,
@@ -31,6 +31,7 @@ public record SsspRequest(
     this(snapshot, sources, delta, noIndex, null);
   }
 
+  @Override
   public SsspRequest withSnapshotId(@Nullable Long id) {
     return new SsspRequest(snapshot, sources, delta, noIndex, priority, id);
   }

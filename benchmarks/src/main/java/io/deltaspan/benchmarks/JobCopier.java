@@ -17,7 +17,10 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StageResult;
-import io.deltaspan.jobs.JobTotals;
+import io.deltaspan.jobs.JobTypes;
+import io.deltaspan.jobs.mst.MstJob;
+import io.deltaspan.jobs.sssp.SsspJob;
+import io.deltaspan.jobs.verify.VerifyJob;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
@@ -254,7 +257,8 @@ final class JobCopier implements AutoCloseable {
 
     @Override
     public byte[] summarizeJob(JobRecord job) {
-      return JobTotals.sumSteps(job).encode();
+      JobTypes types = new JobTypes(List.of(new SsspJob(), new MstJob(), new VerifyJob()));
+      return types.getType(job.request()).sumTotals(job).encode();
     }
   }
 }

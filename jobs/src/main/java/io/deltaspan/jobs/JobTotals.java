@@ -4,7 +4,6 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.engine.strategy.SearchPlan;
@@ -49,13 +48,11 @@ public record JobTotals(
     MISSING
   }
 
-  public static JobTotals sumSteps(JobRecord job) {
+  /** {@code spec} is null unless {@code job} has sources. */
+  public static JobTotals sumStages(JobRecord job, SsspSpec.@Nullable Search spec) {
     List<StageOutput> outputs = job.steps().stream().map(StageOutput::decode).toList();
     WorkCounters counters =
         outputs.stream().map(StageOutput::counters).reduce(WorkCounters.ZERO, WorkCounters::add);
-    boolean hasSpec = job.state() == JobState.COMPLETE || !job.state().isTerminal();
-    SsspSpec.Search spec =
-        hasSpec && job.request().kind() == JobKind.SSSP ? SsspSpec.Search.decode(job) : null;
     List<SsspDetail> waves =
         spec == null
             ? List.of()
@@ -79,7 +76,7 @@ public record JobTotals(
   }
 
   public static @Nullable Long findCreatedSnapshotId(JobRecord job) {
-    return job.status().kind() == JobKind.LOAD && job.state() == JobState.COMPLETE
+    return job.status().kind().createsSnapshot() && job.state() == JobState.COMPLETE
         ? job.steps().getLast().artifactId()
         : null;
   }

@@ -4,31 +4,16 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.TaskProgram;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.protocol.UploadProtocol;
-import io.deltaspan.jobs.index.CellContractionProgram;
-import io.deltaspan.jobs.index.IndexProgram;
-import io.deltaspan.jobs.index.WarmUpMarkers;
-import io.deltaspan.jobs.load.LoadInputs;
-import io.deltaspan.jobs.load.LoadProgram;
-import io.deltaspan.jobs.load.LoadSpec;
-import io.deltaspan.jobs.load.ResumableLoad;
-import io.deltaspan.jobs.load.UploadService;
-import io.deltaspan.jobs.mst.MstProgram;
-import io.deltaspan.jobs.sssp.IndexedBatchProgram;
-import io.deltaspan.jobs.sssp.SsspProgram;
 import io.deltaspan.jobs.stage.CopyVerifier;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageExecution;
-import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.jobs.stage.StageSequence;
-import io.deltaspan.jobs.verify.VerifyProgram;
-import io.deltaspan.jobs.verify.VerifySpec;
 import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.PriorityGate;
@@ -38,11 +23,9 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.exchange.ExchangeService;
 import io.deltaspan.transport.exchange.GroupMember;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -50,13 +33,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
 
-/** Starts the steps that the scheduler assigns to this node. */
+/** Passes the control plane's calls to each job's type, and starts its stages on this node. */
 public final class NodeStageDriver implements StageDriver {
   /** How long a stage waits for other jobs' tasks to leave its share of the memory. */
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(2);
-
-  /** After an exhausted heap, a smaller budget gives smaller passes, batches and groups. */
-  private static final int MAX_BUDGET_HALVING_COUNT = 3;
 
   private final long memoryBytes;
   private final TaskExecutor executor;
@@ -67,9 +47,9 @@ public final class NodeStageDriver implements StageDriver {
   private final BlobClient blobs;
   private final PartCache cache;
   private final CopyVerifier verifier;
-  private final LoadInputs loadInputs;
+  private final JobTypes types;
   private final ObjLongConsumer<Exchange.Counters> workerListener;
-  private final WarmUpMarkers warmUps;
+
   private final ExecutorService threads =
       new ThreadPoolExecutor(
           0,
@@ -81,12 +61,11 @@ public final class NodeStageDriver implements StageDriver {
 
   public NodeStageDriver(
       long memoryBytes,
-      Path dataDirectory,
       NettyEndpoint endpoint,
       BlobClient blobs,
       ObjLongConsumer<Exchange.Counters> workerListener,
       PartCache cache,
-      LoadInputs loadInputs,
+      JobTypes types,
       TaskExecutor executor) {
     this.executor = executor;
     this.memoryBytes = memoryBytes;
@@ -97,61 +76,61 @@ public final class NodeStageDriver implements StageDriver {
     this.workerListener = workerListener;
     this.cache = cache;
     verifier = new CopyVerifier(endpoint, blobs);
-    this.loadInputs = loadInputs;
-    warmUps = new WarmUpMarkers(dataDirectory);
-    warmUps.resumeWarmUps();
+    this.types = types;
   }
 
   @Override
   public boolean mayPlanTasks(JobRecord job) {
-    return switch (job.request().kind()) {
-      case SSSP -> job.request().usesIndex();
-      case INDEX -> IndexProgram.hasCellsToContract(job);
-      case LOAD, MST, VERIFY -> false;
-    };
+    return types.getType(job.request()).mayPlanTasks(job);
   }
 
   @Override
   public StagePlan planStage(StageAssignment draft) {
-    return switch (draft.job().request().kind()) {
-      case SSSP -> IndexedBatchProgram.planStage(new StageContext(draft, blobs, cache, verifier));
-      case INDEX -> IndexProgram.planStage(draft);
-      case LOAD -> ResumableLoad.planStage(draft);
-      case MST, VERIFY -> draft.plan();
-    };
+    return types.getType(draft.job().request()).planStage(createContext(draft));
+  }
+
+  @Override
+  public double estimateOwnShare(StageAssignment draft, StagePlan plan) {
+    return types.getType(draft.job().request()).estimateOwnShare(createContext(draft), plan);
   }
 
   @Override
   public boolean canHalveStage(JobRecord job, int halvingCount) {
-    return switch (job.request().kind()) {
-      case SSSP -> SsspProgram.canShrinkBatch(job, halvingCount);
-      case INDEX, MST, VERIFY -> halvingCount < MAX_BUDGET_HALVING_COUNT;
-      case LOAD -> false;
-    };
+    return types.getType(job.request()).canHalveStage(job, halvingCount);
   }
 
-  /** A search halves its waves instead, since it refuses a budget below its fixed needs. */
-  private static int countBudgetHalvings(StageAssignment assignment) {
-    return switch (assignment.job().request().kind()) {
-      case INDEX, MST, VERIFY -> assignment.plan().decodeHalvingCount();
-      case SSSP, LOAD -> 0;
-    };
+  @Override
+  public long estimateRemainingBytes(JobRecord job) {
+    return types.getType(job.request()).estimateRemainingBytes(job);
+  }
+
+  @Override
+  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+    return types.getType(request).listUploads(request);
+  }
+
+  @Override
+  public long countInputJobBytes(JobRequest request) {
+    return types.getType(request).countInputJobBytes(request);
+  }
+
+  @Override
+  public byte[] summarizeJob(JobRecord job) {
+    return types.getType(job.request()).sumTotals(job).encode();
   }
 
   @Override
   public TaskProgram openTasks(StageAssignment assignment) {
     retireStaleConnections(assignment.participants());
-    StageContext context = new StageContext(assignment, blobs, cache, verifier);
-    return assignment.job().request().kind() == JobKind.INDEX
-        ? new CellContractionProgram(context)
-        : new IndexedBatchProgram(context, assignment.plan());
+    return types.getType(assignment.job().request()).createTaskProgram(createContext(assignment));
   }
 
   @Override
   public RunningStage startStage(StageAssignment assignment) {
     NodeRecord self = assignment.getParticipant(address);
     retireStaleConnections(assignment.participants());
-    StageContext context = new StageContext(assignment, blobs, cache, verifier);
+    JobType<?> type = types.getType(assignment.job().request());
+    StageContext context = createContext(assignment);
     List<GroupMember> members =
         assignment.participants().stream()
             .map(record -> new GroupMember(record.node().address(), record.threadCount()))
@@ -185,14 +164,19 @@ public final class NodeStageDriver implements StageDriver {
           try (MemoryPool.StageReservation share =
               executor.getMemory().reserveForStage(budgetBytes, MEMORY_TIMEOUT)) {
             execution.setBudget(
-                share.usableBytes() >> countBudgetHalvings(assignment),
+                share.usableBytes() >> type.countBudgetHalvings(assignment.plan()),
                 share.usableBytes() < budgetBytes);
-            execution.runProgram(() -> createProgram(context), threads);
+            execution.runProgram(
+                () -> type.createProgram(context), context::listSharedParts, threads);
           } finally {
             endPriority.run();
           }
         });
     return execution;
+  }
+
+  private StageContext createContext(StageAssignment assignment) {
+    return new StageContext(assignment, blobs, cache, verifier);
   }
 
   private ArtifactWriter createWriter(StageAssignment assignment, int selfId) {
@@ -204,46 +188,6 @@ public final class NodeStageDriver implements StageDriver {
         ArtifactWriter.computeWindowBytes(memoryBytes));
   }
 
-  @Override
-  public byte[] summarizeJob(JobRecord job) {
-    return JobTotals.sumSteps(job).encode();
-  }
-
-  /** The first batch of sources tells the size of the others. */
-  @Override
-  public double estimateOwnShare(StageAssignment draft, StagePlan plan) {
-    return draft.job().request().kind() == JobKind.SSSP
-        ? new IndexedBatchProgram(new StageContext(draft, blobs, cache, verifier), plan)
-            .estimateOwnShare()
-        : plan.memoryShare();
-  }
-
-  @Override
-  public long estimateRemainingBytes(JobRecord job) {
-    JobTotals totals = job.steps().isEmpty() ? null : JobTotals.sumSteps(job);
-    return totals == null || totals.storedSourceCount() == 0
-        ? job.request().diskBytes()
-        : totals.resultBytes()
-            * (totals.sourceCount() - totals.storedSourceCount())
-            / totals.storedSourceCount();
-  }
-
-  @Override
-  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
-    return request.kind() != JobKind.LOAD
-        ? List.of()
-        : request.spec().unpackStrictly(LoadSpec.class).listUploads().stream()
-            .map(UploadService::identifyChunk)
-            .toList();
-  }
-
-  @Override
-  public long countInputJobBytes(JobRequest request) {
-    return request.kind() != JobKind.VERIFY
-        ? 0
-        : Objects.requireNonNullElse(request.spec().unpack(VerifySpec.class).inputJobBytes(), 0L);
-  }
-
   /** A reset on a connection to a restarted node's predecessor would count against the node. */
   private void retireStaleConnections(List<NodeRecord> participants) {
     for (NodeRecord record : participants) {
@@ -253,15 +197,5 @@ public final class NodeStageDriver implements StageDriver {
         endpoint.retireConnections(peerAddress);
       }
     }
-  }
-
-  private StageProgram createProgram(StageContext context) {
-    return switch (context.getJob().request().kind()) {
-      case LOAD -> new LoadProgram(context, loadInputs);
-      case SSSP -> new SsspProgram(context);
-      case MST -> new MstProgram(context);
-      case VERIFY -> new VerifyProgram(context);
-      case INDEX -> new IndexProgram(context, warmUps);
-    };
   }
 }

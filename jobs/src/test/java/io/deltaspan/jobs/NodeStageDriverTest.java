@@ -30,6 +30,7 @@ import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.jobs.sssp.IndexedBatchProgram;
+import io.deltaspan.jobs.sssp.SsspJob;
 import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
@@ -141,12 +142,11 @@ class NodeStageDriverTest {
       StageDriver driver =
           new NodeStageDriver(
               MEMORY_BYTES,
-              directory,
               endpoint,
               new BlobClient(endpoint, store),
               null,
               new PartCache(1 << 20),
-              null,
+              new JobTypes(List.of(new SsspJob())),
               null);
 
       assertThat(plan.memoryShare()).isGreaterThan(0.3);

@@ -10,6 +10,9 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
+import io.deltaspan.jobs.index.IndexJob;
+import io.deltaspan.jobs.sssp.SsspEstimator;
+import io.deltaspan.jobs.verify.VerifyJob;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.tables.edges.ColumnRole;
@@ -62,7 +65,7 @@ class ResourceEstimateTest {
 
   private static long estimateDiskBytes(JobTotals... earlierResults) {
     SearchPlan plan = createPlan(SearchMethod.SOURCE_LANES, 16_000);
-    return ResourceEstimate.estimateSssp(LAYOUT, plan, List.of(earlierResults)).diskBytes();
+    return SsspEstimator.estimateSearch(LAYOUT, plan, List.of(earlierResults)).diskBytes();
   }
 
   /** The released layout of a path with 32 parallel edges of weight 5,000,000,000 per link. */
@@ -84,12 +87,12 @@ class ResourceEstimateTest {
             IntStream.range(0, 40).map(_ -> edgeCount / 40).toArray());
     LoadDetail load = createLoad(layout, Map.of());
     Supplier<WideCells> survey = () -> new WideCells(edgeCount, 2L * edgeCount);
-    SnapshotLayout completed = ResourceEstimate.completeLayout(load, createNodes(51 << 20), survey);
+    SnapshotLayout completed = SsspEstimator.completeLayout(load, createNodes(51 << 20), survey);
     SearchPlan plan = createPlan(SearchMethod.DELTA_STEPPING, 1);
 
-    assertThat(ResourceEstimate.estimateSssp(completed, plan, List.of()).memoryBytes())
+    assertThat(SsspEstimator.estimateSearch(completed, plan, List.of()).memoryBytes())
         .isGreaterThanOrEqualTo(2L * edgeCount * (Long.BYTES + Integer.BYTES));
-    assertThat(ResourceEstimate.completeLayout(load, createNodes(1 << 30), survey))
+    assertThat(SsspEstimator.completeLayout(load, createNodes(1 << 30), survey))
         .as("the layout if the memory suffices for any weights")
         .isSameAs(load.layout());
   }
@@ -135,11 +138,11 @@ class ResourceEstimateTest {
   void countsBothArcsOfATwoWayRow(ColumnRole role) {
     SnapshotLayout rows = createDirectedCell(EDGE_COUNT, Map.of(role, "column"));
     SnapshotLayout arcs = createDirectedCell(2 * EDGE_COUNT, Map.of());
-    assertThat(ResourceEstimate.estimateIndex(rows).workerBytes())
+    assertThat(IndexJob.estimateResources(rows).workerBytes())
         .isPositive()
-        .isEqualTo(ResourceEstimate.estimateIndex(arcs).workerBytes());
-    assertThat(ResourceEstimate.estimateVerify(rows, false).workerBytes())
-        .isEqualTo(ResourceEstimate.estimateVerify(arcs, false).workerBytes());
+        .isEqualTo(IndexJob.estimateResources(arcs).workerBytes());
+    assertThat(VerifyJob.estimateResources(rows, false).workerBytes())
+        .isEqualTo(VerifyJob.estimateResources(arcs, false).workerBytes());
   }
 
   @Test
@@ -150,16 +153,16 @@ class ResourceEstimateTest {
     Supplier<int[]> survey = () -> new int[] {arcCount};
     assertThat(
             ResourceEstimate.estimateWithSurvey(
-                    rows, createNodes(64 << 20), survey, ResourceEstimate::estimateIndex)
+                    rows, createNodes(64 << 20), survey, IndexJob::estimateResources)
                 .workerBytes())
         .isLessThan(64 << 20)
         .isEqualTo(
-            ResourceEstimate.estimateIndex(createDirectedCell(arcCount, Map.of())).workerBytes());
+            IndexJob.estimateResources(createDirectedCell(arcCount, Map.of())).workerBytes());
     assertThat(
             ResourceEstimate.estimateWithSurvey(
-                rows, createNodes(1 << 30), survey, ResourceEstimate::estimateIndex))
+                rows, createNodes(1 << 30), survey, IndexJob::estimateResources))
         .as("the estimate if two edges per row fit")
-        .isEqualTo(ResourceEstimate.estimateIndex(rows));
+        .isEqualTo(IndexJob.estimateResources(rows));
   }
 
   /** A load plans for 132 bytes per edge and word, and fills its cells to 92% on average. */
@@ -180,7 +183,7 @@ class ResourceEstimateTest {
               1,
               new int[] {VERTEX_COUNT},
               new int[] {edgeCount});
-      assertThat(ResourceEstimate.estimateIndex(layout).workerBytes())
+      assertThat(IndexJob.estimateResources(layout).workerBytes())
           .isBetween(budgetBytes / 2, budgetBytes);
     }
   }

@@ -9,9 +9,19 @@ import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.jobs.JobType;
+import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.NodeStageDriver;
+import io.deltaspan.jobs.SubmissionServices;
+import io.deltaspan.jobs.derive.DeriveJob;
+import io.deltaspan.jobs.index.IndexJob;
+import io.deltaspan.jobs.load.GenerateJob;
 import io.deltaspan.jobs.load.LoadInputs;
+import io.deltaspan.jobs.load.LoadJob;
 import io.deltaspan.jobs.load.UploadService;
+import io.deltaspan.jobs.mst.MstJob;
+import io.deltaspan.jobs.sssp.SsspJob;
+import io.deltaspan.jobs.verify.VerifyJob;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.artifact.ArtifactReader;
@@ -34,7 +44,6 @@ import io.deltaspan.server.http.HttpListener;
 import io.deltaspan.server.http.OperationRoutes;
 import io.deltaspan.server.http.ResultRoutes;
 import io.deltaspan.server.http.Route;
-import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobStore;
@@ -59,10 +68,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node: wires transport, storage, the control plane, job steps and the HTTP API together. */
+/** One node: wires transport, storage, the control plane, job types and the HTTP API together. */
 public final class NodeServer implements AutoCloseable {
   /** Names a file of link faults to inject; for fault tests. */
   public static final String LINK_FAULTS_PROPERTY = "deltaspan.linkFaults";
@@ -87,9 +97,14 @@ public final class NodeServer implements AutoCloseable {
 
   /** Starts a node, which joins its cluster in the background. */
   public static NodeServer start(NodeConfig config) {
+    return start(config, List.of());
+  }
+
+  /** Starts a node that also runs {@code extraTypes}; all nodes of a cluster need the same. */
+  static NodeServer start(NodeConfig config, List<JobType<?>> extraTypes) {
     NodeServer server = new NodeServer();
     try {
-      server.startServices(config);
+      server.startServices(config, extraTypes);
       return server;
     } catch (IOException | RuntimeException failure) {
       server.close();
@@ -102,7 +117,19 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private void startServices(NodeConfig config) throws IOException {
+  /** Registers the job types. */
+  private static Stream<JobType<?>> createJobTypes(LoadInputs inputs, Path dataDirectory) {
+    return Stream.of(
+        new LoadJob(inputs),
+        new DeriveJob(inputs),
+        new GenerateJob(inputs),
+        new IndexJob(dataDirectory),
+        new SsspJob(),
+        new MstJob(),
+        new VerifyJob());
+  }
+
+  private void startServices(NodeConfig config, List<JobType<?>> extraTypes) throws IOException {
     Path directory = config.dataDirectory();
     DataDirectory dataDirectory = closeOnShutdown(DataDirectory.open(config));
     ClusterCredentials credentials = readCredentials(config.credentialsFile());
@@ -141,16 +168,12 @@ public final class NodeServer implements AutoCloseable {
             config.processorCount(),
             config.memoryBytes(),
             config.faultTolerance());
+    JobTypes types =
+        new JobTypes(
+            Stream.concat(createJobTypes(inputs, directory), extraTypes.stream()).toList());
     NodeStageDriver stageDriver =
         new NodeStageDriver(
-            config.memoryBytes(),
-            config.dataDirectory(),
-            endpoint,
-            blobs,
-            metrics::recordWorker,
-            cache,
-            inputs,
-            executor);
+            config.memoryBytes(), endpoint, blobs, metrics::recordWorker, cache, types, executor);
     ControlNode node =
         closeOnShutdown(
             ControlNode.start(
@@ -164,7 +187,7 @@ public final class NodeServer implements AutoCloseable {
     controlPlane.complete(node.getControlPlane());
 
     ApiRoutes routes =
-        createRoutes(config, node, endpoint, blobs, cache, executor, inputs, metrics);
+        createRoutes(config, node, endpoint, blobs, cache, executor, inputs, types, metrics);
     startApiServer(config, credentials, routes, metrics);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
     // After an exit, a supervisor would restart the node, which would take the address back.
@@ -201,6 +224,7 @@ public final class NodeServer implements AutoCloseable {
       PartCache cache,
       TaskExecutor executor,
       LoadInputs inputs,
+      JobTypes types,
       NodeMetrics metrics) {
     ControlPlane control = node.getControlPlane();
     CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
@@ -251,7 +275,8 @@ public final class NodeServer implements AutoCloseable {
             TimeUnit.HOURS);
     return new ApiRoutes(
         node,
-        new JobSubmitter(control, resolver, results, survey, inputs.imports()),
+        types,
+        new SubmissionServices(control, resolver, results, survey, inputs.imports()),
         resultRoutes,
         inputs.uploads());
   }

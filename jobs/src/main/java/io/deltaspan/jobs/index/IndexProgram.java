@@ -21,7 +21,6 @@ import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.storage.PartPlacement;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -101,11 +100,6 @@ public final class IndexProgram implements StageProgram {
         && layout.edgeCount() >= MIN_STAGED_EDGE_COUNT
         && (draft.artifacts().size() == 1
             || sharedCount <= MAX_STAGED_SHARED_FRACTION * layout.countCells());
-  }
-
-  @Override
-  public List<PartPlacement> listSharedParts() {
-    return context.listSharedParts();
   }
 
   @Override

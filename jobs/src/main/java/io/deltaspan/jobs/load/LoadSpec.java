@@ -5,7 +5,10 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,20 @@ public record LoadSpec(
     @Nullable Map<String, String> importVersions,
     @Nullable InputRules inputRules,
     @Nullable InputSchema baseSchema) {
+  public static LoadSpec forFiles(
+      LoadRequest request, ImportDirectories imports, @Nullable InputSchema baseSchema) {
+    return new LoadSpec(
+        request,
+        null,
+        LoadFingerprint.digestVersions(request, imports),
+        InputRules.CURRENT,
+        baseSchema);
+  }
+
+  static LoadSpec decode(JobRequest request) {
+    return request.spec().unpackStrictly(LoadSpec.class);
+  }
+
   /** Fails if the release that accepted the job could have read its files as another graph. */
   public void requireCurrentInputRules() {
     if (files != null && inputRules != InputRules.CURRENT) {

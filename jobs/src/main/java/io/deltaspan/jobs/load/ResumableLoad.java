@@ -67,11 +67,10 @@ public final class ResumableLoad {
     writesCheckpoints = context.getPlan().output() == StagePlan.Output.CHECKPOINT;
   }
 
-  /** Plans the next stage of a load. A derivation, which has a snapshot, is one stage. */
+  /** Plans the next stage of a load. */
   public static StagePlan planStage(StageAssignment draft) {
     boolean endsWithCheckpoint =
-        draft.snapshot() == null
-            && draft.job().request().diskBytes() >= MIN_SNAPSHOT_BYTES
+        draft.job().request().diskBytes() >= MIN_SNAPSHOT_BYTES
             && findCheckpoint(draft.job(), false) == null;
     return endsWithCheckpoint
         ? draft.plan().withCheckpoint(StagePlan.Execution.COLLECTIVE)

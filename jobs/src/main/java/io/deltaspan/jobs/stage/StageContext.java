@@ -113,6 +113,10 @@ public final class StageContext {
     return List.copyOf(sharedParts);
   }
 
+  public StageAssignment getAssignment() {
+    return assignment;
+  }
+
   public JobRecord getJob() {
     return assignment.job();
   }

@@ -14,6 +14,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.transport.exchange.ExchangeGroup;
 import java.time.Duration;
 import java.util.List;
@@ -78,8 +79,14 @@ public final class StageExecution implements StageDriver.RunningStage {
     var _ = firstFailure.thenRun(action);
   }
 
-  /** Runs the program to its end. The result completes after all workers have stopped. */
-  public void runProgram(Supplier<StageProgram> programFactory, ExecutorService threads) {
+  /**
+   * Runs the program to its end. The result completes after all workers have stopped, and includes
+   * the {@code sharedParts} that they took over from the inputs.
+   */
+  public void runProgram(
+      Supplier<StageProgram> programFactory,
+      Supplier<List<PartPlacement>> sharedParts,
+      ExecutorService threads) {
     try {
       monitor.registerWorker(() -> false);
       StageProgram program = programFactory.get();
@@ -102,7 +109,7 @@ public final class StageExecution implements StageDriver.RunningStage {
           new StageResult(
               Stream.concat(
                       stages.awaitWriter(lastStageIndex).awaitDurable().stream(),
-                      program.listSharedParts().stream())
+                      sharedParts.get().stream())
                   .toList(),
               first.output(),
               first.lastStep()));

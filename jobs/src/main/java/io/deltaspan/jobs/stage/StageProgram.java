@@ -2,8 +2,6 @@ package io.deltaspan.jobs.stage;
 
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.storage.PartPlacement;
-import java.util.List;
 
 /** What every worker of a step runs. One instance serves all workers of a node. */
 public interface StageProgram {
@@ -15,10 +13,5 @@ public interface StageProgram {
   /** Returns the size of the parts that the output takes over from the job's own checkpoints. */
   default long countInheritedBytes() {
     return 0;
-  }
-
-  /** Returns the parts that this node's workers took over from an input, after they have ended. */
-  default List<PartPlacement> listSharedParts() {
-    return List.of();
   }
 }

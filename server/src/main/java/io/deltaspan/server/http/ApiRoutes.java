@@ -6,56 +6,54 @@ import static io.deltaspan.common.Role.MONITOR;
 import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.ClusterStatus;
-import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadComparison;
-import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.api.SsspRequest;
+import io.deltaspan.api.SnapshotQuery;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.jobs.JobType;
+import io.deltaspan.jobs.JobTypes;
+import io.deltaspan.jobs.SubmissionServices;
+import io.deltaspan.jobs.index.IndexJob;
+import io.deltaspan.jobs.index.ReindexRequest;
+import io.deltaspan.jobs.load.LoadComparator;
 import io.deltaspan.jobs.load.UploadService;
 import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.server.job.Caller;
 import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobDescriber;
-import io.deltaspan.server.job.JobSubmitter;
 import io.deltaspan.server.job.JobViews;
-import io.deltaspan.server.job.LoadComparator;
 import io.deltaspan.server.job.PrunePlanner;
-import io.deltaspan.server.job.ReindexRequest;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
 public record ApiRoutes(
-    ControlNode node, JobSubmitter submitter, ResultRoutes results, UploadService uploads) {
+    ControlNode node,
+    JobTypes types,
+    SubmissionServices services,
+    ResultRoutes results,
+    UploadService uploads) {
   /** A list takes the leader's time, and a page of it is held in memory. */
   static final int MAX_LISTING_COUNT = 4;
 
-  private interface Submission<T> {
-    JobRecord submitJob(JobSubmitter submitter, Caller caller, T request);
-  }
-
   public List<Route> listRoutes() {
     ControlPlane control = node.getControlPlane();
-    DecodedJobCache cache = submitter.results().getCache();
-    JobDescriber jobs = new JobDescriber(control, cache);
+    DecodedJobCache cache = services.results().getCache();
+    JobDescriber jobs = new JobDescriber(types, control, cache);
     MutationRunner mutations = new MutationRunner(control);
     List<Route> routes =
         List.of(
@@ -92,29 +90,6 @@ public record ApiRoutes(
                     "releaseChunk",
                     "Deletes an uploaded chunk within seconds, unless an unfinished job names it.")
                 .serveAction(this::releaseUpload),
-            declareSubmission("Load", "Loads files as a snapshot.")
-                .serveJson(
-                    LoadRequest.class, BodyLimit.FILES, createHandler(JobSubmitter::submitLoad)),
-            declareSubmission(
-                    "Derive",
-                    "Derives a snapshot from a base and files of changes. The job has the kind load.")
-                .serveJson(
-                    LoadRequest.class, BodyLimit.FILES, createHandler(JobSubmitter::submitDerive)),
-            declareSubmission("Generate", "Generates a snapshot.")
-                .serveJson(
-                    GenerateRequest.class,
-                    BodyLimit.SMALL,
-                    createHandler(JobSubmitter::submitGenerate)),
-            declareSubmission(
-                    "Sssp", "[snapshot_id]", "Computes all distances from 1 to 20000 sources.")
-                .serveJson(SsspRequest.class, BodyLimit.SOURCES, this::submitSssp),
-            declareSubmission("Mst", "[snapshot_id]", "Computes the minimum spanning forest.")
-                .serveJson(MstRequest.class, BodyLimit.SMALL, this::submitMst),
-            declareSubmission("Verify", "Checks a result by certificate.")
-                .serveJson(
-                    VerifyRequest.class,
-                    BodyLimit.SOURCES,
-                    createHandler(JobSubmitter::submitVerify)),
             declare(
                     READER,
                     "GET /v1/jobs?[state]&[kind]&[snapshot]&[user]&[search]&[after]&[before]&[limit]",
@@ -125,7 +100,7 @@ public record ApiRoutes(
                 .serve(
                     request ->
                         control
-                            .streamJobs(ListQueries.parseJobFilter(request))
+                            .streamJobs(ListQueries.parseJobFilter(request, types.listKinds()))
                             .map(job -> JobViews.describeJob(job, control.estimateClusterMillis()))
                             .iterator()),
             declare(
@@ -213,7 +188,8 @@ public record ApiRoutes(
                     request ->
                         mutations.runAction(request, bound -> deleteSnapshot(bound, request))));
     return Stream.concat(
-            routes.stream().map(route -> pinJob(route, cache, Job.class)),
+            Stream.concat(types.types().stream().flatMap(this::declareSubmission), routes.stream())
+                .map(route -> pinJob(route, cache, Job.class)),
             results.listRoutes().stream()
                 .map(route -> pinJob(route, cache, ResultCatalog.Result.class)))
         .toList();
@@ -243,16 +219,16 @@ public record ApiRoutes(
     return jobId;
   }
 
-  private static Job cancelJob(ControlPlane control, JobDescriber jobs, String jobId) {
+  private Job cancelJob(ControlPlane control, JobDescriber jobs, String jobId) {
     JobRecord job = control.cancelJob(jobId);
     return job.state() == JobState.COMPLETE
         ? jobs.awaitJob(jobId, Duration.ZERO)
-        : JobViews.describeJob(job, control.estimateClusterMillis());
+        : JobViews.describeJob(types, job, control.estimateClusterMillis());
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
     SnapshotRecord snapshot = getSnapshot(request);
-    new LoadComparator(node.getControlPlane(), submitter.imports(), snapshot)
+    new LoadComparator(node.getControlPlane(), services.imports(), snapshot)
         .requireSameLoad(request.getIdentity().user(), comparison);
     return describeSnapshot(snapshot);
   }
@@ -262,21 +238,13 @@ public record ApiRoutes(
     return node.getControlPlane().getSnapshot(request.getPathParameter()).requireId(snapshotId);
   }
 
-  private Object submitSssp(ApiRequest request, SsspRequest body) throws IOException {
-    return createHandler(JobSubmitter::submitSssp)
-        .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
-  }
-
-  private Object submitMst(ApiRequest request, MstRequest body) throws IOException {
-    return createHandler(JobSubmitter::submitMst)
-        .handleRequest(request, body.withSnapshotId(request.resolveSnapshotId(body.snapshotId())));
-  }
-
   private Job reindexSnapshot(ControlPlane control, ApiRequest request) {
     return JobViews.describeJob(
-        submitter
-            .withControl(control)
+        types,
+        types
+            .getType(IndexJob.class)
             .submitReindex(
+                services.withControl(control),
                 request.getCaller(),
                 new ReindexRequest(
                     request.getPathParameter(), getSnapshotId(request), request.findPriority()),
@@ -299,28 +267,41 @@ public record ApiRoutes(
     request.getIdentity().checkOwner("snapshot " + snapshot.name(), snapshot::user);
   }
 
-  private static Route.Builder declareSubmission(String kind, String summary) {
-    return declareSubmission(kind, "", summary);
+  /** Returns the route that submits {@code type}, if it has one. */
+  private Stream<Route> declareSubmission(JobType<?> type) {
+    JobType.Endpoint<? extends JobSubmission> endpoint = type.getEndpoint();
+    if (endpoint == null) {
+      return Stream.empty();
+    }
+    String name = endpoint.name();
+    boolean isQuery = SnapshotQuery.class.isAssignableFrom(endpoint.requestClass());
+    return Stream.of(
+        declare(
+                ANALYST,
+                "POST /v1/jobs/" + name + (isQuery ? "?[snapshot_id]" : ""),
+                "submit" + Character.toUpperCase(name.charAt(0)) + name.substring(1),
+                endpoint.summary())
+            .withResponse(Job.class)
+            .withIdempotencyKey()
+            .serveJson(
+                endpoint.requestClass(),
+                endpoint.bodyLimit(),
+                (request, body) -> submitJob(type, request, body)));
   }
 
-  private static Route.Builder declareSubmission(String kind, String query, String summary) {
-    return declare(
-            ANALYST,
-            "POST /v1/jobs/" + kind.toLowerCase(Locale.ROOT) + "?" + query,
-            "submit" + kind,
-            summary)
-        .withResponse(Job.class)
-        .withIdempotencyKey();
-  }
-
-  private <T> Route.BodyHandler<T> createHandler(Submission<T> submission) {
-    MutationRunner mutations = new MutationRunner(node.getControlPlane());
-    return (request, body) ->
-        mutations.runSubmission(
+  private Job submitJob(JobType<?> type, ApiRequest request, JobSubmission body) {
+    JobSubmission submission =
+        body instanceof SnapshotQuery query
+            ? query.withSnapshotId(request.resolveSnapshotId(query.snapshotId()))
+            : body;
+    return new MutationRunner(node.getControlPlane())
+        .runSubmission(
             request,
             bound ->
                 JobViews.describeJob(
-                    submission.submitJob(submitter.withControl(bound), request.getCaller(), body),
+                    types,
+                    types.submitJob(
+                        type, services.withControl(bound), request.getCaller(), submission),
                     bound.estimateClusterMillis()));
   }
 

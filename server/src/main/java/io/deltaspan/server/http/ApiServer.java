@@ -1,6 +1,7 @@
 package io.deltaspan.server.http;
 
 import com.fasterxml.jackson.databind.JsonMappingException;
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;

@@ -21,7 +21,7 @@ final class ListQueries {
 
   private ListQueries() {}
 
-  static JobFilter parseJobFilter(ApiRequest request) {
+  static JobFilter parseJobFilter(ApiRequest request, List<JobKind> kinds) {
     List<String> words =
         WHITE_SPACE
             .splitAsStream(request.findQueryParameter("search").orElse(""))
@@ -33,10 +33,7 @@ final class ListQueries {
     }
     return new JobFilter(
         parseConstant(request, "state", List.of(JobState.values())),
-        parseConstant(
-            request,
-            "kind",
-            List.of(JobKind.LOAD, JobKind.INDEX, JobKind.SSSP, JobKind.MST, JobKind.VERIFY)),
+        parseConstant(request, "kind", kinds),
         request.findQueryParameter("snapshot").orElse(null),
         request.findQueryParameter("user").orElse(null),
         words,

@@ -6,6 +6,7 @@ import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 import static io.deltaspan.server.http.Route.declarePublic;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.BodyLimit;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;

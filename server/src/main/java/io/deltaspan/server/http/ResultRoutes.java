@@ -4,6 +4,7 @@ import static io.deltaspan.common.Role.ANALYST;
 import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;

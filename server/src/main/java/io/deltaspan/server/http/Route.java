@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.common.Role;
 import java.io.IOException;
 import java.io.OutputStream;

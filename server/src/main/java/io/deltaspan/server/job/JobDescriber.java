@@ -6,6 +6,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.query.result.DecodedJobCache;
 import java.time.Duration;
 import java.util.List;
@@ -20,11 +21,13 @@ import java.util.function.LongConsumer;
 public final class JobDescriber {
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
 
+  private final JobTypes types;
   private final ControlPlane control;
   private final Semaphore permits = new Semaphore(4, true);
   private final DecodedJobCache cache;
 
-  public JobDescriber(ControlPlane control, DecodedJobCache cache) {
+  public JobDescriber(JobTypes types, ControlPlane control, DecodedJobCache cache) {
+    this.types = types;
     this.cache = cache;
     this.control = control;
   }
@@ -49,7 +52,7 @@ public final class JobDescriber {
     try {
       JobRecord job = control.getJob(jobId);
       reserveBytes.accept(DecodedJobCache.estimateBytes(job));
-      return JobViews.describeJob(job, control.estimateClusterMillis());
+      return JobViews.describeJob(types, job, control.estimateClusterMillis());
     } finally {
       permits.release();
     }

@@ -3,23 +3,16 @@ package io.deltaspan.server.job;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
-import io.deltaspan.engine.batch.SourceTotals;
-import io.deltaspan.engine.mst.ForestOutput;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.jobs.JobTotals;
-import io.deltaspan.jobs.mst.MstSpec;
+import io.deltaspan.jobs.JobType;
+import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.sssp.SearchPlans;
 import io.deltaspan.jobs.trace.StageTrace;
-import io.deltaspan.jobs.verify.VerifyDetail;
-import io.deltaspan.query.result.SsspDetail;
-import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -27,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Presents catalog jobs in the API's terms. */
 public final class JobViews {
-  private static final int MAX_VIOLATIONS = 20;
 
   /** Below this progress, a first step says too little about the time left. */
   private static final double MIN_ESTIMATE_FRACTION = 0.1;
@@ -35,13 +27,14 @@ public final class JobViews {
   private JobViews() {}
 
   /** {@code nowMillis} is the cluster time. */
-  public static Job describeJob(JobRecord job, long nowMillis) {
+  public static Job describeJob(JobTypes types, JobRecord job, long nowMillis) {
+    JobType<?> type = types.getType(job.request());
     byte[] summary = job.status().summary();
     return createJob(
         job.status(),
         selectSnapshotId(job.status(), JobTotals.findCreatedSnapshotId(job)),
-        summary != null ? JobTotals.decode(summary) : JobTotals.sumSteps(job),
-        job.state() == JobState.COMPLETE ? summarizeJob(job) : null,
+        summary != null ? JobTotals.decode(summary) : type.sumTotals(job),
+        job.state() == JobState.COMPLETE ? type.describeResult(job) : null,
         nowMillis);
   }
 
@@ -132,7 +125,7 @@ public final class JobViews {
       return new Job.Progress(
           step.phase(), (double) doneCount / Math.max(1, sourceCount), null, describeRestart(job));
     }
-    if (job.kind() != JobKind.SSSP) {
+    if (sourceCount == 0) {
       return estimateProgress(job, nowMillis, totals, step.phase(), step.fraction());
     }
     return estimateProgress(
@@ -160,52 +153,6 @@ public final class JobViews {
         ? null
         : "attempt %d started because %s"
             .formatted(job.attemptCount(), Objects.requireNonNullElse(cause, "the leader changed"));
-  }
-
-  private static Job.@Nullable Summary summarizeJob(JobRecord job) {
-    return switch (job.request().kind()) {
-      case SSSP -> summarizeSources(job);
-      case MST -> summarizeForest(job);
-      case VERIFY -> summarizeVerification(job);
-      case LOAD, INDEX -> null;
-    };
-  }
-
-  private static Job.Summary summarizeSources(JobRecord job) {
-    SsspSpec spec = SsspSpec.decode(job);
-    List<Job.SourceSummary> sources = new ArrayList<>();
-    for (SourceTotals totals : SsspDetail.listSourceTotals(job)) {
-      sources.add(
-          new Job.SourceSummary(
-              spec.sourceNames().get(sources.size()),
-              totals.reachedCount(),
-              spec.weightFormat().format(totals.maxDistance()),
-              spec.weightFormat().formatSum(totals.distanceSum())));
-    }
-    return new Job.Summary(sources, null, null, null, null, null);
-  }
-
-  private static Job.Summary summarizeForest(JobRecord job) {
-    ForestOutput forest = StageOutput.decodeDetails(job, ForestOutput.class).getFirst();
-    WeightFormat format = job.request().spec().unpackStrictly(MstSpec.class).weightFormat();
-    return new Job.Summary(
-        null,
-        forest.edgeCount(),
-        format.formatSum(forest.totalWeight()),
-        forest.componentCount(),
-        null,
-        null);
-  }
-
-  private static Job.Summary summarizeVerification(JobRecord job) {
-    List<VerifyDetail> steps = StageOutput.decodeDetails(job, VerifyDetail.class);
-    return new Job.Summary(
-        null,
-        null,
-        null,
-        null,
-        steps.stream().allMatch(step -> step.violationCount() == 0),
-        steps.stream().flatMap(step -> step.violations().stream()).limit(MAX_VIOLATIONS).toList());
   }
 
   private static Job.Metrics describeMetrics(JobStatus job, long nowMillis, JobTotals totals) {

@@ -2,6 +2,7 @@ package io.deltaspan.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;

@@ -1,11 +1,10 @@
-package io.deltaspan.server.http;
+package io.deltaspan.api;
 
-import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 
 /** The largest body of a route, and how to explain a refusal in the terms of its user. */
-enum BodyLimit {
+public enum BodyLimit {
   /** A few names and options. */
   SMALL(1 << 20, "the request has", "shorten its fields"),
   FILES(16 << 20, "the list of files and chunks takes", "use fewer and larger ones"),
@@ -16,7 +15,7 @@ enum BodyLimit {
       "that is about 1.6 million ids of 7 characters or 760000 of 19, so split the targets among several exports"),
   CHUNK(UploadedChunk.MAX_SIZE_BYTES, "the uploaded chunk has", "cut the file into smaller chunks");
 
-  final int maxBytes;
+  public final int maxBytes;
   private final String subject;
   private final String advice;
 
@@ -26,7 +25,7 @@ enum BodyLimit {
     this.advice = advice;
   }
 
-  void checkSize(long sizeBytes) {
+  public void checkSize(long sizeBytes) {
     if (sizeBytes > maxBytes) {
       throw new DeltaspanException(
           ErrorCode.TOO_LARGE,
@@ -35,7 +34,7 @@ enum BodyLimit {
     }
   }
 
-  String formatLimit() {
+  public String formatLimit() {
     return (maxBytes >> 20) + " MiB";
   }
 }

@@ -1,4 +1,4 @@
-package io.deltaspan.server.job;
+package io.deltaspan.jobs.load;
 
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadRequest;
@@ -12,7 +12,7 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
-import io.deltaspan.jobs.load.LoadSpec;
+import io.deltaspan.jobs.Submission;
 import io.deltaspan.query.result.LoadDetail;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +24,7 @@ public record LoadComparator(
 
   /** Throws CONFLICT unless {@code user} loaded {@code snapshot} from equal content and options. */
   public void requireSameLoad(String user, LoadComparison comparison) {
-    LoadRequest request = JobSubmitter.requireField("load", comparison.load());
+    LoadRequest request = Submission.requireField("load", comparison.load());
     LoadDetail detail = LoadDetail.decode(snapshot);
     LoadFingerprint fingerprint = detail.fingerprint();
     long edgeCount = detail.layout().edgeCount();
@@ -73,7 +73,7 @@ public record LoadComparator(
   private void requireSameDerivation(
       LoadFingerprint fingerprint, String base, LoadComparison comparison) {
     LoadRequest request = comparison.load();
-    if (JobSubmitter.requireField("files", request.files()).isEmpty()) {
+    if (Submission.requireField("files", request.files()).isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "snapshot '%s' already exists, but this request lacks the kinds of change to compare it with; upgrade the command line or client library, or over HTTP list the name and the change of each file in 'files'"
@@ -121,7 +121,7 @@ public record LoadComparator(
         .filter(job -> job.steps().getLast().artifactId() == snapshot.load().artifactId())
         .map(
             job -> {
-              LoadSpec spec = job.request().spec().unpackStrictly(LoadSpec.class);
+              LoadSpec spec = LoadSpec.decode(job.request());
               return new LoadFingerprint.Derivation(
                   job.status().snapshotArtifactId(),
                   LoadFingerprint.describeChanges(Objects.requireNonNull(spec.files()), imports));

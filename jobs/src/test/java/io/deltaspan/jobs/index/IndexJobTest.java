@@ -1,4 +1,4 @@
-package io.deltaspan.server.job;
+package io.deltaspan.jobs.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,17 +13,21 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.jobs.Caller;
+import io.deltaspan.jobs.SubmissionServices;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-class JobSubmitterTest {
+class IndexJobTest {
   /** After the first read of the snapshot, its build job-1 is deleted and job-2 is submitted. */
   @Test
-  void reindexesWhileAnEarlierBuildIsDeleted() {
+  void reindexesWhileAnEarlierBuildIsDeleted(@TempDir Path directory) {
     CommittedStage load = new CommittedStage(7, 0, PackedJson.EMPTY_OBJECT);
     JobStatus status =
         new JobStatus(
@@ -59,8 +63,9 @@ class JobSubmitterTest {
                 getClass().getClassLoader(), new Class<?>[] {ControlPlane.class}, catalog);
 
     JobRecord build =
-        new JobSubmitter(control, null, null, null, null)
+        new IndexJob(directory)
             .submitReindex(
+                new SubmissionServices(control, null, null, null, null),
                 new Caller("ana", "key", null, Priority.HIGH),
                 new ReindexRequest("roads", load.artifactId(), null),
                 _ -> {});

@@ -1,4 +1,4 @@
-package io.deltaspan.server.job;
+package io.deltaspan.jobs.index;
 
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.common.Priority;

@@ -1,4 +1,4 @@
-package io.deltaspan.server.job;
+package io.deltaspan.jobs;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;

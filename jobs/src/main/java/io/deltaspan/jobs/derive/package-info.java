@@ -1,0 +1,2 @@
+/** Derives a snapshot from a base and files of changes. */
+package io.deltaspan.jobs.derive;

@@ -1,0 +1,195 @@
+package io.deltaspan.jobs.sssp;
+
+import io.deltaspan.api.BodyLimit;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.SsspRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.TaskProgram;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.engine.batch.SourceTotals;
+import io.deltaspan.engine.strategy.SearchPlan;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.jobs.JobTotals;
+import io.deltaspan.jobs.JobType;
+import io.deltaspan.jobs.Repetition;
+import io.deltaspan.jobs.Submission;
+import io.deltaspan.jobs.SubmissionServices;
+import io.deltaspan.jobs.stage.StageContext;
+import io.deltaspan.jobs.stage.StageProgram;
+import io.deltaspan.query.UserValues;
+import io.deltaspan.query.result.IndexState;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.SsspDetail;
+import io.deltaspan.query.result.SsspSpec;
+import io.deltaspan.query.result.VertexResolver;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes the distances from a list of sources, in one stage per batch of sources. */
+public final class SsspJob implements JobType<SsspRequest> {
+  /** With the index, this many sources share one sweep and cost little more than one. */
+  private static final int MAX_INTERACTIVE_SOURCES = 16;
+
+  private static final int MAX_SOURCE_COUNT = 20_000;
+
+  @Override
+  public JobKind getKind() {
+    return JobKind.SSSP;
+  }
+
+  @Override
+  public Endpoint<SsspRequest> getEndpoint() {
+    return new Endpoint<>(
+        "sssp",
+        "Computes all distances from 1 to " + MAX_SOURCE_COUNT + " sources.",
+        SsspRequest.class,
+        BodyLimit.SOURCES);
+  }
+
+  @Override
+  public JobRequest prepareJob(Submission submission, SsspRequest request) {
+    SubmissionServices services = submission.services();
+    ControlPlane control = services.control();
+    List<String> sourceNames = listSources(request);
+    SnapshotRecord snapshot = services.getSnapshot(request);
+    SnapshotLayout layout = LoadDetail.decodeLayout(snapshot);
+    long delta =
+        request.delta() == null
+            ? 0
+            : Math.max(
+                1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
+    VertexResolver.Vertices sources =
+        services.resolver().resolveVertices(snapshot, "source", sourceNames);
+    List<NodeRecord> nodes = control.getClusterView().nodes();
+    SearchPlan plan =
+        SearchPlans.predictPlan(
+            snapshot,
+            request.noIndex(),
+            IndexState.readState(snapshot, control) == IndexState.BUILDING,
+            sources.keys().length,
+            SearchPlans.countWorkers(nodes));
+    boolean usesIndex = plan.method().usesIndex();
+    SsspSpec spec =
+        new SsspSpec(
+            layout.weightFormat(),
+            sources.names(),
+            sources.keys(),
+            sources.addresses(),
+            delta,
+            request.noIndex(),
+            plan.lacksIndex(),
+            plan);
+    boolean interactive = sources.addresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1);
+    return submission.createRequest(
+        snapshot.name(),
+        snapshot.load().artifactId(),
+        new Submission.Options(null, null, usesIndex, interactive),
+        SsspEstimator.estimateResources(services, snapshot, plan, nodes),
+        spec);
+  }
+
+  private static List<String> listSources(SsspRequest request) {
+    List<String> sourceNames =
+        Submission.requireField("sources", request.sources()).stream()
+            .distinct()
+            .limit(MAX_SOURCE_COUNT + 1)
+            .toList();
+    if (sourceNames.isEmpty() || sourceNames.size() > MAX_SOURCE_COUNT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a job takes 1 to " + MAX_SOURCE_COUNT + " sources, not " + request.sources().size());
+    }
+    return sourceNames;
+  }
+
+  @Override
+  public boolean matchesWithoutDigest(Repetition repetition, SsspRequest request) {
+    return repetition.hasSnapshotName(request.snapshot())
+        && (repetition.isAbandoned()
+            || SsspSpec.decode(repetition.earlier())
+                .sourceNames()
+                .equals(resolveSourceNames(repetition.services(), request)));
+  }
+
+  private static List<String> resolveSourceNames(SubmissionServices services, SsspRequest request) {
+    SnapshotRecord snapshot = services.control().getSnapshot(request.snapshot());
+    return services.resolver().resolveVertices(snapshot, "source", listSources(request)).names();
+  }
+
+  @Override
+  public StagePlan planStage(StageContext draft) {
+    return IndexedBatchProgram.planStage(draft);
+  }
+
+  @Override
+  public boolean mayPlanTasks(JobRecord job) {
+    return job.request().usesIndex();
+  }
+
+  @Override
+  public double estimateOwnShare(StageContext draft, StagePlan plan) {
+    return new IndexedBatchProgram(draft, plan).estimateOwnShare();
+  }
+
+  /** Extrapolates from the sources that are stored. */
+  @Override
+  public long estimateRemainingBytes(JobRecord job) {
+    JobTotals totals = job.steps().isEmpty() ? null : sumTotals(job);
+    return totals == null || totals.storedSourceCount() == 0
+        ? job.request().diskBytes()
+        : totals.resultBytes()
+            * (totals.sourceCount() - totals.storedSourceCount())
+            / totals.storedSourceCount();
+  }
+
+  @Override
+  public boolean canHalveStage(JobRecord job, int halvingCount) {
+    return SsspProgram.canShrinkBatch(job, halvingCount);
+  }
+
+  /** A search halves its batches instead, since it refuses a budget below its fixed needs. */
+  @Override
+  public int countBudgetHalvings(StagePlan plan) {
+    return 0;
+  }
+
+  @Override
+  public StageProgram createProgram(StageContext context) {
+    return new SsspProgram(context);
+  }
+
+  @Override
+  public TaskProgram createTaskProgram(StageContext context) {
+    return new IndexedBatchProgram(context, context.getPlan());
+  }
+
+  /** A failed or cancelled job has no spec left. */
+  @Override
+  public JobTotals sumTotals(JobRecord job) {
+    boolean hasSpec = job.state() == JobState.COMPLETE || !job.state().isTerminal();
+    return JobTotals.sumStages(job, hasSpec ? SsspSpec.Search.decode(job) : null);
+  }
+
+  @Override
+  public Job.Summary describeResult(JobRecord job) {
+    SsspSpec spec = SsspSpec.decode(job);
+    List<Job.SourceSummary> sources = new ArrayList<>();
+    for (SourceTotals totals : SsspDetail.listSourceTotals(job)) {
+      sources.add(
+          new Job.SourceSummary(
+              spec.sourceNames().get(sources.size()),
+              totals.reachedCount(),
+              spec.weightFormat().format(totals.maxDistance()),
+              spec.weightFormat().formatSum(totals.distanceSum())));
+    }
+    return new Job.Summary(sources, null, null, null, null, null);
+  }
+}
