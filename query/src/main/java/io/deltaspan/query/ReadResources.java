@@ -22,7 +22,7 @@ import java.util.function.Supplier;
  *     cannot be preempted
  * @param tables a queue of its own, so that a table does not wait for a whole export
  * @param memory the node's budget, which reads share with jobs
- * @param filePieces limits server-side exports to half of the memory for responses, since a hung
+ * @param fileSplits limits server-side exports to half of the memory for responses, since a hung
  *     directory never releases theirs
  * @param requestBytes what one request should take of that, so that it leaves room for others
  */
@@ -32,7 +32,7 @@ public record ReadResources(
     TaskExecutor.Queue tables,
     TaskExecutor.Queue exports,
     MemoryPool memory,
-    MemoryPool filePieces,
+    MemoryPool fileSplits,
     long requestBytes)
     implements AutoCloseable {
   private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(10);
@@ -75,10 +75,10 @@ public record ReadResources(
   }
 
   /**
-   * Like {@link #reserveResponse}, for a piece that the node writes to a file and nobody retries.
+   * Like {@link #reserveResponse}, for a split that the node writes to a file and nobody retries.
    */
-  public Closeable reserveFilePiece(long sizeBytes) {
-    MemoryPool.Reservation share = filePieces.reserveBytes(sizeBytes, STAGE_TIMEOUT);
+  public Closeable reserveFileSplit(long sizeBytes) {
+    MemoryPool.Reservation share = fileSplits.reserveBytes(sizeBytes, STAGE_TIMEOUT);
     try {
       MemoryPool.Reservation response =
           memory.reserveBytes(MemoryPool.Kind.RESPONSE, sizeBytes, STAGE_TIMEOUT);

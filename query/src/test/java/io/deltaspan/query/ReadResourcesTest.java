@@ -68,15 +68,15 @@ class ReadResourcesTest {
     assertThat(storeBytes.apply(20 << 20)).as("first wrong offset").isEqualTo(-1);
   }
 
-  /** The pieces of a hung export directory are never released. */
+  /** The splits of a hung export directory are never released. */
   @Test
-  void grantsAResponseBesideHungFilePieces() throws InterruptedException {
+  void grantsAResponseBesideHungFileSplits() throws InterruptedException {
     List<Thread> writers =
         Stream.generate(
                 () ->
                     Thread.ofPlatform()
                         .start(
-                            new FutureTask<>(() -> resources.reserveFilePiece(BUDGET_BYTES / 16))))
+                            new FutureTask<>(() -> resources.reserveFileSplit(BUDGET_BYTES / 16))))
             .limit(8)
             .toList();
     try {

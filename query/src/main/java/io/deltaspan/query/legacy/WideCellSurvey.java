@@ -40,7 +40,7 @@ public final class WideCellSurvey {
   private final Cache<Long, Totals> results = Caffeine.newBuilder().maximumSize(256).build();
   private final SingleFlight<Long, Totals> surveys = new SingleFlight<>();
 
-  /** Every node that serves a piece of an export asks for every cell. */
+  /** Every node that serves a split of an export asks for every cell. */
   private final Cache<BlobId, Measurement> measurements =
       Caffeine.newBuilder().maximumSize(4096).build();
 

@@ -1,6 +1,6 @@
 package io.deltaspan.query.rows;
 
-import static io.deltaspan.query.rows.SplitPlanner.MAX_PIECE_BYTES;
+import static io.deltaspan.query.rows.SplitPlanner.MAX_SPLIT_BYTES;
 
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
@@ -25,11 +25,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts an export into pieces. A table has few rows per cell, so consecutive cells form a batch that
+ * Cuts an export into splits. A table has few rows per cell, so consecutive cells form a batch that
  * is fetched at once, and its plan needs no call to their holders.
  */
 public record ExportPlanner(
-    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService pieces) {
+    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService splits) {
   private static final long UNKNOWN = Integer.MAX_VALUE;
 
   /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
@@ -43,7 +43,7 @@ public record ExportPlanner(
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
     List<String> targets = request.targets();
-    List<ExportPiece> firstPieces =
+    List<ExportPiece> firstSplits =
         targets != null
             ? groupTargets(result, export, targets)
             : IntStream.range(0, result.layout().countCells())
@@ -53,25 +53,25 @@ public record ExportPlanner(
     boolean areNotesKnown = recordRequestNotes(selection, targets, idNotes);
     int rowBytes = areNotesKnown ? boundRowBytes(selection, targets) : 0;
     long[] bounds =
-        firstPieces.stream()
-            .mapToLong(piece -> rowBytes == 0 ? UNKNOWN : rowBytes * selection.countRows(piece))
+        firstSplits.stream()
+            .mapToLong(split -> rowBytes == 0 ? UNKNOWN : rowBytes * selection.countRows(split))
             .toArray();
-    List<CellSize> sizes = measureCells(selection, firstPieces, bounds);
+    List<CellSize> sizes = measureCells(selection, firstSplits, bounds);
     sizes.forEach(size -> size.idNotes().forEach(idNotes::putIfAbsent));
-    int[] batchStarts = targets == null ? null : cutBatches(result, firstPieces, bounds);
+    int[] batchStarts = targets == null ? null : cutBatches(result, firstSplits, bounds);
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
-    long maxPieceBytes = 0;
+    long maxSplitBytes = 0;
     long batchBytes = 0;
     for (int index = 0; index < bounds.length; index++) {
       CellSize size = sizes.get(index);
       Integer batch =
-          batchStarts == null || bounds[index] > MAX_PIECE_BYTES ? null : batchStarts[index];
+          batchStarts == null || bounds[index] > MAX_SPLIT_BYTES ? null : batchStarts[index];
       if (batch != null) {
         batchBytes = (batch == index ? 0 : batchBytes) + bounds[index] + CELL_OVERHEAD_BYTES;
       }
-      maxPieceBytes = Math.max(maxPieceBytes, Math.max(batchBytes, size.maxPieceBytes()));
-      if (size.pieceCount() > 0) {
-        cells.add(describeCell(result, firstPieces.get(index), size.pieceCount(), batch));
+      maxSplitBytes = Math.max(maxSplitBytes, Math.max(batchBytes, size.maxSplitBytes()));
+      if (size.splitCount() > 0) {
+        cells.add(describeCell(result, firstSplits.get(index), size.splitCount(), batch));
       }
     }
     if (cells.isEmpty()) {
@@ -82,16 +82,16 @@ public record ExportPlanner(
     return new ExportPlan(
         export,
         cells,
-        selection.estimatePieceBytes(maxPieceBytes),
+        selection.estimateSplitBytes(maxSplitBytes),
         CsvIdNote.describeExamples(idNotes));
   }
 
-  /** Returns the first piece of each cell that has targets. */
+  /** Returns the first split of each cell that has targets. */
   private List<ExportPiece> groupTargets(
       ResultCatalog.Result result, ExportRequest export, List<String> targets) {
     long[] addresses = resolver.resolveAddresses(result.snapshot(), "target", targets);
     Arrays.sort(addresses);
-    List<ExportPiece> firstPieces = new ArrayList<>();
+    List<ExportPiece> firstSplits = new ArrayList<>();
     for (int index = 0; index < addresses.length; ) {
       int cell = VertexAddress.getCellIndex(addresses[index]);
       IntArrayList vertices = new IntArrayList();
@@ -102,9 +102,9 @@ public record ExportPlanner(
           vertices.add(VertexAddress.getLocalIndex(addresses[index]));
         }
       }
-      firstPieces.add(new ExportPiece(export, cell, 0, vertices.toIntArray()));
+      firstSplits.add(new ExportPiece(export, cell, 0, vertices.toIntArray()));
     }
-    return firstPieces;
+    return firstSplits;
   }
 
   /** Records the notes on a table's ids. Returns false if the cells' rows decide on others. */
@@ -147,25 +147,25 @@ public record ExportPlanner(
         + selection.getDistanceBytes();
   }
 
-  /** Asks the holders of those cells whose {@code bounds} exceed a piece. */
+  /** Asks the holders of those cells whose {@code bounds} exceed a split. */
   private List<CellSize> measureCells(
-      ExportSelection selection, List<ExportPiece> firstPieces, long[] bounds) {
+      ExportSelection selection, List<ExportPiece> firstSplits, long[] bounds) {
     List<ExportPiece> largeCells =
         IntStream.range(0, bounds.length)
-            .filter(index -> bounds[index] > MAX_PIECE_BYTES)
-            .mapToObj(firstPieces::get)
+            .filter(index -> bounds[index] > MAX_SPLIT_BYTES)
+            .mapToObj(firstSplits::get)
             .toList();
-    Iterator<CellSize> measured = pieces.measureCells(selection.result(), largeCells).iterator();
-    int pieceCount =
+    Iterator<CellSize> measured = splits.measureCells(selection.result(), largeCells).iterator();
+    int splitCount =
         selection.nearest()
             ? 1
-            : Math.ceilDiv(selection.sourceIndexes().length, SplitPlanner.MAX_PIECE_SOURCE_COUNT);
+            : Math.ceilDiv(selection.sourceIndexes().length, SplitPlanner.MAX_SPLIT_SOURCE_COUNT);
     return Arrays.stream(bounds)
         .mapToObj(
             bound ->
-                bound > MAX_PIECE_BYTES
+                bound > MAX_SPLIT_BYTES
                     ? measured.next()
-                    : new CellSize(bound == 0 ? 0 : pieceCount, bound, Map.of()))
+                    : new CellSize(bound == 0 ? 0 : splitCount, bound, Map.of()))
         .toList();
   }
 
@@ -174,10 +174,10 @@ public record ExportPlanner(
    * index where it can, since each batch sweeps its groups.
    */
   private static int[] cutBatches(
-      ResultCatalog.Result result, List<ExportPiece> firstPieces, long[] bounds) {
+      ResultCatalog.Result result, List<ExportPiece> firstSplits, long[] bounds) {
     int[] groups =
-        firstPieces.stream()
-            .mapToInt(piece -> result.requireDistances().findGroup(piece.cell()))
+        firstSplits.stream()
+            .mapToInt(split -> result.requireDistances().findGroup(split.cell()))
             .toArray();
     long[] remainingGroupBytes = bounds.clone();
     for (int index = bounds.length - 2; index >= 0; index--) {
@@ -189,7 +189,7 @@ public record ExportPlanner(
     for (int index = 0; index < bounds.length; index++) {
       boolean startsGroup = index == 0 || groups[index] != groups[index - 1];
       long neededBytes = startsGroup ? remainingGroupBytes[index] : bounds[index];
-      boolean startsBatch = index == 0 || batchBytes + neededBytes > MAX_PIECE_BYTES;
+      boolean startsBatch = index == 0 || batchBytes + neededBytes > MAX_SPLIT_BYTES;
       batchStarts[index] = startsBatch ? index : batchStarts[index - 1];
       batchBytes = (startsBatch ? 0 : batchBytes) + bounds[index] + CELL_OVERHEAD_BYTES;
     }
@@ -197,13 +197,13 @@ public record ExportPlanner(
   }
 
   private ExportPlan.CellPieces describeCell(
-      ResultCatalog.Result result, ExportPiece first, int pieceCount, @Nullable Integer batch) {
+      ResultCatalog.Result result, ExportPiece first, int splitCount, @Nullable Integer batch) {
     List<String> addresses =
         locator.findLiveHolders(result.getBlobId(first.cell())).stream()
-            .filter(holder -> !pieces.isAvoided(holder.node().address()))
+            .filter(holder -> !splits.isAvoided(holder.node().address()))
             .map(NodeRecord::httpAddress)
             .toList();
     return new ExportPlan.CellPieces(
-        first.cell(), pieceCount, first.vertexIndexes(), addresses, batch);
+        first.cell(), splitCount, first.vertexIndexes(), addresses, batch);
   }
 }

@@ -30,16 +30,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's run of a server-side export: its parts, their size checks, and their progress. */
 final class ExportRun {
-  /** A part has the pieces from {@code firstPiece} to {@code endIndex}, exclusive, or one batch. */
+  /** A part has the splits from {@code firstSplit} to {@code endIndex}, exclusive, or one batch. */
   record PartCall(
       ResultCatalog.Reference result,
       String name,
       String fingerprint,
       int partIndex,
-      ExportPiece firstPiece,
+      ExportPiece firstSplit,
       int endIndex) {
-    Iterator<ExportPiece> iteratePieces() {
-      ExportPiece first = firstPiece;
+    Iterator<ExportPiece> iterateSplits() {
+      ExportPiece first = firstSplit;
       return IntStream.range(first.index(), endIndex)
           .mapToObj(
               index ->
@@ -49,8 +49,8 @@ final class ExportRun {
     }
   }
 
-  private static final int PIECES_PER_PART = 16;
-  private static final int SAMPLE_PIECE_COUNT = 8;
+  private static final int SPLITS_PER_PART = 16;
+  private static final int SAMPLE_SPLIT_COUNT = 8;
 
   /** An export leaves this share of its disk free, which the nodes' data may be on too. */
   private static final int FREE_SPACE_DIVISOR = 20;
@@ -103,9 +103,9 @@ final class ExportRun {
     this.maxSizeBytes = maxSizeBytes;
     plan.streamPieces()
         .forEachOrdered(
-            piece -> {
+            split -> {
               ExportPiece first =
-                  piece.index() % PIECES_PER_PART == 0 ? piece : calls.removeLast().firstPiece();
+                  split.index() % SPLITS_PER_PART == 0 ? split : calls.removeLast().firstSplit();
               calls.add(
                   new PartCall(
                       reference,
@@ -113,7 +113,7 @@ final class ExportRun {
                       directory.fingerprint(),
                       calls.size(),
                       first,
-                      piece.index() + 1));
+                      split.index() + 1));
             });
   }
 
@@ -180,31 +180,31 @@ final class ExportRun {
     return calls.size();
   }
 
-  /** Refuses an export that would exceed its limit or the disk, by the size of some pieces. */
-  void checkEstimatedSize(SplitService pieces) throws IOException {
-    long pieceCount = plan.countPieces();
+  /** Refuses an export that would exceed its limit or the disk, by the size of some splits. */
+  void checkEstimatedSize(SplitService splits) throws IOException {
+    long splitCount = plan.countPieces();
     long availableBytes = getAvailableBytes() + directory.measureStagedParts().getSum();
     // Quotes may double the size of CSV.
-    if (2 * pieceCount * plan.pieceSizeBytes() <= Math.min(maxSizeBytes, availableBytes)) {
+    if (2 * splitCount * plan.pieceSizeBytes() <= Math.min(maxSizeBytes, availableBytes)) {
       return;
     }
     long[] indexes =
         new Random(0)
-            .longs(0, pieceCount)
+            .longs(0, splitCount)
             .distinct()
-            .limit(Math.min(pieceCount, SAMPLE_PIECE_COUNT))
+            .limit(Math.min(splitCount, SAMPLE_SPLIT_COUNT))
             .sorted()
             .toArray();
     AtomicLong index = new AtomicLong();
     AtomicLong sampleBytes = new AtomicLong();
-    pieces.gatherPieces(
+    splits.gatherSplits(
         reference,
         plan.streamPieces()
             .filter(_ -> Arrays.binarySearch(indexes, index.getAndIncrement()) >= 0)
             .iterator(),
         2,
         table -> sampleBytes.addAndGet(table.length));
-    checkSize("would take about", sampleBytes.get() * pieceCount / indexes.length, availableBytes);
+    checkSize("would take about", sampleBytes.get() * splitCount / indexes.length, availableBytes);
   }
 
   private void checkSize(String verb, long exportBytes, long availableBytes) {
@@ -246,7 +246,7 @@ final class ExportRun {
         () -> windowSize,
         call ->
             writer.apply(
-                List.of(new Request<>(new BlobId(artifactId, call.firstPiece().cell()), call))),
+                List.of(new Request<>(new BlobId(artifactId, call.firstSplit().cell()), call))),
         written -> {
           // The run of another node may have failed meanwhile.
           directory.markRunning();

@@ -78,22 +78,22 @@ public record ExportSelection(
         result.weightLength().boundBytes(format));
   }
 
-  /** Also checks the cells and vertices of {@code piece}, which a client has sent. */
-  static ExportSelection parsePiece(ResultCatalog.Result result, ExportPiece piece) {
-    requireValid(piece.export() != null, "a piece needs the plan's export");
-    requireValid(piece.export().targets() == null, "a piece takes vertex_indexes, not targets");
-    if (piece.batch() == null) {
-      checkCell(result, piece.cell(), piece.vertexIndexes());
+  /** Also checks the cells and vertices of {@code split}, which a client has sent. */
+  static ExportSelection parseSplit(ResultCatalog.Result result, ExportPiece split) {
+    requireValid(split.export() != null, "a piece needs the plan's export");
+    requireValid(split.export().targets() == null, "a piece takes vertex_indexes, not targets");
+    if (split.batch() == null) {
+      checkCell(result, split.cell(), split.vertexIndexes());
     } else {
       requireValid(
-          !piece.batch().isEmpty() && piece.batch().size() <= result.layout().countCells(),
+          !split.batch().isEmpty() && split.batch().size() <= result.layout().countCells(),
           "a batch has from one to all of the snapshot's cells");
-      for (ExportPiece.CellTargets cell : piece.batch()) {
+      for (ExportPiece.CellTargets cell : split.batch()) {
         requireValid(cell.vertexIndexes() != null, "each cell of a batch needs vertex_indexes");
         checkCell(result, cell.cell(), cell.vertexIndexes());
       }
     }
-    return parse(result, piece.export());
+    return parse(result, split.export());
   }
 
   private static void checkCell(ResultCatalog.Result result, int cell, int @Nullable [] targets) {
@@ -152,36 +152,36 @@ public record ExportSelection(
         + (weights.float64() ? Math.max(length, weightBytes) : length + weights.decimalCount() + 1);
   }
 
-  /** Bounds the rows of distances in all pieces of the cell or batch that {@code piece} names. */
-  long countRows(ExportPiece piece) {
+  /** Bounds the rows of distances in all splits of the cell or batch that {@code split} names. */
+  long countRows(ExportPiece split) {
     long vertexCount;
-    if (piece.batch() != null) {
-      vertexCount = piece.batch().stream().mapToLong(cell -> cell.vertexIndexes().length).sum();
-    } else if (piece.vertexIndexes() != null) {
-      vertexCount = piece.vertexIndexes().length;
+    if (split.batch() != null) {
+      vertexCount = split.batch().stream().mapToLong(cell -> cell.vertexIndexes().length).sum();
+    } else if (split.vertexIndexes() != null) {
+      vertexCount = split.vertexIndexes().length;
     } else {
-      vertexCount = result.layout().cellVertexCounts()[piece.cell()];
+      vertexCount = result.layout().cellVertexCounts()[split.cell()];
     }
     return vertexCount * (nearest ? 1 : sourceIndexes.length);
   }
 
-  /** Bounds an encoded piece or batch without reading its ids. */
-  long estimatePieceBytes(ExportPiece piece) {
+  /** Bounds an encoded split or batch without reading its ids. */
+  long estimateSplitBytes(ExportPiece split) {
     if (result.distances() == null) {
-      return estimatePieceBytes(SplitPlanner.MAX_PIECE_BYTES);
+      return estimateSplitBytes(SplitPlanner.MAX_SPLIT_BYTES);
     }
     int idBytes = result.names() == null ? MAX_NUMBER_BYTES : EndpointColumns.MAX_NAME_BYTES;
-    return estimatePieceBytes(countRows(piece) * (2 * idBytes + getDistanceBytes()));
+    return estimateSplitBytes(countRows(split) * (2 * idBytes + getDistanceBytes()));
   }
 
-  /** An encoder holds its piece in a growing buffer and then copies it; the sweeps need rows. */
-  long estimateTaskBytes(ExportPiece piece) {
-    return estimatePieceBytes(piece) * 5 / 2 + SWEEP_BYTES;
+  /** An encoder holds its split in a growing buffer and then copies it; the sweeps need rows. */
+  long estimateTaskBytes(ExportPiece split) {
+    return estimateSplitBytes(split) * 5 / 2 + SWEEP_BYTES;
   }
 
-  /** Returns the memory of an encoded piece whose rows take at most {@code csvBytes} as CSV. */
-  long estimatePieceBytes(long csvBytes) {
+  /** Returns the memory of an encoded split whose rows take at most {@code csvBytes} as CSV. */
+  long estimateSplitBytes(long csvBytes) {
     boolean isBinary = format == TableFormat.PARQUET && result.names() == null;
-    return 1024 + Math.min(csvBytes, SplitPlanner.MAX_PIECE_BYTES) / (isBinary ? 2 : 1);
+    return 1024 + Math.min(csvBytes, SplitPlanner.MAX_SPLIT_BYTES) / (isBinary ? 2 : 1);
   }
 }

@@ -68,7 +68,7 @@ public final class ServerExports {
   private final ControlPlane control;
   private final ExportPlanner planner;
   private final ResultCatalog results;
-  private final SplitService pieces;
+  private final SplitService splits;
   private final ScatterGather holders;
   private final Supplier<List<NodeRecord>> knownNodes;
   private final ScatterGather.Service<PartCall, ExportDirectory.Part> partWriting;
@@ -88,7 +88,7 @@ public final class ServerExports {
     this.holders = holders;
     this.knownNodes = knownNodes;
     results = planner.results();
-    pieces = planner.pieces();
+    splits = planner.splits();
     partWriting =
         holders.registerService(
             RpcMethod.forJson("export.write-part", PartCall.class, ExportDirectory.Part.class),
@@ -371,7 +371,7 @@ public final class ServerExports {
                     maxSizeBytes,
                     predecessor));
     try {
-      run.checkEstimatedSize(pieces);
+      run.checkEstimatedSize(splits);
       // A run that resumes fails if the export has been cancelled or committed meanwhile.
       if (!isResumed) {
         createStaging(directory, jobId, run.countParts(), requester);
@@ -428,7 +428,7 @@ public final class ServerExports {
 
   private ExportDirectory.Part writePart(PartCall call) {
     ExportDirectory directory = openDirectory(call.name(), call.fingerprint());
-    TableFormat format = TableFormat.parse(call.firstPiece().export().format());
+    TableFormat format = TableFormat.parse(call.firstSplit().export().format());
     String partName =
         String.format(
             Locale.ROOT,
@@ -436,14 +436,14 @@ public final class ServerExports {
             ExportDirectory.PART_PREFIX,
             call.partIndex(),
             format.getExtension());
-    try (var _ = pieces.reservePiece(call.result(), call.firstPiece())) {
+    try (var _ = splits.reserveSplit(call.result(), call.firstSplit())) {
       return directory.writePart(
           partName,
           output -> {
             TableJoiner joiner = format.createJoiner(output);
-            pieces.gatherPieces(
+            splits.gatherSplits(
                 call.result(),
-                call.iteratePieces(),
+                call.iterateSplits(),
                 1,
                 table -> {
                   directory.requireStaged();

@@ -51,13 +51,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exports the edges of a snapshot as a table that a load reads. A piece is a range of one cell's
+ * Exports the edges of a snapshot as a table that a load reads. A split is a range of one cell's
  * rows, without the second copies of cut edges, so rows are ordered by cell, weight and edge id.
  * After its edges, a cell has a row without an arc for each isolated vertex.
  */
 public final class SnapshotExporter {
   /**
-   * Everything that a holder needs to encode the pieces of one snapshot.
+   * Everything that a holder needs to encode the splits of one snapshot.
    *
    * @param idsPerCell the edge ids that each cell has for the rows of isolated vertices
    */
@@ -70,11 +70,11 @@ public final class SnapshotExporter {
       long idsPerCell,
       int maxWeightBytes) {}
 
-  private record Task(Source source, ExportPiece piece) {}
+  private record Task(Source source, ExportPiece split) {}
 
-  /** The pieces of a cell have {@code rowsPerPiece} stored rows each. */
+  /** The splits of a cell have {@code rowsPerSplit} stored rows each. */
   private record CellSize(
-      int rowsPerPiece, Map<CsvIdNote, String> idNotes, CellStatistics survey) {}
+      int rowsPerSplit, Map<CsvIdNote, String> idNotes, CellStatistics survey) {}
 
   private record Description(Source source, SnapshotLayout layout) {}
 
@@ -115,13 +115,13 @@ public final class SnapshotExporter {
             task ->
                 resources.submitRead(
                     resources.exports(),
-                    3L * SplitPlanner.MAX_PIECE_BYTES,
-                    () -> encodePiece(task.source(), task.piece())));
+                    3L * SplitPlanner.MAX_SPLIT_BYTES,
+                    () -> encodeSplit(task.source(), task.split())));
     measuring =
         holders.registerService(
             new RpcMethod<>("edges.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
             task ->
-                resources.tables().submitTask(0, () -> measureCell(task.source(), task.piece())));
+                resources.tables().submitTask(0, () -> measureCell(task.source(), task.split())));
   }
 
   public ExportPlan planExport(String name, ExportRequest request) {
@@ -144,7 +144,7 @@ public final class SnapshotExporter {
             .flatMap(
                 requests ->
                     source.textIds() == null && !needsSurvey(source, request)
-                        ? requests.stream().map(each -> measureCell(source, each.content().piece()))
+                        ? requests.stream().map(each -> measureCell(source, each.content().split()))
                         : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
             .toList();
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
@@ -153,7 +153,7 @@ public final class SnapshotExporter {
         sizes.stream()
             .map(CellSize::survey)
             .reduce(CellStatistics.EMPTY, CellStatistics::mergeSurvey);
-    long maxPieceBytes = 0;
+    long maxSplitBytes = 0;
     long isolatedCount = 0;
     for (int cell = 0; cell < edgeCounts.length; cell++) {
       int[] isolatedHubs = isEdgesOnly ? new int[0] : survey.listIsolatedHubs(layout, cell);
@@ -162,14 +162,14 @@ public final class SnapshotExporter {
               + (isEdgesOnly ? 0 : sizes.get(cell).survey().isolatedCount())
               + isolatedHubs.length;
       isolatedCount += rowCount - edgeCounts[cell];
-      int rowsPerPiece = sizes.get(cell).rowsPerPiece();
+      int rowsPerSplit = sizes.get(cell).rowsPerSplit();
       sizes.get(cell).idNotes().forEach(idNotes::putIfAbsent);
-      maxPieceBytes =
+      maxSplitBytes =
           Math.max(
-              maxPieceBytes,
-              (long) SplitPlanner.MAX_PIECE_BYTES
-                  / rowsPerPiece
-                  * Math.min(rowsPerPiece, rowCount));
+              maxSplitBytes,
+              (long) SplitPlanner.MAX_SPLIT_BYTES
+                  / rowsPerSplit
+                  * Math.min(rowsPerSplit, rowCount));
       if (rowCount > 0) {
         List<String> addresses =
             locator.findLiveHolders(new BlobId(source.artifactId(), cell)).stream()
@@ -178,7 +178,7 @@ public final class SnapshotExporter {
         cells.add(
             new ExportPlan.CellPieces(
                 cell,
-                Math.ceilDiv(rowCount, rowsPerPiece),
+                Math.ceilDiv(rowCount, rowsPerSplit),
                 isolatedHubs.length == 0 ? null : isolatedHubs,
                 addresses,
                 null));
@@ -193,28 +193,28 @@ public final class SnapshotExporter {
             survey.needsFormatMarker(source.weightFormat(), layout.edgeCount() + isolatedCount)
                 ? Boolean.valueOf(!source.weightFormat().float64())
                 : null);
-    return new ExportPlan(export, cells, 1024 + maxPieceBytes, CsvIdNote.describeExamples(idNotes));
+    return new ExportPlan(export, cells, 1024 + maxSplitBytes, CsvIdNote.describeExamples(idNotes));
   }
 
-  /** Reserves the memory in which a piece waits for its client. */
-  public MemoryPool.Reservation reservePiece() {
-    return resources.reserveResponse(SplitPlanner.MAX_PIECE_BYTES);
+  /** Reserves the memory in which a split waits for its client. */
+  public MemoryPool.Reservation reserveSplit() {
+    return resources.reserveResponse(SplitPlanner.MAX_SPLIT_BYTES);
   }
 
-  /** Returns a client's piece as a whole file. */
-  public byte[] fetchPiece(String name, ExportPiece piece) {
-    ExportSelection.requireValid(piece.export() != null, "a piece needs the plan's export");
-    Description description = findPlanned(name, piece.export());
+  /** Returns a client's split as a whole file. */
+  public byte[] fetchSplit(String name, ExportPiece split) {
+    ExportSelection.requireValid(split.export() != null, "a piece needs the plan's export");
+    Description description = findPlanned(name, split.export());
     ExportSelection.requireValid(
-        piece.cell() >= 0 && piece.cell() < description.layout().countCells(),
-        "the snapshot has no cell " + piece.cell());
+        split.cell() >= 0 && split.cell() < description.layout().countCells(),
+        "the snapshot has no cell " + split.cell());
     return holders
         .gatherResponses(
-            Workload.BULK, encoding, List.of(createRequest(description.source(), piece)))
+            Workload.BULK, encoding, List.of(createRequest(description.source(), split)))
         .getFirst();
   }
 
-  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  /** Streams a whole export, and writes nothing until its first split is encoded. */
   public void writeExport(String name, ExportPlan plan, OutputStream output) throws IOException {
     Description description = findPlanned(name, plan.export());
     Source source = description.source();
@@ -226,7 +226,7 @@ public final class SnapshotExporter {
       OrderedWindow.runTasks(
           plan.streamPieces().iterator(),
           () -> windowSize,
-          piece -> read.scatterRequests(encoding, List.of(createRequest(source, piece))),
+          split -> read.scatterRequests(encoding, List.of(createRequest(source, split))),
           tables -> joiner.appendTable(tables.getFirst()));
       joiner.finishFile();
     }
@@ -261,8 +261,8 @@ public final class SnapshotExporter {
         detail.layout());
   }
 
-  private static Request<Task> createRequest(Source source, ExportPiece piece) {
-    return new Request<>(new BlobId(source.artifactId(), piece.cell()), new Task(source, piece));
+  private static Request<Task> createRequest(Source source, ExportPiece split) {
+    return new Request<>(new BlobId(source.artifactId(), split.cell()), new Task(source, split));
   }
 
   private @Nullable VertexNames findNames(Source source, int cell) {
@@ -273,26 +273,26 @@ public final class SnapshotExporter {
             .getNames(cell);
   }
 
-  private static int countRowsPerPiece(Source source, @Nullable VertexNames names) {
+  private static int countRowsPerSplit(Source source, @Nullable VertexNames names) {
     int idBytes = names == null ? ExportSelection.MAX_NUMBER_BYTES : names.findMaxLength();
-    return SplitPlanner.MAX_PIECE_BYTES
+    return SplitPlanner.MAX_SPLIT_BYTES
         / (2 * (idBytes + source.maxWeightBytes()) + ExportSelection.MAX_NUMBER_BYTES);
   }
 
-  private CellSize measureCell(Source source, ExportPiece piece) {
-    VertexNames names = findNames(source, piece.cell());
+  private CellSize measureCell(Source source, ExportPiece split) {
+    VertexNames names = findNames(source, split.cell());
     Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
-    if (names != null && TableFormat.parse(piece.export().format()) == TableFormat.CSV) {
+    if (names != null && TableFormat.parse(split.export().format()) == TableFormat.CSV) {
       for (int vertex = 0; vertex < names.offsets().length - 1; vertex++) {
         CsvIdNote.recordExample(
-            idNotes, names.getName(vertex), Boolean.TRUE.equals(piece.export().verbatimIds()));
+            idNotes, names.getName(vertex), Boolean.TRUE.equals(split.export().verbatimIds()));
       }
     }
     return new CellSize(
-        countRowsPerPiece(source, names),
+        countRowsPerSplit(source, names),
         idNotes,
-        needsSurvey(source, piece.export())
-            ? CellStatistics.surveyCell(readCell(source, piece), source.weightFormat())
+        needsSurvey(source, split.export())
+            ? CellStatistics.surveyCell(readCell(source, split), source.weightFormat())
             : CellStatistics.EMPTY);
   }
 
@@ -303,41 +303,41 @@ public final class SnapshotExporter {
         || source.weightFormat().exactSums() != null;
   }
 
-  private Cell readCell(Source source, ExportPiece piece) {
+  private Cell readCell(Source source, ExportPiece split) {
     return artifacts
         .openArtifact(source.artifactId())
-        .getDecoded(piece.cell(), PartSource.CELL_ROWS);
+        .getDecoded(split.cell(), PartSource.CELL_ROWS);
   }
 
-  private byte[] encodePiece(Source source, ExportPiece piece) {
-    Cell cell = readCell(source, piece);
-    VertexNames names = findNames(source, piece.cell());
-    int rowsPerPiece = countRowsPerPiece(source, names);
-    long start = (long) piece.index() * rowsPerPiece;
-    Long firstVertexRowId = piece.export().firstVertexRowId();
+  private byte[] encodeSplit(Source source, ExportPiece split) {
+    Cell cell = readCell(source, split);
+    VertexNames names = findNames(source, split.cell());
+    int rowsPerSplit = countRowsPerSplit(source, names);
+    long start = (long) split.index() * rowsPerSplit;
+    Long firstVertexRowId = split.export().firstVertexRowId();
     int[] isolated =
-        firstVertexRowId == null || start + rowsPerPiece <= cell.getEdgeCount()
+        firstVertexRowId == null || start + rowsPerSplit <= cell.getEdgeCount()
             ? new int[0]
-            : CellStatistics.listIsolatedVertices(cell, piece.vertexIndexes());
+            : CellStatistics.listIsolatedVertices(cell, split.vertexIndexes());
     int rowCount = cell.getEdgeCount() + isolated.length;
     long firstOwnId =
-        Objects.requireNonNullElse(firstVertexRowId, 0L) + piece.cell() * source.idsPerCell();
+        Objects.requireNonNullElse(firstVertexRowId, 0L) + split.cell() * source.idsPerCell();
     // A load accepts a row without a weight only beside a reverse_weight column.
     boolean hasReverseWeights = source.hasReverseWeights() || firstVertexRowId != null;
-    Boolean fixedPoint = piece.export().fixedPoint();
+    Boolean fixedPoint = split.export().fixedPoint();
     // The plan counts the rows of isolated vertices even if a client drops firstVertexRowId.
     ExportSelection.requireValid(
         start >= 0 && start < Math.max(1, cell.getEdgeCount() + cell.vertexIds().length),
-        "the cell has no piece with index " + piece.index());
+        "the cell has no piece with index " + split.index());
 
-    return TableFormat.parse(piece.export().format())
+    return TableFormat.parse(split.export().format())
         .encodeTable(
             listColumns(source, hasReverseWeights, fixedPoint),
             source.weightFormat(),
-            Boolean.TRUE.equals(piece.export().verbatimIds()),
+            Boolean.TRUE.equals(split.export().verbatimIds()),
             rows -> {
               rows.markAsEdgeList();
-              for (int row = (int) start; row < Math.min(start + rowsPerPiece, rowCount); row++) {
+              for (int row = (int) start; row < Math.min(start + rowsPerSplit, rowCount); row++) {
                 if (row >= cell.getEdgeCount()) {
                   int vertex = isolated[row - cell.getEdgeCount()];
                   rows.addId(firstOwnId + row - cell.getEdgeCount());

@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Encodes one piece of an export as a whole file. Distances are ordered by source, in the job's
+ * Encodes one split of an export as a whole file. Distances are ordered by source, in the job's
  * order, and then by the vertex's index in its cell; nearest sources by that index; and forest
  * edges by weight and edge id.
  */
@@ -53,27 +53,27 @@ final class SplitEncoder {
   private final ExportSelection selection;
   private final ResultCatalog.Result result;
   private final ArtifactReader artifacts;
-  private final ExportPiece piece;
+  private final ExportPiece split;
 
   /** Whether the request has targets, which get their rows even where they are unreachable. */
   private final boolean hasTargets;
 
-  /** {@code piece} is not a batch, and {@code selection} has checked it. */
-  SplitEncoder(ExportSelection selection, ArtifactReader artifacts, ExportPiece piece) {
+  /** {@code split} is not a batch, and {@code selection} has checked it. */
+  SplitEncoder(ExportSelection selection, ArtifactReader artifacts, ExportPiece split) {
     this.selection = selection;
     this.artifacts = artifacts;
-    this.piece = piece;
+    this.split = split;
     result = selection.result();
-    hasTargets = piece.vertexIndexes() != null;
+    hasTargets = split.vertexIndexes() != null;
   }
 
-  /** Returns all pieces of the cells of {@code batch} as one file, and sweeps their group once. */
+  /** Returns all splits of the cells of {@code batch} as one file, and sweeps their group once. */
   static byte[] encodeBatch(
       ExportSelection selection, ArtifactReader artifacts, ExportPiece batch, long maxRowBytes) {
     List<SplitEncoder> encoders =
         Objects.requireNonNull(batch.batch()).stream()
             .map(cell -> new ExportPiece(batch.export(), cell.cell(), 0, cell.vertexIndexes()))
-            .map(piece -> new SplitEncoder(selection, artifacts, piece))
+            .map(split -> new SplitEncoder(selection, artifacts, split))
             .toList();
     long maxIdBytes = maxRowBytes - selection.findMaxSourceBytes() - selection.getDistanceBytes();
     for (SplitEncoder encoder : encoders) {
@@ -89,7 +89,7 @@ final class SplitEncoder {
             .result()
             .requireDistances()
             .readTables(
-                encoders.stream().mapToInt(encoder -> encoder.piece.cell()).toArray(),
+                encoders.stream().mapToInt(encoder -> encoder.split.cell()).toArray(),
                 encoders.stream().map(SplitEncoder::listVertices).toList(),
                 sources,
                 selection.maxDistance());
@@ -104,39 +104,39 @@ final class SplitEncoder {
           };
       SplitEncoder encoder = encoders.get(member);
       SplitPlanner cuts = encoder.cutRows();
-      for (int index = 0; index < Math.max(1, cuts.countPieces()); index++) {
-        files.add(encoder.encodeRows(cuts.selectPiece(index), reader));
+      for (int index = 0; index < Math.max(1, cuts.countSplits()); index++) {
+        files.add(encoder.encodeRows(cuts.selectSplit(index), reader));
       }
     }
     return selection.format().joinTables(files);
   }
 
-  byte[] encodePiece() {
-    return encodeRows(cutRows().selectPiece(piece.index()), this::readTable);
+  byte[] encodeSplit() {
+    return encodeRows(cutRows().selectSplit(split.index()), this::readTable);
   }
 
   private void readTable(SplitPlanner.Rows selected, ObjIntConsumer<long[]> consumer) {
     result
         .requireDistances()
         .readTable(
-            piece.cell(), selected.sources(), selected.items(), selection.maxDistance(), consumer);
+            split.cell(), selected.sources(), selected.items(), selection.maxDistance(), consumer);
   }
 
   SplitService.CellSize measureCell() {
     SplitPlanner cuts = cutRows();
     return new SplitService.CellSize(
-        cuts.countPieces(),
-        cuts.getMaxPieceBytes(),
-        cuts.countPieces() == 0 ? Map.of() : findIdNotes(cuts.getRows()));
+        cuts.countSplits(),
+        cuts.getMaxSplitBytes(),
+        cuts.countSplits() == 0 ? Map.of() : findIdNotes(cuts.getRows()));
   }
 
-  /** Cuts all selected rows of the piece's cell. */
+  /** Cuts all selected rows of the split's cell. */
   private SplitPlanner cutRows() {
     if (result.distances() == null) {
       return cutForest();
     }
     int[] sources =
-        hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(piece.cell());
+        hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(split.cell());
     int[] vertices = sources.length == 0 ? new int[0] : listVertices();
     IntUnaryOperator idBytes = vertices.length == 0 ? _ -> 0 : measureVertexIds();
     int distanceBytes = selection.getDistanceBytes();
@@ -158,7 +158,7 @@ final class SplitEncoder {
     if (nameSource == null || selection.format() != TableFormat.CSV) {
       return examples;
     }
-    VertexNames names = nameSource.getNames(piece.cell());
+    VertexNames names = nameSource.getNames(split.cell());
     IntPredicate hasNote =
         vertex ->
             CsvIdNote.classifyId(
@@ -171,7 +171,7 @@ final class SplitEncoder {
         vertex -> CsvIdNote.recordExample(examples, names.getName(vertex), selection.verbatimIds());
     if (result.distances() == null) {
       if (IntStream.range(0, names.offsets().length - 1).anyMatch(hasNote)) {
-        Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
+        Cell cell = result.cells().getDecoded(split.cell(), PartSource.CELL_ROWS);
         Arrays.stream(rows.items())
             .flatMap(edge -> IntStream.of(cell.edgeSources()[edge], cell.edgeTargets()[edge]))
             .filter(hasNote)
@@ -198,7 +198,7 @@ final class SplitEncoder {
   private NearestSources findNearest(SplitPlanner.Rows rows) {
     return NearestSources.compute(
         result.requireDistances(),
-        piece.cell(),
+        split.cell(),
         rows.sources(),
         rows.items(),
         selection.maxDistance());
@@ -208,15 +208,15 @@ final class SplitEncoder {
     return result
         .cells()
         .getDerived(
-            new IdsKey(piece.cell()),
-            () -> Cell.readVertexIds(result.cells(), piece.cell()),
+            new IdsKey(split.cell()),
+            () -> Cell.readVertexIds(result.cells(), split.cell()),
             ids -> 8L * ids.length);
   }
 
   private IntUnaryOperator measureVertexIds() {
     VertexResolver.NameSource names = result.names();
     if (names != null) {
-      return names.getNames(piece.cell())::getLength;
+      return names.getNames(split.cell())::getLength;
     }
     long[] ids = getVertexIds();
     // A bit is 77/256 of a decimal digit, rounded down.
@@ -226,12 +226,12 @@ final class SplitEncoder {
   /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
   private SplitPlanner cutForest() {
     PartSource forest = artifacts.openArtifact(result.job().steps().getFirst().artifactId());
-    int[] edges = ForestPart.decode(forest.readPart(piece.cell())).stream().toArray();
+    int[] edges = ForestPart.decode(forest.readPart(split.cell())).stream().toArray();
     VertexResolver.NameSource names = result.names();
     int idBytes =
         names == null
             ? ExportSelection.MAX_NUMBER_BYTES
-            : names.getNames(piece.cell()).findMaxLength();
+            : names.getNames(split.cell()).findMaxLength();
     int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes();
     return new SplitPlanner(new SplitPlanner.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
@@ -335,7 +335,7 @@ final class SplitEncoder {
   }
 
   private void writeForest(RowWriter rows, int[] edges) {
-    Cell cell = result.cells().getDecoded(piece.cell(), PartSource.CELL_ROWS);
+    Cell cell = result.cells().getDecoded(split.cell(), PartSource.CELL_ROWS);
     IdWriter vertexIds = createVertexWriter(cell::vertexIds);
     for (int edge : edges) {
       rows.addId(cell.edgeIds()[edge]);
@@ -351,7 +351,7 @@ final class SplitEncoder {
     if (source == null) {
       return createIntegerWriter(integerIds.get());
     }
-    VertexNames names = source.getNames(piece.cell());
+    VertexNames names = source.getNames(split.cell());
     return (rows, index) ->
         rows.addVertexName(index, names.bytes(), names.offsets()[index], names.getLength(index));
   }
@@ -372,9 +372,9 @@ final class SplitEncoder {
   }
 
   private int[] listVertices() {
-    int[] targets = piece.vertexIndexes();
+    int[] targets = split.vertexIndexes();
     return targets != null
         ? targets
-        : IntStream.range(0, result.layout().cellVertexCounts()[piece.cell()]).toArray();
+        : IntStream.range(0, result.layout().cellVertexCounts()[split.cell()]).toArray();
   }
 }

@@ -8,15 +8,15 @@ import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
- * Cuts the rows of one cell into pieces of bounded size, by the lengths of their ids. A piece has
+ * Cuts the rows of one cell into splits of bounded size, by the lengths of their ids. A split has
  * several sources with all items, or else one source with a range of the items. The cuts depend
  * only on the result and the request, since they are the row groups of a Parquet file.
  */
 final class SplitPlanner {
-  /** The size of a piece as CSV, not counting the quotes that an id may need. */
-  static final int MAX_PIECE_BYTES = 24 << 20;
+  /** The size of a split as CSV, not counting the quotes that an id may need. */
+  static final int MAX_SPLIT_BYTES = 24 << 20;
 
-  static final int MAX_PIECE_SOURCE_COUNT = 512;
+  static final int MAX_SPLIT_SOURCE_COUNT = 512;
 
   /** Ascending source indexes, and the items of each: local vertex indexes, or a forest's edges. */
   record Rows(int[] sources, int[] items) {}
@@ -39,7 +39,7 @@ final class SplitPlanner {
   /**
    * @param sourceBytes the length of a source's id
    * @param itemBytes the length of an item's row without its source
-   * @param hasOneRowPerItem whether every piece needs all sources, as with nearest sources
+   * @param hasOneRowPerItem whether every split needs all sources, as with nearest sources
    */
   SplitPlanner(
       Rows rows,
@@ -62,7 +62,7 @@ final class SplitPlanner {
           source ->
               itemRuns.maxBytes()
                   - (long) items.length * (maxSourceBytes - sourceBytes.applyAsInt(source));
-      sourceRuns = cutRuns(sources, bytesOfSource, MAX_PIECE_SOURCE_COUNT);
+      sourceRuns = cutRuns(sources, bytesOfSource, MAX_SPLIT_SOURCE_COUNT);
     }
   }
 
@@ -73,7 +73,7 @@ final class SplitPlanner {
     for (int index = 0; index < values.length; index++) {
       long sizeBytes = sizeOfValue.applyAsLong(values[index]);
       if (index == 0
-          || runBytes + sizeBytes > MAX_PIECE_BYTES
+          || runBytes + sizeBytes > MAX_SPLIT_BYTES
           || index - starts.topInt() == maxLength) {
         starts.add(index);
         runBytes = 0;
@@ -89,21 +89,21 @@ final class SplitPlanner {
     return rows;
   }
 
-  int countPieces() {
+  int countSplits() {
     return sourceRuns.count() * itemRuns.count();
   }
 
-  long getMaxPieceBytes() {
+  long getMaxSplitBytes() {
     return sourceRuns.maxBytes();
   }
 
-  /** A cell without rows has an empty piece 0, for an export that needs only its header. */
-  Rows selectPiece(int index) {
-    if (index < 0 || index >= Math.max(1, countPieces())) {
+  /** A cell without rows has an empty split 0, for an export that needs only its header. */
+  Rows selectSplit(int index) {
+    if (index < 0 || index >= Math.max(1, countSplits())) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT, "the cell has no piece with index " + index);
     }
-    return countPieces() == 0
+    return countSplits() == 0
         ? new Rows(new int[0], new int[0])
         : new Rows(
             sourceRuns.selectValues(rows.sources(), index / itemRuns.count()),

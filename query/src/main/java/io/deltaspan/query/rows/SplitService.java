@@ -33,24 +33,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Has the holders of an export's cells measure and encode its pieces. */
+/** Has the holders of an export's cells measure and encode its splits. */
 public final class SplitService {
-  /** The pieces of one cell, and the largest one's size as CSV. */
-  record CellSize(int pieceCount, long maxPieceBytes, Map<CsvIdNote, String> idNotes) {}
+  /** The splits of one cell, and the largest one's size as CSV. */
+  record CellSize(int splitCount, long maxSplitBytes, Map<CsvIdNote, String> idNotes) {}
 
   /**
-   * A piece, or the cells of a batch that are in one group of the index.
+   * A split, or the cells of a batch that are in one group of the index.
    *
-   * @param maxRowBytes keeps the whole batch, which a client may have made up, within a piece's
+   * @param maxRowBytes keeps the whole batch, which a client may have made up, within a split's
    *     size
    */
-  private record Task(ResultCatalog.Reference result, ExportPiece piece, long maxRowBytes) {}
+  private record Task(ResultCatalog.Reference result, ExportPiece split, long maxRowBytes) {}
 
   private record TaskKey(int group, Optional<String> firstHolder) {}
 
   private static final int MAX_WINDOW_SIZE = 64;
 
-  /** Spans the write of a piece, so that other readers do not evict the job before the next one. */
+  /** Spans the write of a split, so that other readers do not evict the job before the next one. */
   private static final Duration PIN_RETENTION = Duration.ofSeconds(2);
 
   /** Bounds the duration of a task, and its open writers. */
@@ -84,23 +84,23 @@ public final class SplitService {
   }
 
   private CompletableFuture<byte[]> submitEncoding(ResultCatalog.Result result, Task task) {
-    ExportSelection selection = ExportSelection.parsePiece(result, task.piece());
-    ExportPiece piece = task.piece();
-    List<ExportPiece.CellTargets> batch = piece.batch();
+    ExportSelection selection = ExportSelection.parseSplit(result, task.split());
+    ExportPiece split = task.split();
+    List<ExportPiece.CellTargets> batch = split.batch();
     return resources.submitRead(
         batch == null ? resources.exports() : resources.tables(),
-        selection.estimateTaskBytes(piece),
+        selection.estimateTaskBytes(split),
         results.guardRead(
             task.result(),
             () ->
                 batch == null
-                    ? new SplitEncoder(selection, artifacts, piece).encodePiece()
-                    : SplitEncoder.encodeBatch(selection, artifacts, piece, task.maxRowBytes())));
+                    ? new SplitEncoder(selection, artifacts, split).encodeSplit()
+                    : SplitEncoder.encodeBatch(selection, artifacts, split, task.maxRowBytes())));
   }
 
   private CompletableFuture<CellSize> submitMeasurement(ResultCatalog.Result result, Task task) {
     SplitEncoder encoder =
-        new SplitEncoder(ExportSelection.parsePiece(result, task.piece()), artifacts, task.piece());
+        new SplitEncoder(ExportSelection.parseSplit(result, task.split()), artifacts, task.split());
     return resources.tables().submitTask(0, results.guardRead(task.result(), encoder::measureCell));
   }
 
@@ -109,17 +109,17 @@ public final class SplitService {
     return holders.isAvoided(address);
   }
 
-  /** Returns the size of the cell of each of {@code firstPieces}. */
-  List<CellSize> measureCells(ResultCatalog.Result result, List<ExportPiece> firstPieces) {
+  /** Returns the size of the cell of each of {@code firstSplits}. */
+  List<CellSize> measureCells(ResultCatalog.Result result, List<ExportPiece> firstSplits) {
     List<CellSize> sizes = new ArrayList<>();
-    while (sizes.size() < firstPieces.size()) {
+    while (sizes.size() < firstSplits.size()) {
       int count =
           resources.fitWindow(
-              estimateCallBytes(firstPieces.getFirst().export()),
-              firstPieces.size() - sizes.size());
+              estimateCallBytes(firstSplits.getFirst().export()),
+              firstSplits.size() - sizes.size());
       List<Request<Task>> requests =
-          firstPieces.subList(sizes.size(), sizes.size() + count).stream()
-              .map(piece -> createRequest(result, piece, 0))
+          firstSplits.subList(sizes.size(), sizes.size() + count).stream()
+              .map(split -> createRequest(result, split, 0))
               .toList();
       sizes.addAll(holders.gatherResponses(Workload.TABLE, measuring, requests));
     }
@@ -131,18 +131,18 @@ public final class SplitService {
     return 4L * Json.encode(export).length;
   }
 
-  /** Checks a client's piece, and reserves the memory in which it waits for that client. */
-  public MemoryPool.Reservation reserveResponse(String jobId, ExportPiece piece) {
-    return resources.reserveResponse(estimatePieceBytes(results.loadResult(jobId), piece));
+  /** Checks a client's split, and reserves the memory in which it waits for that client. */
+  public MemoryPool.Reservation reserveResponse(String jobId, ExportPiece split) {
+    return resources.reserveResponse(estimateSplitBytes(results.loadResult(jobId), split));
   }
 
-  /** Like {@link #reserveResponse}, for a piece of a server-side export, which waits longer. */
-  Closeable reservePiece(ResultCatalog.Reference reference, ExportPiece piece) {
-    return resources.reserveFilePiece(
+  /** Like {@link #reserveResponse}, for a split of a server-side export, which waits longer. */
+  Closeable reserveSplit(ResultCatalog.Reference reference, ExportPiece split) {
+    return resources.reserveFileSplit(
         Futures.awaitResult(
             startPinnedRead(
                 reference,
-                result -> CompletableFuture.completedFuture(estimatePieceBytes(result, piece)))));
+                result -> CompletableFuture.completedFuture(estimateSplitBytes(result, split)))));
   }
 
   private <T> CompletableFuture<T> startPinnedRead(
@@ -164,63 +164,63 @@ public final class SplitService {
         });
   }
 
-  private static long estimatePieceBytes(ResultCatalog.Result result, ExportPiece piece) {
-    return ExportSelection.parsePiece(result, piece).estimatePieceBytes(piece);
+  private static long estimateSplitBytes(ResultCatalog.Result result, ExportPiece split) {
+    return ExportSelection.parseSplit(result, split).estimateSplitBytes(split);
   }
 
-  /** Returns a piece that {@link #reserveResponse} has checked, as a whole file. */
-  public byte[] fetchPiece(String jobId, ExportPiece piece) {
-    Workload workload = piece.batch() == null ? Workload.BULK : Workload.TABLE;
+  /** Returns a split that {@link #reserveResponse} has checked, as a whole file. */
+  public byte[] fetchSplit(String jobId, ExportPiece split) {
+    Workload workload = split.batch() == null ? Workload.BULK : Workload.TABLE;
     return results.readResult(
         jobId,
         result ->
-            TableFormat.parse(piece.export().format())
-                .joinTables(holders.gatherResponses(workload, encoding, cutTasks(result, piece))));
+            TableFormat.parse(split.export().format())
+                .joinTables(holders.gatherResponses(workload, encoding, cutTasks(result, split))));
   }
 
-  /** Streams a whole export, and writes nothing until its first piece is encoded. */
+  /** Streams a whole export, and writes nothing until its first split is encoded. */
   public void writeExport(String jobId, ExportPlan plan, OutputStream output) throws IOException {
     ResultCatalog.Result result = results.loadResult(jobId);
     long callBytes = plan.pieceSizeBytes() + estimateCallBytes(plan.export());
     int windowSize = resources.fitWindow(callBytes, Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
     TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
     try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * callBytes)) {
-      PieceReader reader = new PieceReader();
-      gatherPieces(
+      SplitReader reader = new SplitReader();
+      gatherSplits(
           plan.streamPieces().iterator(),
           windowSize,
-          piece -> reader.startPiece(result, piece),
+          split -> reader.startSplit(result, split),
           joiner::appendTable);
       joiner.finishFile();
     }
   }
 
   /**
-   * Passes the tables of {@code pieces} to {@code sink}, in order. The job is pinned only during
-   * and shortly after the encoding of a piece, so {@code sink} may hang.
+   * Passes the tables of {@code splits} to {@code sink}, in order. The job is pinned only during
+   * and shortly after the encoding of a split, so {@code sink} may hang.
    */
-  void gatherPieces(
+  void gatherSplits(
       ResultCatalog.Reference reference,
-      Iterator<ExportPiece> pieces,
+      Iterator<ExportPiece> splits,
       int windowSize,
       OrderedWindow.Sink<byte[]> sink)
       throws IOException {
-    PieceReader reader = new PieceReader();
-    gatherPieces(
-        pieces,
+    SplitReader reader = new SplitReader();
+    gatherSplits(
+        splits,
         windowSize,
-        piece -> startPinnedRead(reference, result -> reader.startPiece(result, piece)),
+        split -> startPinnedRead(reference, result -> reader.startSplit(result, split)),
         sink);
   }
 
-  private static void gatherPieces(
-      Iterator<ExportPiece> pieces,
+  private static void gatherSplits(
+      Iterator<ExportPiece> splits,
       int windowSize,
       Function<ExportPiece, Future<List<byte[]>>> starter,
       OrderedWindow.Sink<byte[]> sink)
       throws IOException {
     OrderedWindow.runTasks(
-        pieces,
+        splits,
         () -> windowSize,
         starter,
         tables -> {
@@ -230,25 +230,25 @@ public final class SplitService {
         });
   }
 
-  /** The calls for the pieces of one export. */
-  private final class PieceReader {
+  /** The calls for the splits of one export. */
+  private final class SplitReader {
     private final ScatterGather.Read bulkRead = holders.startRead(Workload.BULK);
     private final ScatterGather.Read tableRead = holders.startRead(Workload.TABLE);
 
-    CompletableFuture<List<byte[]>> startPiece(ResultCatalog.Result result, ExportPiece piece) {
-      return (piece.batch() == null ? bulkRead : tableRead)
-          .scatterRequests(encoding, cutTasks(result, piece));
+    CompletableFuture<List<byte[]>> startSplit(ResultCatalog.Result result, ExportPiece split) {
+      return (split.batch() == null ? bulkRead : tableRead)
+          .scatterRequests(encoding, cutTasks(result, split));
     }
   }
 
   /** Cuts a batch where its cells' group or first holder changes. */
-  private List<Request<Task>> cutTasks(ResultCatalog.Result result, ExportPiece piece) {
-    List<ExportPiece.CellTargets> cells = piece.batch();
+  private List<Request<Task>> cutTasks(ResultCatalog.Result result, ExportPiece split) {
+    List<ExportPiece.CellTargets> cells = split.batch();
     if (cells == null) {
-      return List.of(createRequest(result, piece, 0));
+      return List.of(createRequest(result, split, 0));
     }
-    long rowCount = ExportSelection.parse(result, piece.export()).countRows(piece);
-    long maxRowBytes = SplitPlanner.MAX_PIECE_BYTES / Math.max(1, rowCount);
+    long rowCount = ExportSelection.parse(result, split.export()).countRows(split);
+    long maxRowBytes = SplitPlanner.MAX_SPLIT_BYTES / Math.max(1, rowCount);
     List<TaskKey> keys =
         cells.stream()
             .map(
@@ -260,14 +260,14 @@ public final class SplitService {
     int[] starts = ScatterGather.cutRuns(keys, MAX_TASK_CELL_COUNT);
     return IntStream.range(0, starts.length - 1)
         .mapToObj(run -> cells.subList(starts[run], starts[run + 1]))
-        .map(run -> createRequest(result, ExportPiece.forBatch(piece.export(), run), maxRowBytes))
+        .map(run -> createRequest(result, ExportPiece.forBatch(split.export(), run), maxRowBytes))
         .toList();
   }
 
   private Request<Task> createRequest(
-      ResultCatalog.Result result, ExportPiece piece, long maxRowBytes) {
+      ResultCatalog.Result result, ExportPiece split, long maxRowBytes) {
     return new Request<>(
-        result.getBlobId(piece.cell()),
-        new Task(results.createReference(result), piece, maxRowBytes));
+        result.getBlobId(split.cell()),
+        new Task(results.createReference(result), split, maxRowBytes));
   }
 }

@@ -17,7 +17,7 @@ class SplitPlannerTest {
     "20000, 4,    1,      8,    false",
     "40,    1024, 100000, 1024, true"
   })
-  void coversTheRowsInOrderWithFewBoundedPieces(
+  void coversTheRowsInOrderWithFewBoundedSplits(
       int sourceCount, int maxSourceBytes, int itemCount, int maxItemBytes, boolean isNearest) {
     SplittableRandom random = new SplittableRandom(sourceCount);
     int[] sourceBytes = random.ints(sourceCount, 1, maxSourceBytes + 1).toArray();
@@ -31,26 +31,26 @@ class SplitPlannerTest {
     int longestSource = Arrays.stream(sourceBytes).max().orElseThrow();
     long rowCount = 0;
     long totalBytes = 0;
-    for (int index = 0; index < cuts.countPieces(); index++) {
-      SplitPlanner.Rows piece = cuts.selectPiece(index);
-      assertThat(piece.sources().length).isBetween(isNearest ? sourceCount : 1, 512);
+    for (int index = 0; index < cuts.countSplits(); index++) {
+      SplitPlanner.Rows split = cuts.selectSplit(index);
+      assertThat(split.sources().length).isBetween(isNearest ? sourceCount : 1, 512);
       long sizeBytes = 0;
-      for (int source : isNearest ? new int[] {0} : piece.sources()) {
-        for (int item : piece.items()) {
+      for (int source : isNearest ? new int[] {0} : split.sources()) {
+        for (int item : split.items()) {
           if (rowCount++ != (long) source * itemCount + item) {
             throw new AssertionError("piece " + index + " is out of order at item " + item);
           }
           sizeBytes += (isNearest ? longestSource : sourceBytes[source]) + itemBytes[item];
         }
       }
-      assertThat(sizeBytes).isLessThanOrEqualTo(cuts.getMaxPieceBytes());
+      assertThat(sizeBytes).isLessThanOrEqualTo(cuts.getMaxSplitBytes());
       totalBytes += sizeBytes;
     }
     assertThat(rowCount).isEqualTo((isNearest ? 1L : sourceCount) * itemCount);
-    assertThat(cuts.getMaxPieceBytes()).isLessThanOrEqualTo(SplitPlanner.MAX_PIECE_BYTES);
-    assertThat((long) cuts.countPieces())
+    assertThat(cuts.getMaxSplitBytes()).isLessThanOrEqualTo(SplitPlanner.MAX_SPLIT_BYTES);
+    assertThat((long) cuts.countSplits())
         .isLessThanOrEqualTo(
             Math.max(
-                3 * totalBytes / SplitPlanner.MAX_PIECE_BYTES, Math.ceilDiv(sourceCount, 512)));
+                3 * totalBytes / SplitPlanner.MAX_SPLIT_BYTES, Math.ceilDiv(sourceCount, 512)));
   }
 }

@@ -147,14 +147,14 @@ public record ResultRoutes(
     String jobId = request.getPathParameter();
     ExportPlan plan = planner.planExport(jobId, export);
     return new Route.StreamedContent(
-        getContentType(export), output -> planner.pieces().writeExport(jobId, plan, output));
+        getContentType(export), output -> planner.splits().writeExport(jobId, plan, output));
   }
 
   private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
     String jobId = request.getPathParameter();
-    request.holdReservation(planner.pieces().reserveResponse(jobId, piece));
+    request.holdReservation(planner.splits().reserveResponse(jobId, piece));
     return new Route.Content(
-        getContentType(piece.export()), planner.pieces().fetchPiece(jobId, piece));
+        getContentType(piece.export()), planner.splits().fetchSplit(jobId, piece));
   }
 
   private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest body) {
@@ -172,8 +172,8 @@ public record ResultRoutes(
   private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece body) {
     ExportPiece piece =
         body.export() == null ? body : body.withExport(applySnapshotId(request, body.export()));
-    request.holdReservation(edges.reservePiece());
-    byte[] table = edges.fetchPiece(request.getPathParameter(), piece);
+    request.holdReservation(edges.reserveSplit());
+    byte[] table = edges.fetchSplit(request.getPathParameter(), piece);
     return new Route.Content(getContentType(piece.export()), table);
   }
 
