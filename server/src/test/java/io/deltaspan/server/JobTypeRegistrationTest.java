@@ -1,0 +1,199 @@
+package io.deltaspan.server;
+
+import static io.deltaspan.testing.Conditions.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.BodyLimit;
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.GenerateRequest;
+import io.deltaspan.api.Job;
+import io.deltaspan.api.JobSubmission;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.SnapshotQuery;
+import io.deltaspan.common.Json;
+import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.jobs.JobType;
+import io.deltaspan.jobs.ResourceEstimate;
+import io.deltaspan.jobs.Submission;
+import io.deltaspan.jobs.stage.StageContext;
+import io.deltaspan.jobs.stage.StageProgram;
+import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.transport.tls.ClusterCredentials;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs a job type that no main source knows, on two nodes and through the HTTP API. */
+@Timeout(120)
+class JobTypeRegistrationTest {
+  record CountRequest(String snapshot, @Nullable Priority priority, @Nullable Long snapshotId)
+      implements SnapshotQuery {
+    @Override
+    public CountRequest withSnapshotId(@Nullable Long id) {
+      return new CountRequest(snapshot, priority, id);
+    }
+  }
+
+  /** Adds up the edges of each worker's cells. */
+  private static final class CountJob implements JobType<CountRequest> {
+    @Override
+    public JobKind getKind() {
+      return JobKind.of("count", JobKind.Output.RESULT, false);
+    }
+
+    @Override
+    public Endpoint<CountRequest> getEndpoint() {
+      return new Endpoint<>("count", "Counts the edges.", CountRequest.class, BodyLimit.SMALL);
+    }
+
+    @Override
+    public JobRequest prepareJob(Submission submission, CountRequest request) {
+      return submission.createRequest(
+          submission.services().getSnapshot(request), new ResourceEstimate(0, 0, 0), Map.of());
+    }
+
+    @Override
+    public StageProgram createProgram(StageContext context) {
+      AssignedSnapshot snapshot = context.assignSnapshot();
+      return worker -> {
+        int rank = worker.getExchange().getRank();
+        long ownCount =
+            IntStream.range(0, snapshot.layout().countCells())
+                .filter(cell -> snapshot.rankOfCell()[cell] == rank)
+                .mapToLong(cell -> snapshot.layout().cellEdgeCounts()[cell])
+                .sum();
+        worker.writePart(rank, Json.encode(ownCount));
+        return new StageProgram.Outcome(
+            Reductions.sumValue(worker.getExchange(), ownCount), WorkCounters.ZERO, true);
+      };
+    }
+
+    @Override
+    public Job.Summary describeResult(JobRecord job) {
+      Long edgeCount = StageOutput.decodeDetails(job, Long.class).getFirst();
+      return new Job.Summary(null, edgeCount, null, null, null, null);
+    }
+  }
+
+  @TempDir Path directory;
+  private final ClusterCredentials credentials = ClusterCredentials.generate();
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final List<String> addresses = new ArrayList<>();
+  private final List<NodeServer> nodes = new ArrayList<>();
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(NodeServer::close);
+    nodes.clear();
+  }
+
+  @Test
+  void schedulesListsReplaysAndDeletesAJobOfANewType() throws IOException {
+    int firstPort = TestNodes.findPortPair(25_900);
+    addresses.add("127.0.0.1:" + firstPort);
+    addresses.add("127.0.0.1:" + TestNodes.findPortPair(firstPort + 2));
+    NodeServer.formatCluster(directory.resolve("node0"));
+    startNodes();
+    runJob("generate", new GenerateRequest("roads", "transport", 12, 1));
+    Snapshot snapshot = fetchJson("GET /v1/snapshots/roads", Snapshot.class);
+    String deleteSnapshot = "DELETE /v1/snapshots/roads?snapshot_id=" + snapshot.snapshotId();
+
+    Job job = runJob("count", new CountRequest("roads", null, null));
+
+    assertThat(job.kind()).isEqualTo("count");
+    assertThat(job.summary().edgeCount()).isPositive().isEqualTo(snapshot.edgeCount());
+    assertThat(job.metrics().resultBytes()).isPositive();
+    assertThat(sendRequest("GET /v1/openapi.json", Map.of()).body()).contains("submitCount");
+
+    stopNodes();
+    startNodes();
+
+    assertThat(fetchJson("GET /v1/jobs?kind=count", Job[].class))
+        .extracting(Job::jobId)
+        .containsExactly(job.jobId());
+    assertThat(fetchJson("GET /v1/jobs/" + job.jobId(), Job.class).summary())
+        .isEqualTo(job.summary());
+    assertThat(sendRequest(deleteSnapshot, Map.of()).body()).contains("pinned", job.jobId());
+    assertThat(sendRequest("DELETE /v1/jobs/" + job.jobId(), Map.of()).statusCode()).isEqualTo(204);
+    assertThat(fetchJson("GET /v1/jobs?kind=count", Job[].class)).isEmpty();
+    assertThat(sendRequest(deleteSnapshot, Map.of()).statusCode()).isEqualTo(204);
+  }
+
+  private void startNodes() {
+    for (String address : addresses) {
+      NodeConfig config =
+          TestNodes.createConfig(
+              directory,
+              credentials,
+              "node" + nodes.size(),
+              address,
+              address,
+              addresses.getFirst(),
+              0);
+      nodes.add(NodeServer.start(config, List.of(new CountJob())));
+    }
+    waitUntil(
+        "both nodes are up",
+        () -> {
+          HttpResponse<String> response = sendRequest("GET /v1/cluster", Map.of());
+          return response.statusCode() == 200
+              && decodeBody(response, ClusterStatus.class).nodes().stream()
+                      .filter(node -> node.state().equals("up"))
+                      .count()
+                  == addresses.size();
+        });
+  }
+
+  private Job runJob(String name, JobSubmission request) {
+    Job queued = decodeBody(sendRequest("POST /v1/jobs/" + name, request), Job.class);
+    Job job = fetchJson("GET /v1/jobs/" + queued.jobId() + "?wait_millis=60000", Job.class);
+    assertThat(job.state()).as("%s", job).isEqualTo("complete");
+    return job;
+  }
+
+  private <T> T fetchJson(String request, Class<T> type) {
+    return decodeBody(sendRequest(request, Map.of()), type);
+  }
+
+  private static <T> T decodeBody(HttpResponse<String> response, Class<T> type) {
+    assertThat(response.statusCode()).as(response.body()).isLessThan(300);
+    return Json.decode(response.body().getBytes(UTF_8), type);
+  }
+
+  /** Sends {@code request}, a method and a path, to the node that is not the leader. */
+  private HttpResponse<String> sendRequest(String request, Object body) {
+    String[] parts = request.split(" ", 2);
+    URI uri = URI.create("http://" + NodeServer.toHttpAddress(addresses.getLast()) + parts[1]);
+    HttpRequest.BodyPublisher publisher =
+        parts[0].equals("POST")
+            ? HttpRequest.BodyPublishers.ofByteArray(Json.encode(body))
+            : HttpRequest.BodyPublishers.noBody();
+    return client
+        .sendAsync(
+            HttpRequest.newBuilder(uri)
+                .method(parts[0], publisher)
+                .header("Authorization", "Bearer " + credentials.clientToken())
+                .build(),
+            HttpResponse.BodyHandlers.ofString())
+        .join();
+  }
+}
