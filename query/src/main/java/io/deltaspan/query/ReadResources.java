@@ -75,7 +75,7 @@ public record ReadResources(
   }
 
   /**
-   * Like {@link #reserveResponse}, for a split that the node writes to a file and nobody retries.
+   * Like {@link #reserveResponse}, for a split of a server-side export, which no client retries.
    */
   public Closeable reserveFileSplit(long sizeBytes) {
     MemoryPool.Reservation share = fileSplits.reserveBytes(sizeBytes, STAGE_TIMEOUT);
@@ -128,7 +128,7 @@ public record ReadResources(
       try {
         return Futures.awaitResult(task);
       } catch (DeltaspanException failure) {
-        // Another stage may have started while the task was queued.
+        // A task that never started was refused memory by a stage that began while it was queued.
         if (started.get()
             || failure.getCode() != ErrorCode.BUSY
             || System.nanoTime() - startNanos > STAGE_TIMEOUT.toNanos()) {
@@ -140,7 +140,7 @@ public record ReadResources(
     }
   }
 
-  /** A read that exhausts the heap beside a stage can succeed after it. */
+  /** Turns an exhausted heap into {@code BUSY} while a stage holds a part of {@code memory}. */
   private DeltaspanException describeFailure(DeltaspanException failure) {
     return DeltaspanException.isOutOfMemory(failure.getCause()) && memory.hasStageReservations()
         ? new DeltaspanException(

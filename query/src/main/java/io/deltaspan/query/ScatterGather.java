@@ -39,7 +39,7 @@ public final class ScatterGather {
     /** Takes up to seconds, and has small responses. Always the same holder. */
     TABLE(Duration.ofMillis(640), Duration.ofMinutes(30)),
 
-    /** Nobody waits for it, so it is hardly ever late. Always the same holder. */
+    /** Has no waiting client, so it is hedged only at its timeout. Always the same holder. */
     BACKGROUND(Duration.ofMinutes(1), Duration.ofMinutes(1)),
 
     /** Has large responses, which are consumed in order. The holder with the fewest calls. */
@@ -63,13 +63,13 @@ public final class ScatterGather {
   public record Service<Q, R>(
       RpcMethod<List<Q>, List<R>> method, Function<Q, CompletableFuture<R>> handler) {}
 
-  /** So few calls tell nothing about each other, and their duplicates cost little. */
+  /** A read with at most this many calls hedges them without waiting for half of them to end. */
   private static final int MAX_SMALL_CALL_COUNT = 4;
 
-  /** The delay of a larger read's calls, as a multiple, until half of them have ended. */
+  /** Multiplies the hedge delay of a larger read until half of its calls have ended. */
   private static final int EARLY_DELAY_FACTOR = 200;
 
-  /** Stands for the holders after the first, which differ between the requests of a call. */
+  /** The pseudo-address of a hedge: each request of the call goes to its own next holder. */
   private static final String OTHER_HOLDERS = "";
 
   private final RpcEndpoint endpoint;
@@ -272,7 +272,10 @@ public final class ScatterGather {
           : endpoint.call(address, service.method(), requests, workload.timeout);
     }
 
-    /** The calls of a table are alike and somebody waits for them, so they are late earlier. */
+    /**
+     * Returns the hedge delay. The calls of {@link Workload#TABLE} have similar durations and a
+     * waiting client, so theirs is 5/8 of {@code usualNanos}.
+     */
     private long adjustDelay(long usualNanos) {
       long delayNanos = workload == Workload.TABLE ? usualNanos * 5 / 8 : usualNanos;
       int callCount = startedCount.get();

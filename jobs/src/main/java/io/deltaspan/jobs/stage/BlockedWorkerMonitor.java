@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * reads a hung file system. Thread-safe.
  */
 final class BlockedWorkerMonitor {
-  /** Short steps are never sampled, and long ones once in this time. */
+  /** The interval between two samples of a worker's processor time. */
   private static final long SAMPLE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final class Sample {

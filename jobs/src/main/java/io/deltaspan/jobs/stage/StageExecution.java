@@ -167,7 +167,10 @@ public final class StageExecution implements StageDriver.RunningStage {
     return firstFailure.join();
   }
 
-  /** The last stage ends only after it was opened, so no earlier one returns its result. */
+  /**
+   * Returns the result of the open stage: a checkpoint, or else {@code result}, which cannot
+   * complete before the last stage is open.
+   */
   @Override
   public CompletableFuture<StageResult> getResult() {
     return stages.getCheckpointResult().applyToEither(result, first -> first);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Checks a stored result, and its summary, by certificate: a forest, or the next group of sources.
  */
 public final class VerifyProgram implements StageProgram {
-  /** Edges times sources per worker and step, which keeps a step to a few seconds. */
+  /** The most edges times sources per worker in one stage, which keeps a stage to a few seconds. */
   private static final long WORK_PER_WORKER = 400_000_000;
 
   private static final Pattern VERTEX_KEY = Pattern.compile("(?<=vertex )\\d+");
@@ -126,7 +126,10 @@ public final class VerifyProgram implements StageProgram {
         worker, count, result.verdict(), mismatches, doneCount + count == allIndexes.length);
   }
 
-  /** The engine knows a text id only by its key. */
+  /**
+   * Replaces the vertex keys in {@code violation}, which are all that the engine knows, by their
+   * text ids.
+   */
   private String nameVertices(String violation) {
     TextIds textIds = LoadDetail.decode(context.getSnapshot()).textIds();
     if (textIds == null) {

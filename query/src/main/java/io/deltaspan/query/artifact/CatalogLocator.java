@@ -105,7 +105,10 @@ public final class CatalogLocator implements ReplicaLocator {
     return shareTable(control.getArtifacts(List.of(artifactId)).getFirst());
   }
 
-  /** Other reads keep the cached placements meanwhile. */
+  /**
+   * Fetches the placements of {@code artifactId} again; concurrent reads use the cached ones until
+   * then.
+   */
   private void refreshPlacements(long artifactId) {
     CompletableFuture<Boolean> refresh =
         CompletableFuture.supplyAsync(

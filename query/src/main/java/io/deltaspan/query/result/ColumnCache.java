@@ -22,7 +22,10 @@ public final class ColumnCache {
 
   record Entry<T>(T value, long sizeBytes) {}
 
-  /** An entry refers to its cell's decoded index, which must not outlive its own eviction long. */
+  /**
+   * An entry keeps its cell's decoded index reachable after {@code PartCache} has evicted that, so
+   * an unused entry expires.
+   */
   private static final Duration RETENTION = Duration.ofSeconds(30);
 
   private final Cache<Key, Entry<?>> entries;

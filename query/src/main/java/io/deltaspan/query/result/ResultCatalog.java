@@ -101,7 +101,10 @@ public final class ResultCatalog {
           "query.describe", RpcMethod.Codec.forJson(String.class), RpcMethod.Codec.BYTES);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Both ends of a description hold several copies of the job's deflated details. */
+  /**
+   * A job with larger details is not sent as a {@link Description}, since the sender and the
+   * receiver would each hold several copies of them.
+   */
   private static final int MAX_DESCRIBED_DETAIL_BYTES = 512 << 10;
 
   private final ControlPlane control;
@@ -284,7 +287,7 @@ public final class ResultCatalog {
   }
 
   private byte[] encodeDescription(String jobId) {
-    // Waiting for a load here could wait for the caller's, if that node is asked in turn.
+    // Bypasses the cache's shared load, which may itself be waiting for the calling node.
     Result result =
         Objects.requireNonNullElseGet(findResult(jobId), () -> fetchResult(jobId, _ -> {}));
     return Json.encode(
@@ -302,7 +305,7 @@ public final class ResultCatalog {
       JobRecord job = control.getJob(jobId);
       reserveBytes.accept(DecodedJobCache.estimateBytes(job));
       Result result = createResult(job, control.getSnapshot(job.request().snapshotName()));
-      // From here on, a read of the result needs the leader only for its check.
+      // Caches the placements, so that later reads call the leader only in checkJob.
       var _ = locator.exportPlacements(result.listArtifactIds());
       return result;
     } finally {

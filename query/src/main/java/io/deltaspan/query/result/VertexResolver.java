@@ -77,10 +77,12 @@ public final class VertexResolver {
       new PartSource.Decoder<>(VertexNames::decode, VertexNames::getMemoryBytes);
   private static final int MAX_NAMED_IDS = 10;
 
-  /** The requests to more parts, each of which may be read from disk, are not a mere lookup. */
+  /**
+   * A resolution with more requests, each of which may read a part from disk, is hedged as a table.
+   */
   private static final int MAX_LOOKUP_COUNT = 1024;
 
-  // One request has at most so many values, and the requests in progress at most so many together.
+  // The most values in one request, and in all requests that are in progress.
   private static final int MAX_CALL_SIZE = 4096;
   private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
 
@@ -89,7 +91,10 @@ public final class VertexResolver {
   private final ScatterGather.Service<Lookup, long[]> resolving;
   private final ScatterGather.Service<Lookup, String[]> nameReading;
 
-  /** By the snapshot's artifact. A detail has two numbers per cell, so it is slow to decode. */
+  /**
+   * By the artifact id of the snapshot. A {@link LoadDetail} has two numbers per cell, so it is
+   * slow to decode.
+   */
   private final Cache<Long, LoadDetail> details = Caffeine.newBuilder().maximumSize(16).build();
 
   public VertexResolver(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {

@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 record CellStatistics(
     int isolatedCount, long[] linkedHubs, long[] maxEdgeIds, long maxWeight, long[] maxMantissas) {
-  /** The rows of isolated vertices take the ids above the largest, if those do not overflow. */
+  /**
+   * Rows of isolated vertices get edge ids above the largest one. {@code maxEdgeIds} has the
+   * largest id up to each of these limits, in case there is no room above the first.
+   */
   private static final long[] ID_LIMITS = {Long.MAX_VALUE, Long.MAX_VALUE / 3};
 
   static final CellStatistics EMPTY =
@@ -69,8 +72,8 @@ record CellStatistics(
   }
 
   /**
-   * Of a survey of all cells: returns whether a load of {@code rowCount} exported rows would choose
-   * the other of fixed point and doubles.
+   * Returns the local indexes of the isolated hubs that {@code cell} owns. These statistics must
+   * cover all cells.
    */
   boolean needsFormatMarker(WeightFormat format, long rowCount) {
     return format.exactSums() == null
@@ -106,7 +109,7 @@ record CellStatistics(
   }
 
   /** Returns the survey of both cells, whose count only says whether either has such a vertex. */
-  CellStatistics mergeSurvey(CellStatistics other) {
+  CellStatistics mergeStatistics(CellStatistics other) {
     BitSet hubs = BitSet.valueOf(linkedHubs);
     hubs.or(BitSet.valueOf(other.linkedHubs));
     long[] edgeIds = new long[ID_LIMITS.length];
@@ -121,7 +124,10 @@ record CellStatistics(
             .maxMantissas());
   }
 
-  /** Of a survey of all cells: returns the local indexes of the isolated hubs that a cell owns. */
+  /**
+   * Returns the first of {@code idCount} consecutive unused edge ids. These statistics must cover
+   * all cells.
+   */
   int[] listIsolatedHubs(SnapshotLayout layout, int cell) {
     BitSet hubs = BitSet.valueOf(linkedHubs);
     int firstHub = layout.findFirstHub(cell);

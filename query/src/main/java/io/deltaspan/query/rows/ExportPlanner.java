@@ -107,7 +107,10 @@ public record ExportPlanner(
     return firstSplits;
   }
 
-  /** Records the notes on a table's ids. Returns false if the cells' rows decide on others. */
+  /**
+   * Adds the notes on the ids of {@code selection} and {@code targets} to {@code idNotes}. Returns
+   * false if further notes depend on the ids in the cells.
+   */
   private static boolean recordRequestNotes(
       ExportSelection selection, @Nullable List<String> targets, Map<CsvIdNote, String> idNotes) {
     if (selection.result().names() == null || selection.format() != TableFormat.CSV) {
@@ -141,7 +144,8 @@ public record ExportPlanner(
                 .mapToInt(id -> id.getBytes(StandardCharsets.UTF_8).length)
                 .max()
                 .orElse(0);
-    // The cuts estimate the length of an integer from its bits, and may exceed it.
+    // MAX_NUMBER_BYTES also bounds SplitPlanner's estimate of an integer id, which may exceed its
+    // text.
     return selection.findMaxSourceBytes()
         + (result.names() == null ? ExportSelection.MAX_NUMBER_BYTES : targetBytes)
         + selection.getDistanceBytes();

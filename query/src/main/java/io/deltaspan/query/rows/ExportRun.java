@@ -73,7 +73,7 @@ final class ExportRun {
   /** The parts that the run which this one replaces had finished, or -1. */
   private final int predecessorPartCount;
 
-  /** Completes when the run has finished more parts than that. */
+  /** Completes when {@code parts} has more entries than {@code predecessorPartCount}. */
   private final CompletableFuture<Void> progress = new CompletableFuture<>();
 
   private final Duration progressTimeout;
@@ -166,9 +166,9 @@ final class ExportRun {
   }
 
   /**
-   * Waits until a replacement has ended or got further than its predecessor, so that the request
-   * which starts it also gets a failure that persists. If that failure comes after the timeout, the
-   * next replacement has a timeout above its duration, so that polls end.
+   * Waits until this run has ended or has more parts than {@code predecessorPartCount}, so that the
+   * request that restarts a failed export gets the failure if it recurs. If it recurs only after
+   * {@code progressTimeout}, the next run gets a longer timeout.
    */
   void awaitProgress() {
     Futures.awaitResult(
@@ -238,7 +238,7 @@ final class ExportRun {
       int windowSize,
       Function<List<Request<PartCall>>, CompletableFuture<List<ExportDirectory.Part>>> writer)
       throws IOException {
-    // Consecutive cells are on the same nodes.
+    // Spreads each window over the nodes, since consecutive cells have the same holders.
     List<PartCall> shuffled = new ArrayList<>(calls);
     Collections.shuffle(shuffled, new Random(0));
     OrderedWindow.runTasks(
@@ -248,7 +248,8 @@ final class ExportRun {
             writer.apply(
                 List.of(new Request<>(new BlobId(artifactId, call.firstSplit().cell()), call))),
         written -> {
-          // The run of another node may have failed meanwhile.
+          // Another node's run of this export may have failed and marked the directory as
+          // interrupted.
           directory.markRunning();
           parts.addAll(written);
           recordProgress();

@@ -152,7 +152,7 @@ public final class SnapshotExporter {
     CellStatistics survey =
         sizes.stream()
             .map(CellSize::survey)
-            .reduce(CellStatistics.EMPTY, CellStatistics::mergeSurvey);
+            .reduce(CellStatistics.EMPTY, CellStatistics::mergeStatistics);
     long maxSplitBytes = 0;
     long isolatedCount = 0;
     for (int cell = 0; cell < edgeCounts.length; cell++) {
