@@ -1,6 +1,8 @@
 package io.deltaspan.engine;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.Cell;
@@ -39,6 +41,10 @@ public final class TestSnapshots {
       int[] ranks =
           IntStream.range(0, layout.countCells()).map(cell -> cell % workerCount).toArray();
       return new AssignedSnapshot(layout, parts, ranks);
+    }
+
+    public CellArcs getArcs(int cellIndex) {
+      return CellArcs.load(parts, cellIndex, Direction.FORWARD);
     }
 
     public Cell getCell(int cellIndex) {

@@ -1,7 +1,6 @@
 package io.deltaspan.format;
 
 import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.format.snapshot.PackedCell;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -17,10 +16,6 @@ public interface PartSource {
   interface DerivedKey<T> {}
 
   Decoder<Cell> CELL_ROWS = new Decoder<>(Cell::decodeRows, Cell::getMemoryBytes);
-
-  Decoder<Cell> CELL_ARCS = new Decoder<>(Cell::decodeArcs, Cell::getMemoryBytes);
-
-  Decoder<PackedCell> PACKED_CELL = new Decoder<>(PackedCell::open, PackedCell::memoryBytes);
 
   byte[] readPart(int partIndex);
 

@@ -91,6 +91,19 @@ class LayeringTest {
   }
 
   @Test
+  void engineReadsCellsOnlyThroughItsViews() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(listPackages("engine"))
+        .and()
+        .haveNameNotMatching(".*\\.(CellArcs|EdgesByWeight)")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.deltaspan\\.format\\..*\\b(Cell|PackedCell|ArcCodes)")
+        .check(CLASSES);
+  }
+
+  @Test
   void modulesHaveNoCycles() {
     slices().matching("io.deltaspan.(*)..").should().beFreeOfCycles().check(CLASSES);
   }

@@ -3,7 +3,6 @@ package io.deltaspan.engine.graph;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
@@ -33,19 +32,19 @@ public final class SearchGraph {
   private static final int PADDING_ARC_COUNT = LongVector.SPECIES_PREFERRED.length();
 
   /** A record, because equal decoders share their cache entries. */
-  private record CellDecoder(boolean directed, DistanceLayout arithmetic)
+  private record CellDecoder(boolean directed, Direction direction, DistanceLayout arithmetic)
       implements Function<byte[], SearchGraph> {
     static final ToLongFunction<SearchGraph> SIZE = SearchGraph::getMemoryBytes;
 
     @Override
     public SearchGraph apply(byte[] content) {
-      Cell cell = Cell.decodeArcs(content);
+      CellArcs cell = CellArcs.decode(content, direction);
       long[] weights = arithmetic.convertWeights(cell.weights());
       return build(
           cell.layout(),
           directed,
-          cell.edgeSources(),
-          cell.edgeTargets(),
+          cell.sources(),
+          cell.targets(),
           weights,
           arithmetic.getWordCount());
     }
@@ -100,12 +99,13 @@ public final class SearchGraph {
 
   /** Returns the search graph of a snapshot's cell, from the node's cache when it is there. */
   public static SearchGraph load(AssignedSnapshot snapshot, int cellIndex) {
-    return load(snapshot.parts(), snapshot.layout(), cellIndex);
+    return load(snapshot.parts(), snapshot.layout(), cellIndex, Direction.FORWARD);
   }
 
-  public static SearchGraph load(PartSource snapshotParts, SnapshotLayout layout, int cellIndex) {
+  public static SearchGraph load(
+      PartSource snapshotParts, SnapshotLayout layout, int cellIndex, Direction direction) {
     CellDecoder decoder =
-        new CellDecoder(layout.directed(), layout.weightFormat().toDistanceLayout());
+        new CellDecoder(layout.directed(), direction, layout.weightFormat().toDistanceLayout());
     return snapshotParts.getDecoded(cellIndex, new PartSource.Decoder<>(decoder, CellDecoder.SIZE));
   }
 

@@ -2,13 +2,13 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -26,11 +26,11 @@ public record CoreCell(
   private static final String GRAPH = "graph";
 
   /** Returns a snapshot's cell, of which nothing is contracted yet. */
-  public static CoreCell fromCell(Cell cell, DistanceLayout arithmetic) {
+  public static CoreCell fromCell(CellArcs cell, DistanceLayout arithmetic) {
     return new CoreCell(
         cell.layout(),
-        cell.edgeSources(),
-        cell.edgeTargets(),
+        cell.sources(),
+        cell.targets(),
         arithmetic.convertWeights(cell.weights()),
         arithmetic.getWordCount());
   }

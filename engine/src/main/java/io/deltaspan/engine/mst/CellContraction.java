@@ -1,7 +1,8 @@
 package io.deltaspan.engine.mst;
 
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -85,7 +86,7 @@ final class CellContraction {
    * Continues the pass up to edge index {@code end}: marks the decided forest edges and returns the
    * undecided primary edges.
    */
-  EdgeRun contractEdges(PackedCell cell, int end, CutEdgeJoin cutEdges) {
+  EdgeRun contractEdges(EdgesByWeight cell, int end, CutEdgeJoin cutEdges) {
     EdgeRun undecided = new EdgeRun();
     for (; nextLevel < levels.getLevelCount(); nextLevel++) {
       int levelEnd = levels.countEdgesWithinLimit(cell, nextLevel);
@@ -93,7 +94,7 @@ final class CellContraction {
         break;
       }
       scanEdges(cell, levelEnd, cutEdges, undecided);
-      mergeHubs(cell.layout(), levels.getConnectedHubs(nextLevel));
+      mergeHubs(cell.getLayout(), levels.getConnectedHubs(nextLevel));
     }
     scanEdges(cell, end, cutEdges, undecided);
     return undecided;
@@ -113,7 +114,7 @@ final class CellContraction {
     separateHubCount = keptCount;
   }
 
-  private void scanEdges(PackedCell cell, int end, CutEdgeJoin cutEdges, EdgeRun undecided) {
+  private void scanEdges(EdgesByWeight cell, int end, CutEdgeJoin cutEdges, EdgeRun undecided) {
     while (nextEdge < end) {
       nextEdge = block.unpackEdges(cell, nextEdge, end);
       if (topHubFilter != null) {
@@ -129,7 +130,7 @@ final class CellContraction {
     }
   }
 
-  private void decideEdges(PackedCell cell, CutEdgeJoin cutEdges, EdgeRun undecided) {
+  private void decideEdges(EdgesByWeight cell, CutEdgeJoin cutEdges, EdgeRun undecided) {
     for (int index = 0; index < block.length; index++) {
       int edge = block.edges[index];
       int source = sets.findRoot(block.sources[index]);
@@ -143,7 +144,7 @@ final class CellContraction {
         emitEdge(cell, edge, source, target, undecided);
       } else if (source != target) {
         if (sets.linkRoots(source, target) < OPEN_RANK) {
-          marks.markEdge(ForestMarks.packOrigin(cellSlot, edge), cell.weights().getValue(edge));
+          marks.markEdge(ForestMarks.packOrigin(cellSlot, edge), cell.getWeight(edge));
         } else {
           emitEdge(cell, edge, source, target, undecided);
         }
@@ -155,24 +156,24 @@ final class CellContraction {
     sets.setRanks(root, root + 1, Math.max(OPEN_RANK, sets.getRank(root)));
   }
 
-  private void reportCutEdge(PackedCell cell, int edge, int targetRoot, CutEdgeJoin cutEdges) {
+  private void reportCutEdge(EdgesByWeight cell, int edge, int targetRoot, CutEdgeJoin cutEdges) {
     if (targetRoot != topHub) {
       openSet(targetRoot);
-      int source = (int) cell.edgeSources().getValue(edge);
+      int source = cell.getSource(edge, Direction.FORWARD);
       cutEdges.reportTarget(
-          VertexAddress.getCellIndex(cell.layout().ghostAddresses()[source - ghost]),
-          cell.edgeIds().getValue(edge),
-          cell.weights().getValue(edge),
-          getLabel(cell.layout(), targetRoot));
+          VertexAddress.getCellIndex(cell.getLayout().ghostAddresses()[source - ghost]),
+          cell.getEdgeId(edge),
+          cell.getWeight(edge),
+          getLabel(cell.getLayout(), targetRoot));
     }
   }
 
-  private void emitEdge(PackedCell cell, int edge, int sourceRoot, int targetRoot, EdgeRun run) {
+  private void emitEdge(EdgesByWeight cell, int edge, int sourceRoot, int targetRoot, EdgeRun run) {
     run.appendEdge(
-        cell.weights().getValue(edge),
-        cell.edgeIds().getValue(edge),
-        getLabel(cell.layout(), sourceRoot),
-        getLabel(cell.layout(), targetRoot),
+        cell.getWeight(edge),
+        cell.getEdgeId(edge),
+        getLabel(cell.getLayout(), sourceRoot),
+        getLabel(cell.getLayout(), targetRoot),
         ForestMarks.packOrigin(cellSlot, edge));
   }
 

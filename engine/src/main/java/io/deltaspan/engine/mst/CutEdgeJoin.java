@@ -1,7 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -78,7 +78,7 @@ final class CutEdgeJoin {
   }
 
   /** Returns the cell's {@code run} with its targets resolved and its deferred edges added. */
-  EdgeRun completeRun(int cellSlot, PackedCell cell, EdgeRun run) {
+  EdgeRun completeRun(int cellSlot, EdgesByWeight cell, EdgeRun run) {
     LongArrayList received = receivedReports.get(cellSlot);
     Long2IntOpenHashMap offsets = new Long2IntOpenHashMap(received.size() / 3, 0.3f);
     offsets.defaultReturnValue(-1);
@@ -93,7 +93,7 @@ final class CutEdgeJoin {
     EdgeRun reported = new EdgeRun();
     BitSet deferred = deferredEdges.get(cellSlot);
     for (int edge = deferred.nextSetBit(0); edge >= 0; edge = deferred.nextSetBit(edge + 1)) {
-      int offset = offsets.get(cell.edgeIds().getValue(edge));
+      int offset = offsets.get(cell.getEdgeId(edge));
       if (offset >= 0) {
         reported.appendEdge(
             received.getLong(offset + 1),

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.engine.graph.EdgesByWeight;
 
 /** The unpacked ends and edge indexes of some ascending edges of a cell. Filters compact it. */
 final class EdgeBlock {
@@ -12,10 +12,9 @@ final class EdgeBlock {
   int length;
 
   /** Unpacks the edges from {@code start}, up to {@code end}, and returns the next edge's index. */
-  int unpackEdges(PackedCell cell, int start, int end) {
+  int unpackEdges(EdgesByWeight cell, int start, int end) {
     int count = Math.min(MAX_LENGTH, end - start);
-    cell.edgeSources().unpackInts(start, count, sources);
-    cell.edgeTargets().unpackInts(start, count, targets);
+    cell.unpackEnds(start, count, sources, targets);
     for (int index = 0; index < count; index++) {
       edges[index] = start + index;
     }

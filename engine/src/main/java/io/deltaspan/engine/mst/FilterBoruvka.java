@@ -2,8 +2,8 @@ package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Optimization;
@@ -43,7 +43,7 @@ final class FilterBoruvka {
   private final RoundLog rounds;
   private final boolean combinesCandidates;
   private final DistributedSets sets;
-  private final PackedCell[] cells;
+  private final EdgesByWeight[] cells;
   private final LabelCache proposed = new LabelCache();
 
   /** By index in {@link #sets}, the lightest edge that was offered in this round. */
@@ -67,7 +67,7 @@ final class FilterBoruvka {
       Exchange exchange,
       AssignedSnapshot snapshot,
       ForestOptions options,
-      IntFunction<PackedCell> cellReader,
+      IntFunction<EdgesByWeight> cellReader,
       ForestMarks marks,
       RoundLog rounds) {
     this.exchange = exchange;
@@ -77,7 +77,7 @@ final class FilterBoruvka {
     sets =
         new DistributedSets(
             exchange, snapshot, options.isEnabled(Optimization.DEDUPLICATED_QUERIES));
-    cells = new PackedCell[snapshot.getCellsOfRank(exchange.getRank()).length];
+    cells = new EdgesByWeight[snapshot.getCellsOfRank(exchange.getRank()).length];
     Arrays.setAll(cells, cellReader);
     offeredIndexes = new IntArrayList(sets.countIndexes());
     lightest = new long[Math.multiplyExact(WORD_COUNT, sets.countIndexes())];
@@ -136,7 +136,7 @@ final class FilterBoruvka {
       exchange.checkAborted();
       for (int next = starts[slot]; next < stops[slot]; ) {
         next = block.unpackEdges(cells[slot], next, stops[slot]);
-        block.keepSourcesBelow(cells[slot].layout().getFirstGhost());
+        block.keepSourcesBelow(cells[slot].getLayout().getFirstGhost());
         if (edgeCount + block.length > origins.length) {
           // About half of the stored edges are primary copies.
           int capacity = Math.max(storedCount / 8 * 5, (edgeCount + block.length) / 2 * 3 + 1);
@@ -149,7 +149,7 @@ final class FilterBoruvka {
   }
 
   private void appendEdges(int slot, EdgeBlock block) {
-    CellLayout layout = cells[slot].layout();
+    CellLayout layout = cells[slot].getLayout();
     sets.findLabels(layout, block.sources, block.length, ends, 2 * edgeCount);
     sets.findLabels(layout, block.targets, block.length, ends, 2 * edgeCount + 1);
     for (int index = 0; index < block.length; index++) {
@@ -200,7 +200,7 @@ final class FilterBoruvka {
     for (int edge = 0; edge < edgeCount; edge++) {
       if (selected[edge]) {
         long origin = origins[edge];
-        marks.markEdge(origin, cells[(int) (origin >>> 32)].weights().getValue((int) origin));
+        marks.markEdge(origin, cells[(int) (origin >>> 32)].getWeight((int) origin));
       }
     }
   }
@@ -214,8 +214,8 @@ final class FilterBoruvka {
         currentSlot = slot;
         proposed.clear();
       }
-      long weight = cells[slot].weights().getValue((int) origins[edge]);
-      long edgeId = cells[slot].edgeIds().getValue((int) origins[edge]);
+      long weight = cells[slot].getWeight((int) origins[edge]);
+      long edgeId = cells[slot].getEdgeId((int) origins[edge]);
       for (int end = 2 * edge; end < 2 * edge + 2; end++) {
         if (!combinesCandidates || proposed.putIfAbsent(ends[end], end) == end) {
           outbox

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.engine.graph.EdgesByWeight;
+import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Optimization;
@@ -141,10 +141,10 @@ public final class ForestRunner {
     Deque<EdgeRun> runs = new ArrayDeque<>();
     for (int slot = 0; slot < cellIndexes.length; slot++) {
       worker.reportProgress("contracting cells", CONTRACTION_FRACTION * limits.getProgress());
-      PackedCell cell = readCell(slot);
+      EdgesByWeight cell = readCell(slot);
       CellContraction contraction =
           contractions.computeIfAbsent(
-              slot, key -> new CellContraction(cell.layout(), key, marks, levels));
+              slot, key -> new CellContraction(cell.getLayout(), key, marks, levels));
       runs.add(contraction.contractEdges(cell, limits.advanceCell(slot, cell), cutEdges));
       if (limits.isLastPass()) {
         contractions.remove(slot);
@@ -157,9 +157,9 @@ public final class ForestRunner {
     return EdgeRun.mergeAll(runs);
   }
 
-  private PackedCell readCell(int slot) {
+  private EdgesByWeight readCell(int slot) {
     exchange.checkAborted();
-    return snapshot.parts().getDecoded(cellIndexes[slot], PartSource.PACKED_CELL);
+    return EdgesByWeight.load(snapshot.parts(), cellIndexes[slot]);
   }
 
   /** Collective: runs rounds until few enough components remain for the base case. */

@@ -1,8 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -55,7 +54,7 @@ final class HubLevels {
         Stream.generate(LongArrayList::new).limit(LEVEL_COUNT).toList();
     for (int cellIndex : cellIndexes) {
       exchange.checkAborted();
-      PackedCell cell = snapshot.parts().getDecoded(cellIndex, PartSource.PACKED_CELL);
+      EdgesByWeight cell = EdgesByWeight.load(snapshot.parts(), cellIndex);
       levels.sampleEdges(
           cell, Math.ceilDiv(hubCount, snapshot.layout().countCells()), edgesByLevel);
     }
@@ -76,9 +75,9 @@ final class HubLevels {
 
   /** Adds the cell's lightest hub-to-hub edges, as pairs of hub indexes, and raises the limits. */
   private void sampleEdges(
-      PackedCell cell, long firstLevelLength, List<LongArrayList> edgesByLevel) {
-    int firstHub = cell.layout().firstHub();
-    int[] hubIndexes = cell.layout().hubIndexes();
+      EdgesByWeight cell, long firstLevelLength, List<LongArrayList> edgesByLevel) {
+    int firstHub = cell.getLayout().firstHub();
+    int[] hubIndexes = cell.getLayout().hubIndexes();
     long[] cellLimits = new long[limits.length];
     // Most cells have no hub-to-hub edge; without this bound they would be scanned to the end.
     int end = (int) Math.min(cell.getEdgeCount(), firstLevelLength << LEVEL_COUNT);
@@ -102,8 +101,8 @@ final class HubLevels {
         sampledCount++;
       }
       if (lastSampled >= 0) {
-        cellLimits[2 * level] = cell.weights().getValue(lastSampled);
-        cellLimits[2 * level + 1] = cell.edgeIds().getValue(lastSampled);
+        cellLimits[2 * level] = cell.getWeight(lastSampled);
+        cellLimits[2 * level + 1] = cell.getEdgeId(lastSampled);
       }
     }
     selectHeavierLimits(limits, cellLimits);
@@ -144,7 +143,7 @@ final class HubLevels {
   }
 
   /** Returns the number of edges of {@code cell} that are not heavier than the level's limit. */
-  int countEdgesWithinLimit(PackedCell cell, int level) {
+  int countEdgesWithinLimit(EdgesByWeight cell, int level) {
     return cell.countEdgesUpTo(limits[2 * level], limits[2 * level + 1]);
   }
 }

@@ -1,8 +1,8 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
@@ -69,10 +69,10 @@ final class PassLimits {
   void startPass(double fraction) {
     long[] proposal = NO_LIMIT;
     for (int slot = 0; fraction < 1 && slot < cellIndexes.length; slot++) {
-      PackedCell cell = parts.getDecoded(cellIndexes[slot], PartSource.PACKED_CELL);
+      EdgesByWeight cell = EdgesByWeight.load(parts, cellIndexes[slot]);
       int lastEdge = scannedCounts[slot] + (int) (fraction * cell.getEdgeCount());
       if (lastEdge < cell.getEdgeCount() - 1) {
-        long[] key = {cell.weights().getValue(lastEdge), cell.edgeIds().getValue(lastEdge)};
+        long[] key = {cell.getWeight(lastEdge), cell.getEdgeId(lastEdge)};
         proposal = selectLighterKey(proposal, key);
       }
     }
@@ -85,7 +85,7 @@ final class PassLimits {
   }
 
   /** Returns the edge index at which this pass ends in {@code cell}, and counts it as scanned. */
-  int advanceCell(int slot, PackedCell cell) {
+  int advanceCell(int slot, EdgesByWeight cell) {
     scannedCounts[slot] = cell.countEdgesUpTo(limit[0], limit[1]);
     return scannedCounts[slot];
   }

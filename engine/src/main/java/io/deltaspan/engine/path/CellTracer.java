@@ -46,7 +46,7 @@ public final class CellTracer {
     this.snapshot = snapshot;
     this.edges = edges;
     this.distances = distances;
-    layout = edges.cell().layout();
+    layout = edges.cell().getLayout();
     arithmetic = snapshot.weightFormat().toDistanceLayout();
     minKey = arithmetic.toMinKey(distances.getMinimum());
   }
@@ -159,9 +159,9 @@ public final class CellTracer {
     return new PathArc(
         getAddress(tail),
         getAddress(head),
-        edges.cell().edgeIds().getValue(arc / 2),
+        edges.cell().getEdgeId(arc / 2),
         edges.getWeight(arc),
-        edges.cell().vertexIds().getValue(tail),
+        edges.cell().getVertexId(tail),
         tailDistance);
   }
 

@@ -2,10 +2,10 @@ package io.deltaspan.engine.path;
 
 import static io.deltaspan.engine.path.IncomingEdges.BLOCK_LENGTH;
 
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.PackedCell;
 import java.util.Arrays;
 
 /**
@@ -31,12 +31,12 @@ record HubWeights(
 
   private static PartSource.Decoder<HubWeights> createDecoder(boolean directed) {
     return new PartSource.Decoder<>(
-        content -> scanRows(PackedCell.open(content), directed),
+        content -> scanRows(EdgesByWeight.open(content), directed),
         weights -> 20L * weights.hubIndexes.length);
   }
 
-  private static HubWeights scanRows(PackedCell cell, boolean directed) {
-    CellLayout layout = cell.layout();
+  private static HubWeights scanRows(EdgesByWeight cell, boolean directed) {
+    CellLayout layout = cell.getLayout();
     long[] bounds = new long[layout.hubIndexes().length];
     Arrays.fill(bounds, WeightFormat.UNREACHABLE);
     HubWeights weights =
@@ -46,8 +46,7 @@ record HubWeights(
     int[] targets = new int[BLOCK_LENGTH];
     for (int start = 0; start < cell.getEdgeCount() && bounds.length > 0; start += BLOCK_LENGTH) {
       int length = Math.min(BLOCK_LENGTH, cell.getEdgeCount() - start);
-      cell.edgeSources().unpackInts(start, length, sources);
-      cell.edgeTargets().unpackInts(start, length, targets);
+      cell.unpackEnds(start, length, sources, targets);
       weights.addArcs(cell, start, length, sources, targets);
       if (IncomingEdges.hasReverseArcs(cell, directed)) {
         weights.addArcs(cell, start, length, targets, sources);
@@ -57,12 +56,12 @@ record HubWeights(
   }
 
   /** A row's smaller weight bounds both of its arcs. */
-  private void addArcs(PackedCell cell, int start, int length, int[] tails, int[] heads) {
+  private void addArcs(EdgesByWeight cell, int start, int length, int[] tails, int[] heads) {
     for (int index = 0; index < length; index++) {
       int position = heads[index] - firstHub;
       if (position >= 0 && position < hubIndexes.length) {
         long[] bounds = tails[index] < ownedCount ? ownedTailWeights : mirrorTailWeights;
-        bounds[position] = Math.min(bounds[position], cell.weights().getValue(start + index));
+        bounds[position] = Math.min(bounds[position], cell.getWeight(start + index));
       }
     }
   }

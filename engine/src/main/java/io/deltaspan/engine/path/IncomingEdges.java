@@ -1,10 +1,9 @@
 package io.deltaspan.engine.path;
 
-import io.deltaspan.common.PackedColumn;
-import io.deltaspan.format.ArcCodes;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.PackedCell;
 import java.util.Arrays;
 
 /**
@@ -15,7 +14,7 @@ import java.util.Arrays;
  * @param firstArcs per local index; a list ascends by {@link #getMinWeight}
  * @param nextArcs per arc
  */
-record IncomingEdges(PackedCell cell, int[] firstArcs, int[] nextArcs) {
+record IncomingEdges(EdgesByWeight cell, int[] firstArcs, int[] nextArcs) {
   static final int END = -1;
 
   /** The rows that a scan unpacks at once. */
@@ -31,25 +30,25 @@ record IncomingEdges(PackedCell cell, int[] firstArcs, int[] nextArcs) {
 
   private static PartSource.Decoder<IncomingEdges> createDecoder(boolean directed) {
     return new PartSource.Decoder<>(
-        content -> linkArcs(PackedCell.open(content), directed),
-        edges -> edges.cell.memoryBytes() + 4L * (edges.firstArcs.length + edges.nextArcs.length));
+        content -> linkArcs(EdgesByWeight.open(content), directed),
+        edges ->
+            edges.cell.getMemoryBytes() + 4L * (edges.firstArcs.length + edges.nextArcs.length));
   }
 
   /** Returns whether a row of {@code cell} can have an arc from its target to its source. */
-  static boolean hasReverseArcs(PackedCell cell, boolean directed) {
-    return !directed || cell.arcCodes() != null;
+  static boolean hasReverseArcs(EdgesByWeight cell, boolean directed) {
+    return !directed || cell.hasTwoWayRows();
   }
 
-  private static IncomingEdges linkArcs(PackedCell cell, boolean directed) {
-    int[] firstArcs = new int[cell.layout().getLocalCount()];
+  private static IncomingEdges linkArcs(EdgesByWeight cell, boolean directed) {
+    int[] firstArcs = new int[cell.getLayout().getLocalCount()];
     Arrays.fill(firstArcs, END);
     IncomingEdges edges = new IncomingEdges(cell, firstArcs, new int[2 * cell.getEdgeCount()]);
     int[] sources = new int[BLOCK_LENGTH];
     int[] targets = new int[BLOCK_LENGTH];
     for (int end = cell.getEdgeCount(); end > 0; ) {
       int start = (end - 1) / BLOCK_LENGTH * BLOCK_LENGTH;
-      cell.edgeSources().unpackInts(start, end - start, sources);
-      cell.edgeTargets().unpackInts(start, end - start, targets);
+      cell.unpackEnds(start, end - start, sources, targets);
       edges.linkBlock(start, end - start, sources, targets, hasReverseArcs(cell, directed));
       end = start;
     }
@@ -69,19 +68,20 @@ record IncomingEdges(PackedCell cell, int[] firstArcs, int[] nextArcs) {
   }
 
   int getTail(int arc) {
-    return (int) (arc % 2 == 0 ? cell.edgeSources() : cell.edgeTargets()).getValue(arc / 2);
+    return cell.getSource(arc / 2, getDirection(arc));
   }
 
   /** Returns the smaller weight of the arc's row. */
   long getMinWeight(int arc) {
-    return cell.weights().getValue(arc / 2);
+    return cell.getWeight(arc / 2);
   }
 
   /** Returns {@link EdgeBatch#NO_ARC} if the row cannot be used in the arc's direction. */
   long getWeight(int arc) {
-    PackedColumn codes = cell.arcCodes();
-    return codes == null
-        ? getMinWeight(arc)
-        : ArcCodes.decodeWeight(getMinWeight(arc), codes.getValue(arc / 2), arc % 2 == 1);
+    return cell.getArcWeight(arc / 2, getDirection(arc));
+  }
+
+  private static Direction getDirection(int arc) {
+    return arc % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
   }
 }

@@ -2,6 +2,8 @@ package io.deltaspan.engine.path;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An edge in the direction of travel. Vertices are {@link VertexAddress}es.
  *
- * @param tailId the tail's value in {@link Cell#vertexIds}
+ * @param tailId the tail's value in {@link CellArcs#vertexIds}
  * @param tailDistance unrounded words, or null if the cell that stores the edge does not own the
  *     tail
  */

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.verify;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.graph.CellArcs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -39,15 +39,15 @@ final class CellSupport {
     }
   }
 
-  void addLevelEdge(Cell cell, int edge, int lane) {
+  void addLevelEdge(CellArcs cell, int edge, int lane) {
     if (levelEdgeMasks == null) {
-      levelEdgeMasks = new long[cell.getEdgeCount()];
+      levelEdgeMasks = new long[cell.getArcCount()];
     }
     levelEdgeMasks[edge] |= 1L << lane;
   }
 
   /** Converts the level edges to arcs, after the last {@link #addLevelEdge}. */
-  void linkLevelArcs(Cell cell, boolean directed) {
+  void linkLevelArcs(CellArcs cell, boolean directed) {
     long[] edgeMasks = levelEdgeMasks;
     if (edgeMasks == null) {
       return;
@@ -56,9 +56,9 @@ final class CellSupport {
     firstArcs = new int[masks.length];
     Arrays.fill(firstArcs, -1);
     for (int edge = 0; edge < edgeMasks.length; edge++) {
-      addArc(cell.edgeSources()[edge], cell.edgeTargets()[edge], edgeMasks[edge]);
+      addArc(cell.sources()[edge], cell.targets()[edge], edgeMasks[edge]);
       if (!directed) {
-        addArc(cell.edgeTargets()[edge], cell.edgeSources()[edge], edgeMasks[edge]);
+        addArc(cell.targets()[edge], cell.sources()[edge], edgeMasks[edge]);
       }
     }
   }

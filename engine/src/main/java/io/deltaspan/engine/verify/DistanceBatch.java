@@ -4,10 +4,10 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.ExactSum;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DecimalSums;
@@ -76,7 +76,8 @@ final class DistanceBatch {
     }
     links.mergeIntoCopies(distances, wordCount);
     for (int slot = 0; slot < layouts.size(); slot++) {
-      Cell cell = laneCount < MIN_SORTED_LANE_COUNT ? getCell(slot) : sortBySource(getCell(slot));
+      CellArcs cell =
+          laneCount < MIN_SORTED_LANE_COUNT ? getCell(slot) : sortBySource(getCell(slot));
       long[] weights = arithmetic.convertWeights(cell.weights());
       for (int lane = 0; lane < laneCount; lane++) {
         exchange.checkAborted();
@@ -95,28 +96,28 @@ final class DistanceBatch {
     return collectSummaries();
   }
 
-  private Cell getCell(int slot) {
-    return snapshot.parts().getDecoded(layouts.get(slot).cellIndex(), PartSource.CELL_ARCS);
+  private CellArcs getCell(int slot) {
+    return CellArcs.load(snapshot.parts(), layouts.get(slot).cellIndex(), Direction.FORWARD);
   }
 
-  /** In their stored order, by weight, edges read distances from all over the cell. */
-  private static Cell sortBySource(Cell cell) {
+  /** Returns the arcs by ascending source, so that a check reads the distances in sequence. */
+  private static CellArcs sortBySource(CellArcs cell) {
     int[] starts = new int[cell.layout().getLocalCount() + 1];
-    for (int source : cell.edgeSources()) {
+    for (int source : cell.sources()) {
       starts[source + 1]++;
     }
     for (int vertex = 1; vertex < starts.length; vertex++) {
       starts[vertex] += starts[vertex - 1];
     }
-    int[] order = new int[cell.getEdgeCount()];
+    int[] order = new int[cell.getArcCount()];
     for (int edge = 0; edge < order.length; edge++) {
-      order[starts[cell.edgeSources()[edge]]++] = edge;
+      order[starts[cell.sources()[edge]]++] = edge;
     }
-    return new Cell(
+    return new CellArcs(
         cell.layout(),
         cell.vertexIds(),
-        RadixSort.permute(cell.edgeSources(), order),
-        RadixSort.permute(cell.edgeTargets(), order),
+        RadixSort.permute(cell.sources(), order),
+        RadixSort.permute(cell.targets(), order),
         RadixSort.permute(cell.weights(), order),
         RadixSort.permute(cell.edgeIds(), order));
   }
@@ -161,11 +162,11 @@ final class DistanceBatch {
    * distance. An undirected edge can only be violated or tight from its end with the smaller
    * distance.
    */
-  private long[] checkArcs(Cell cell, long[] values, CellSupport support, int lane) {
+  private long[] checkArcs(CellArcs cell, long[] values, CellSupport support, int lane) {
     boolean float64 = snapshot.layout().weightFormat().float64();
     long swapsEnds = snapshot.layout().directed() ? 0 : -1;
-    int[] sources = cell.edgeSources();
-    int[] targets = cell.edgeTargets();
+    int[] sources = cell.sources();
+    int[] targets = cell.targets();
     long[] weights = cell.weights();
     // One bit per vertex fits in the L1 cache; the support masks do not.
     long[] tightHeads = new long[Math.ceilDiv(values.length, Long.SIZE)];
@@ -196,13 +197,13 @@ final class DistanceBatch {
 
   /** {@link #checkArcs} for distances and {@code weights} of several words. */
   private long[] checkExactArcs(
-      Cell cell, long[] weights, long[] values, CellSupport support, int lane) {
+      CellArcs cell, long[] weights, long[] values, CellSupport support, int lane) {
     boolean directed = snapshot.layout().directed();
     long[] tightHeads = new long[Math.ceilDiv(values.length / wordCount, Long.SIZE)];
     long[] bound = new long[wordCount];
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int source = cell.edgeSources()[edge];
-      int target = cell.edgeTargets()[edge];
+    for (int edge = 0; edge < cell.getArcCount(); edge++) {
+      int source = cell.sources()[edge];
+      int target = cell.targets()[edge];
       int order = arithmetic.compareDistances(values, source, values, target);
       int tail = directed || order <= 0 ? source : target;
       int head = source ^ target ^ tail;
@@ -267,9 +268,9 @@ final class DistanceBatch {
   }
 
   /** Only the primary copy reports, so that a cut edge counts once. */
-  private void reportArc(Cell cell, long[] values, int lane, int edge, int head) {
-    int tail = cell.edgeSources()[edge] ^ cell.edgeTargets()[edge] ^ head;
-    if (cell.edgeSources()[edge] < cell.layout().getFirstGhost()) {
+  private void reportArc(CellArcs cell, long[] values, int lane, int edge, int head) {
+    int tail = cell.sources()[edge] ^ cell.targets()[edge] ^ head;
+    if (cell.sources()[edge] < cell.layout().getFirstGhost()) {
       violations.addViolation(
           () ->
               "source index %d: %s, but %s and edge %d from it has weight %s"
@@ -282,7 +283,7 @@ final class DistanceBatch {
     }
   }
 
-  private String describeVertex(Cell cell, long[] values, int vertex) {
+  private String describeVertex(CellArcs cell, long[] values, int vertex) {
     long distance = arithmetic.roundDistance(values, vertex);
     return "vertex "
         + cell.vertexIds()[vertex]

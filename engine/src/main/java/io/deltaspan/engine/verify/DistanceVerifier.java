@@ -1,7 +1,8 @@
 package io.deltaspan.engine.verify;
 
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.format.PartSource;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -52,7 +53,7 @@ public final class DistanceVerifier {
     Exchange exchange = worker.getExchange();
     List<CellLayout> layouts =
         Arrays.stream(snapshot.getCellsOfRank(exchange.getRank()))
-            .mapToObj(cell -> snapshot.parts().getDecoded(cell, PartSource.CELL_ARCS).layout())
+            .mapToObj(cell -> CellArcs.load(snapshot.parts(), cell, Direction.FORWARD).layout())
             .toList();
     CopyLinks links = new CopyLinks(exchange, snapshot.rankOfCell(), layouts);
     int batchSize =

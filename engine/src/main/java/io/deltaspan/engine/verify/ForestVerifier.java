@@ -1,10 +1,10 @@
 package io.deltaspan.engine.verify;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.ForestPart;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.DecimalSums;
@@ -86,7 +86,7 @@ public final class ForestVerifier {
       ForestVerifier verifier = new ForestVerifier(worker, snapshot, forestParts, violations, pass);
       for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
         exchange.checkAborted();
-        verifier.checkCell(snapshot.parts().getDecoded(cellIndex, PartSource.CELL_ROWS));
+        verifier.checkCell(EdgesByWeight.load(snapshot.parts(), cellIndex));
       }
       verifier.crossCellCheck.checkEdges();
       long[] counts = {
@@ -107,17 +107,20 @@ public final class ForestVerifier {
     return "edge " + edgeId + " is not in the forest, and no lighter forest edges connect its ends";
   }
 
-  private void checkCell(Cell cell) {
-    CellLayout layout = cell.layout();
+  private void checkCell(EdgesByWeight cell) {
+    CellLayout layout = cell.getLayout();
     BitSet claims = readClaims(cell);
     int[] connected = IntStream.range(0, layout.getLocalCount()).toArray();
     int[] contracted = connected.clone();
+    int[] sources = new int[cell.getEdgeCount()];
+    int[] targets = new int[sources.length];
+    cell.unpackEnds(0, sources.length, sources, targets);
     for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int source = cell.edgeSources()[edge];
-      int target = cell.edgeTargets()[edge];
+      int source = sources[edge];
+      int target = targets[edge];
       if (source >= layout.getFirstGhost()) {
         if (claims.get(edge)) {
-          reportClaim(cell.edgeIds()[edge], "is marked in its secondary copy");
+          reportClaim(cell.getEdgeId(edge), "is marked in its secondary copy");
         }
         continue;
       }
@@ -125,15 +128,21 @@ public final class ForestVerifier {
       int targetSet = findRoot(connected, target);
       if (sourceSet != targetSet) {
         connected[Math.max(sourceSet, targetSet)] = Math.min(sourceSet, targetSet);
-        checkConnectingEdge(cell, edge, claims.get(edge), contracted);
+        checkConnectingEdge(
+            cell,
+            edge,
+            findRoot(contracted, source),
+            findRoot(contracted, target),
+            claims.get(edge),
+            contracted);
       } else if (claims.get(edge)) {
-        reportClaim(cell.edgeIds()[edge], "is the heaviest edge of a cycle");
+        reportClaim(cell.getEdgeId(edge), "is the heaviest edge of a cycle");
       }
     }
   }
 
-  private BitSet readClaims(Cell cell) {
-    int cellIndex = cell.layout().cellIndex();
+  private BitSet readClaims(EdgesByWeight cell) {
+    int cellIndex = cell.getLayout().cellIndex();
     BitSet claims = ForestPart.decode(forestParts.readPart(cellIndex));
     if (claims.length() > cell.getEdgeCount()) {
       violations.addViolation(
@@ -142,27 +151,31 @@ public final class ForestVerifier {
                   .formatted(claims.length() - 1, cellIndex, cell.getEdgeCount()));
     }
     claims.get(0, cell.getEdgeCount()).stream()
-        .forEach(edge -> totalWeight.add(cell.weights()[edge]));
+        .forEach(edge -> totalWeight.add(cell.getWeight(edge)));
     claimedCount += claims.cardinality();
     return claims;
   }
 
-  /** A contracted group has at most one vertex that is not interior, which is then its root. */
-  private void checkConnectingEdge(Cell cell, int edge, boolean isClaimed, int[] contracted) {
-    CellLayout layout = cell.layout();
-    long edgeId = cell.edgeIds()[edge];
-    int source = findRoot(contracted, cell.edgeSources()[edge]);
-    int target = findRoot(contracted, cell.edgeTargets()[edge]);
+  /**
+   * {@code source} and {@code target} are the roots of the ends of {@code edge} in {@code
+   * contracted}. A set of it has at most one vertex that is not interior, which is then its root.
+   */
+  private void checkConnectingEdge(
+      EdgesByWeight cell, int edge, int source, int target, boolean isClaimed, int[] contracted) {
+    CellLayout layout = cell.getLayout();
     if (isInterior(layout, source) || isInterior(layout, target)) {
       int interior = isInterior(layout, source) ? source : target;
       contracted[interior] = source ^ target ^ interior;
       if (!isClaimed) {
-        violations.addViolation(() -> describeMissingEdge(edgeId));
+        violations.addViolation(() -> describeMissingEdge(cell.getEdgeId(edge)));
       }
     } else if (isClaimed || advanceWindow()) {
-      long[] vertexIds = cell.vertexIds();
       crossCellCheck.addEdge(
-          vertexIds[source], vertexIds[target], cell.weights()[edge], edgeId, isClaimed);
+          cell.getVertexId(source),
+          cell.getVertexId(target),
+          cell.getWeight(edge),
+          cell.getEdgeId(edge),
+          isClaimed);
     }
   }
 

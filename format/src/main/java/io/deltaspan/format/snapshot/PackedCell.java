@@ -42,20 +42,4 @@ public record PackedCell(
   public int getEdgeCount() {
     return edgeSources.getLength();
   }
-
-  /** Returns the number of edges whose (weight, edge id) is at most the given one. */
-  public int countEdgesUpTo(long weight, long edgeId) {
-    int low = 0;
-    int high = getEdgeCount();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      long middleWeight = weights.getValue(middle);
-      if (middleWeight > weight || (middleWeight == weight && edgeIds.getValue(middle) > edgeId)) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
-  }
 }

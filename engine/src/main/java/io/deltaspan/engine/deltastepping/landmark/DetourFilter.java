@@ -3,10 +3,11 @@ package io.deltaspan.engine.deltastepping.landmark;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
@@ -58,23 +59,25 @@ final class DetourFilter {
   }
 
   /** Collective: the landmark is hub 0. Removes each of {@code cells} once it is filtered. */
-  static Result filterCells(Exchange exchange, AssignedSnapshot snapshot, List<PackedCell> cells) {
+  static Result filterCells(
+      Exchange exchange, AssignedSnapshot snapshot, List<EdgesByWeight> cells) {
     DetourFilter filter = new DetourFilter(exchange, snapshot);
-    Map<Integer, long[]> potentials = filter.computeBounds(cells, false);
-    Map<Integer, long[]> offsets = filter.directed ? filter.computeBounds(cells, true) : potentials;
+    Map<Integer, long[]> potentials = filter.computeBounds(cells, Direction.FORWARD);
+    Map<Integer, long[]> offsets =
+        filter.directed ? filter.computeBounds(cells, Direction.REVERSE) : potentials;
     List<SearchGraph> graphs = new ArrayList<>();
     List<SearchGraph> reverseGraphs = new ArrayList<>();
     long arcCount = 0;
     while (!cells.isEmpty()) {
       exchange.checkAborted();
-      PackedCell cell = cells.removeFirst();
-      int cellIndex = cell.layout().cellIndex();
+      EdgesByWeight cell = cells.removeFirst();
+      int cellIndex = cell.getLayout().cellIndex();
       long[] cellOffsets = Objects.requireNonNull(offsets.get(cellIndex));
       ArcColumns kept =
           filter.filterCell(
               cell, cellOffsets, Objects.requireNonNull(potentials.remove(cellIndex)));
       offsets.remove(cellIndex);
-      CellLayout layout = dropUnusedCopies(cell.layout(), kept);
+      CellLayout layout = dropUnusedCopies(cell.getLayout(), kept);
       graphs.add(kept.buildGraph(layout, filter.directed));
       if (filter.directed) {
         reverseGraphs.add(kept.reverseArcs().buildGraph(layout, true));
@@ -95,40 +98,32 @@ final class DetourFilter {
 
   /**
    * Collective: returns per cell index the bounds on the distances from the landmark or, if {@code
-   * reversed}, to it.
+   * direction} is REVERSE, to it.
    */
-  private Map<Integer, long[]> computeBounds(List<PackedCell> cells, boolean reversed) {
-    long[] hubBounds = computeHubBounds(cells, reversed);
+  private Map<Integer, long[]> computeBounds(List<EdgesByWeight> cells, Direction direction) {
+    long[] hubBounds = computeHubBounds(cells, direction);
     Map<Integer, long[]> boundsByCell = new HashMap<>();
-    for (PackedCell cell : cells) {
+    for (EdgesByWeight cell : cells) {
       exchange.checkAborted();
-      boundsByCell.put(cell.layout().cellIndex(), computeCellBounds(cell, hubBounds, reversed));
+      boundsByCell.put(cell.getLayout().cellIndex(), computeCellBounds(cell, hubBounds, direction));
     }
-    List<CellLayout> layouts = cells.stream().map(PackedCell::layout).toList();
+    List<CellLayout> layouts = cells.stream().map(EdgesByWeight::getLayout).toList();
     GhostValues.fetchGhostValues(exchange, snapshot.rankOfCell(), layouts, boundsByCell);
     return boundsByCell;
   }
 
   /** Unpacks the block of edges that starts at {@code start}, and returns its length. */
-  private int unpackBlock(PackedCell cell, int start) {
+  private int unpackBlock(EdgesByWeight cell, int start) {
     int count = Math.min(BLOCK_LENGTH, cell.getEdgeCount() - start);
-    cell.edgeSources().unpackInts(start, count, sources);
-    cell.edgeTargets().unpackInts(start, count, targets);
-    long firstWeight = cell.weights().getValue(start);
-    if (firstWeight == cell.weights().getValue(start + count - 1)) {
-      Arrays.fill(weights, firstWeight);
-    } else {
-      for (int index = 0; index < count; index++) {
-        weights[index] = cell.weights().getValue(start + index);
-      }
-    }
+    cell.unpackEnds(start, count, sources, targets);
+    cell.unpackWeights(start, count, weights);
     return count;
   }
 
-  private long[] computeHubBounds(List<PackedCell> cells, boolean reversed) {
+  private long[] computeHubBounds(List<EdgesByWeight> cells, Direction direction) {
     ArcColumns lightEdges = new ArcColumns(0);
     cells.forEach(cell -> collectLightHubEdges(cell, lightEdges));
-    ArcColumns edges = reversed ? lightEdges.reverseArcs() : lightEdges;
+    ArcColumns edges = direction == Direction.REVERSE ? lightEdges.reverseArcs() : lightEdges;
     int hubCount = snapshot.layout().hubCount();
     long[] bounds = new long[hubCount];
     Arrays.fill(bounds, 1, hubCount, NO_BOUND);
@@ -145,9 +140,9 @@ final class DetourFilter {
     return bounds;
   }
 
-  private void collectLightHubEdges(PackedCell cell, ArcColumns edges) {
-    int[] hubIndexes = cell.layout().hubIndexes();
-    int firstHub = cell.layout().firstHub();
+  private void collectLightHubEdges(EdgesByWeight cell, ArcColumns edges) {
+    int[] hubIndexes = cell.getLayout().hubIndexes();
+    int firstHub = cell.getLayout().firstHub();
     int end = Math.ceilDiv(cell.getEdgeCount(), LIGHT_SHARE_DIVISOR);
     for (int start = 0; start < end; start += BLOCK_LENGTH) {
       for (int index = 0, count = unpackBlock(cell, start); index < count; index++) {
@@ -160,8 +155,9 @@ final class DetourFilter {
     }
   }
 
-  private long[] computeCellBounds(PackedCell cell, long[] hubBounds, boolean reversed) {
-    CellLayout layout = cell.layout();
+  private long[] computeCellBounds(EdgesByWeight cell, long[] hubBounds, Direction direction) {
+    CellLayout layout = cell.getLayout();
+    boolean reversed = direction == Direction.REVERSE;
     long[] bounds = new long[layout.getLocalCount()];
     Arrays.fill(bounds, NO_BOUND);
     for (int hub = 0; hub < layout.hubIndexes().length; hub++) {
@@ -188,7 +184,7 @@ final class DetourFilter {
     }
   }
 
-  private ArcColumns filterCell(PackedCell cell, long[] offsets, long[] potentials) {
+  private ArcColumns filterCell(EdgesByWeight cell, long[] offsets, long[] potentials) {
     ArcColumns kept = new ArcColumns(cell.getEdgeCount() / 4);
     for (int start = 0; start < cell.getEdgeCount(); start += BLOCK_LENGTH) {
       keepShortEdges(unpackBlock(cell, start), offsets, potentials, kept);

@@ -2,9 +2,10 @@ package io.deltaspan.engine.deltastepping.landmark;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -83,10 +84,10 @@ final class LandmarkPruning {
   private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
     Exchange exchange = worker.getExchange();
     worker.reportProgress("read", 0);
-    List<PackedCell> cells = new ArrayList<>();
+    List<EdgesByWeight> cells = new ArrayList<>();
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      cells.add(PackedCell.openArcs(snapshot.parts().readPart(cellIndex)));
+      cells.add(EdgesByWeight.openArcs(snapshot.parts().readPart(cellIndex)));
     }
     if (!lacksLocality(exchange, cells)) {
       return NOT_PRUNED;
@@ -121,14 +122,15 @@ final class LandmarkPruning {
   }
 
   /** Collective: returns whether enough edges in a sample have a hub or a ghost as an end. */
-  private static boolean lacksLocality(Exchange exchange, List<PackedCell> cells) {
+  private static boolean lacksLocality(Exchange exchange, List<EdgesByWeight> cells) {
     long[] counts = new long[2];
-    for (PackedCell cell : cells) {
+    for (EdgesByWeight cell : cells) {
       for (int edge = 0; edge < cell.getEdgeCount(); edge += SAMPLE_STRIDE) {
-        long largerEnd =
-            Math.max(cell.edgeSources().getValue(edge), cell.edgeTargets().getValue(edge));
+        int largerEnd =
+            Math.max(
+                cell.getSource(edge, Direction.FORWARD), cell.getSource(edge, Direction.REVERSE));
         counts[0]++;
-        counts[1] += largerEnd >= cell.layout().firstHub() ? 1 : 0;
+        counts[1] += largerEnd >= cell.getLayout().firstHub() ? 1 : 0;
       }
     }
     counts = exchange.allReduce(counts, Exchange.Reducer.SUM);

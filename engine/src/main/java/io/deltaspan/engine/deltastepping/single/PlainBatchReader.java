@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.single;
 
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
@@ -38,7 +39,7 @@ public final class PlainBatchReader implements BatchReader {
     if (values.length / arithmetic.getWordCount() >= layout.cellVertexCounts()[cellIndex]) {
       return values;
     }
-    SearchGraph graph = SearchGraph.load(snapshotParts, layout, cellIndex);
+    SearchGraph graph = SearchGraph.load(snapshotParts, layout, cellIndex, Direction.FORWARD);
     return BoundaryColumn.restoreDistances(graph, layout.weightFormat(), values);
   }
 

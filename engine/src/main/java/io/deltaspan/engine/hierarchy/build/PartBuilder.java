@@ -1,12 +1,13 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.index.IndexCache;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.Arrays;
@@ -59,8 +60,8 @@ public record PartBuilder(SnapshotLayout layout, BaseIndex base, Runnable checkA
           null,
           _ -> {});
     }
-    Cell cell = Cell.decodeArcs(cellContent);
-    long inputEdgeCount = countPrimaryEdges(cell.layout(), cell.edgeSources());
+    CellArcs cell = CellArcs.decode(cellContent, Direction.FORWARD);
+    long inputEdgeCount = countPrimaryEdges(cell.layout(), cell.sources());
     CellIndex index =
         contractGraph(
             CoreCell.fromCell(

@@ -1,6 +1,6 @@
 package io.deltaspan.engine.hierarchy.prune;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
@@ -28,13 +28,13 @@ final class CellEdges {
   /** The edges in the arrays, by index in the cell. */
   private final BitSet listedEdges = new BitSet();
 
-  CellEdges(Cell cell, boolean directed, boolean float64) {
+  CellEdges(CellArcs cell, boolean directed, boolean float64) {
     this.directed = directed;
     this.float64 = float64;
     layout = cell.layout();
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int source = cell.edgeSources()[edge];
-      int target = cell.edgeTargets()[edge];
+    for (int edge = 0; edge < cell.getArcCount(); edge++) {
+      int source = cell.sources()[edge];
+      int target = cell.targets()[edge];
       listedEdges.set(edge, source != target && !isHub(source) && !isHub(target));
     }
     restoreEdges(cell);
@@ -47,15 +47,15 @@ final class CellEdges {
     weights = new float[0];
   }
 
-  void restoreEdges(Cell cell) {
+  void restoreEdges(CellArcs cell) {
     edgeCount = listedEdges.cardinality();
     sources = new int[edgeCount];
     targets = new int[edgeCount];
     weights = new float[edgeCount];
     for (int position = 0, edge = -1; position < edgeCount; position++) {
       edge = listedEdges.nextSetBit(edge + 1);
-      sources[position] = cell.edgeSources()[edge];
-      targets[position] = cell.edgeTargets()[edge];
+      sources[position] = cell.sources()[edge];
+      targets[position] = cell.targets()[edge];
       weights[position] = convertWeight(cell.weights()[edge]);
     }
   }

@@ -1,8 +1,9 @@
 package io.deltaspan.engine.hierarchy.prune;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.GhostValues;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
@@ -115,7 +116,7 @@ public final class EdgePruner {
     HubEdgePruner hubPruner = new HubEdgePruner(layout);
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      Cell cell = readCell(cellIndex);
+      CellArcs cell = readCell(cellIndex);
       CellEdges edges = new CellEdges(cell, layout.directed(), layout.weightFormat().float64());
       cells.put(cellIndex, edges);
       if (!retainsEdges) {
@@ -130,8 +131,8 @@ public final class EdgePruner {
     }
   }
 
-  private Cell readCell(int cellIndex) {
-    return Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
+  private CellArcs readCell(int cellIndex) {
+    return CellArcs.decode(snapshot.parts().readPart(cellIndex), Direction.FORWARD);
   }
 
   private long countCutEdges() {

@@ -4,7 +4,7 @@ import static io.deltaspan.engine.hierarchy.prune.BoundGraph.addUp;
 import static io.deltaspan.engine.hierarchy.prune.SeedLabels.getDistance;
 import static io.deltaspan.engine.hierarchy.prune.SeedLabels.getSeed;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
@@ -61,10 +61,10 @@ final class HubEdgePruner {
   }
 
   /** Adds a cell whose beaten edges go to {@code edges}. */
-  void addCell(Cell cell, CellEdges edges) {
+  void addCell(CellArcs cell, CellEdges edges) {
     int vertexCount = cell.layout().getFirstGhost();
-    int[] sources = cell.edgeSources();
-    int[] targets = cell.edgeTargets();
+    int[] sources = cell.sources();
+    int[] targets = cell.targets();
     if ((long) MAX_EDGES_PER_HUB_EDGE * (sources.length - edges.edgeCount) < sources.length) {
       return;
     }
@@ -80,13 +80,13 @@ final class HubEdgePruner {
     addCandidates(cell, edges, labels);
   }
 
-  private void addHubArcs(Cell cell, CellEdges edges, SeedLabels labels) {
+  private void addHubArcs(CellArcs cell, CellEdges edges, SeedLabels labels) {
     CellLayout cellLayout = cell.layout();
     int[] hubIndexes = cellLayout.hubIndexes();
     BoundGraph.Builder arcs = new BoundGraph.Builder(0);
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      long from = labels.fromSeed()[cell.edgeSources()[edge]];
-      long to = labels.toSeed()[cell.edgeTargets()[edge]];
+    for (int edge = 0; edge < cell.getArcCount(); edge++) {
+      long from = labels.fromSeed()[cell.sources()[edge]];
+      long to = labels.toSeed()[cell.targets()[edge]];
       if (getSeed(from) != getSeed(to) && edges.isHub(getSeed(from)) && edges.isHub(getSeed(to))) {
         float weight = Math.nextUp(edges.convertWeight(cell.weights()[edge]));
         arcs.addEdge(
@@ -104,7 +104,7 @@ final class HubEdgePruner {
     }
   }
 
-  private void addCandidates(Cell cell, CellEdges edges, SeedLabels labels) {
+  private void addCandidates(CellArcs cell, CellEdges edges, SeedLabels labels) {
     CellLayout cellLayout = cell.layout();
     Candidates candidates =
         new Candidates(
@@ -113,9 +113,9 @@ final class HubEdgePruner {
             new IntArrayList(),
             new IntArrayList(),
             new FloatArrayList());
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int source = cell.edgeSources()[edge];
-      int target = cell.edgeTargets()[edge];
+    for (int edge = 0; edge < cell.getArcCount(); edge++) {
+      int source = cell.sources()[edge];
+      int target = cell.targets()[edge];
       long to = labels.toSeed()[source];
       long from = labels.fromSeed()[target];
       if ((edges.isHub(source) || edges.isHub(target))

@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy.prune;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
@@ -49,7 +49,7 @@ public record PrunedCell(
   }
 
   /** Returns the snapshot's {@code cell} without the pruned edges, with the new local indexes. */
-  public Cell filterCell(Cell cell) {
+  public CellArcs filterCell(CellArcs cell) {
     CellLayout old = cell.layout();
     int[] newIndexes = IntStream.range(0, old.getLocalCount()).toArray();
     int[] oldIndexes = listOldIndexes();
@@ -67,12 +67,12 @@ public record PrunedCell(
             old.ownedCount(),
             old.hubIndexes(),
             ghostAddresses);
-    int[] kept = IntStream.range(0, cell.getEdgeCount()).filter(e -> !prunedEdges.get(e)).toArray();
-    return new Cell(
+    int[] kept = IntStream.range(0, cell.getArcCount()).filter(e -> !prunedEdges.get(e)).toArray();
+    return new CellArcs(
         layout,
         new long[layout.getLocalCount()],
-        Arrays.stream(kept).map(edge -> newIndexes[cell.edgeSources()[edge]]).toArray(),
-        Arrays.stream(kept).map(edge -> newIndexes[cell.edgeTargets()[edge]]).toArray(),
+        Arrays.stream(kept).map(edge -> newIndexes[cell.sources()[edge]]).toArray(),
+        Arrays.stream(kept).map(edge -> newIndexes[cell.targets()[edge]]).toArray(),
         Arrays.stream(kept).mapToLong(edge -> cell.weights()[edge]).toArray(),
         new long[kept.length]);
   }

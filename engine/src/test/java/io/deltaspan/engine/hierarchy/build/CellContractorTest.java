@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -58,13 +58,13 @@ class CellContractorTest {
   void leavesLittleMoreThanTheBoundaryOfAGrid() {
     for (long maxWeight : new long[] {1, 100, 1L << 50}) {
       for (boolean directed : new boolean[] {false, true}) {
-        Cell cell =
-            TestSnapshots.createSnapshot(createGrid(50, maxWeight, directed), 2, 100, 0).getCell(0);
+        CellArcs cell =
+            TestSnapshots.createSnapshot(createGrid(50, maxWeight, directed), 2, 100, 0).getArcs(0);
         ContractedCell contracted =
             checkCell(cell, directed, ContractionOptions.DEFAULT, maxWeight);
         int interiorCount = cell.layout().firstHub() - cell.layout().boundaryCount();
         assertThat(contracted.order().length).isGreaterThan(interiorCount * 9 / 10);
-        assertThat(contracted.coreWeights().length).isLessThan(cell.getEdgeCount() / 3);
+        assertThat(contracted.coreWeights().length).isLessThan(cell.getArcCount() / 3);
         assertThat(contractCell(cell, directed, ContractionOptions.DEFAULT, () -> {}))
             .usingRecursiveComparison()
             .isEqualTo(contracted);
@@ -80,17 +80,17 @@ class CellContractorTest {
                 leaf -> LongStream.of(0, leaf, leaf % 7, leaf, leaf % 2 == 0 ? 0 : leaf / 2, 3))
             .toArray();
     for (boolean directed : new boolean[] {false, true}) {
-      Cell cell =
+      CellArcs cell =
           TestSnapshots.createSnapshot(
                   TestGraph.fromTriples(directed, triples), 1, Integer.MAX_VALUE, 0)
-              .getCell(0);
+              .getArcs(0);
       assertThat(checkCell(cell, directed, ContractionOptions.DEFAULT, 0).order()).hasSize(1000);
     }
   }
 
   @Test
   void endsWhenTheAbortCheckThrows() {
-    Cell cell = TestSnapshots.createSnapshot(createGrid(10, 5, false), 1, 100, 0).getCell(0);
+    CellArcs cell = TestSnapshots.createSnapshot(createGrid(10, 5, false), 1, 100, 0).getArcs(0);
     Runnable abort =
         () -> {
           throw new IllegalStateException("aborted");
@@ -100,7 +100,7 @@ class CellContractorTest {
   }
 
   private static ContractedCell contractCell(
-      Cell cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
+      CellArcs cell, boolean directed, ContractionOptions options, Runnable checkAborted) {
     DistanceLayout arithmetic = DistanceLayout.FIXED_POINT;
     return CellContractor.contractCell(
         CoreCell.fromCell(cell, arithmetic),
@@ -145,18 +145,18 @@ class CellContractorTest {
     int contractedCount = 0;
     for (int cellIndex = 0; cellIndex < cellCount; cellIndex++) {
       contractedCount +=
-          checkCell(snapshot.getCell(cellIndex), graph.directed(), options, seed).order().length;
+          checkCell(snapshot.getArcs(cellIndex), graph.directed(), options, seed).order().length;
     }
     return contractedCount;
   }
 
   private static ContractedCell checkCell(
-      Cell cell, boolean directed, ContractionOptions options, long seed) {
+      CellArcs cell, boolean directed, ContractionOptions options, long seed) {
     ContractedCell contracted = contractCell(cell, directed, options, () -> {});
     checkStructure(cell.layout(), contracted, directed);
     int localCount = cell.layout().getLocalCount();
     SequentialDijkstra original =
-        createOracle(localCount, directed, cell.edgeSources(), cell.edgeTargets(), cell.weights());
+        createOracle(localCount, directed, cell.sources(), cell.targets(), cell.weights());
     SequentialDijkstra core =
         createOracle(
             localCount,

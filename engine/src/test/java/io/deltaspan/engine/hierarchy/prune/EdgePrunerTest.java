@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
@@ -72,12 +73,12 @@ class EdgePrunerTest {
     List<List<Long>> incomingCopies = new ArrayList<>();
     pruned.forEach(
         (cellIndex, prunedCell) -> {
-          Cell cell = Cell.decodeArcs(snapshot.parts().readPart(cellIndex));
+          CellArcs cell = CellArcs.decode(snapshot.parts().readPart(cellIndex), Direction.FORWARD);
           for (int edge : prunedCell.prunedEdges().stream().toArray()) {
             BigDecimal[] distances =
                 distancesBySource.computeIfAbsent(
-                    cell.vertexIds()[cell.edgeSources()[edge]], oracle::computeExactDistances);
-            long targetId = cell.vertexIds()[cell.edgeTargets()[edge]];
+                    cell.vertexIds()[cell.sources()[edge]], oracle::computeExactDistances);
+            long targetId = cell.vertexIds()[cell.targets()[edge]];
             assertThat(distances[Arrays.binarySearch(oracle.getVertexIds(), targetId)])
                 .isLessThan(graph.weightFormat().toExactDecimal(cell.weights()[edge]));
           }
@@ -88,10 +89,10 @@ class EdgePrunerTest {
 
   /** Adds each cut edge as the address of its source, that of its target, and its weight. */
   private static void listCutEdges(
-      Cell cell, List<List<Long>> outgoingCopies, List<List<Long>> incomingCopies) {
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int source = cell.edgeSources()[edge];
-      int target = cell.edgeTargets()[edge];
+      CellArcs cell, List<List<Long>> outgoingCopies, List<List<Long>> incomingCopies) {
+    for (int edge = 0; edge < cell.getArcCount(); edge++) {
+      int source = cell.sources()[edge];
+      int target = cell.targets()[edge];
       int ghost = Math.max(source, target) - cell.layout().getFirstGhost();
       if (ghost >= 0) {
         assertThat(Math.min(source, target)).isLessThan(cell.layout().boundaryCount());

@@ -3,6 +3,7 @@ package io.deltaspan.engine.hierarchy.simd;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.ChildJvm;
 import io.deltaspan.engine.hierarchy.CoreCell;
@@ -15,7 +16,6 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import java.lang.management.ManagementFactory;
 import java.util.BitSet;
@@ -117,10 +117,10 @@ class VectorBoxingTest {
     }
 
     /** Joins each vertex to the next one and to the one {@code SIDE} further. */
-    private static Cell createGrid() {
+    private static CellArcs createGrid() {
       int vertexCount = SIDE * SIDE;
       int edgeCount = 2 * (vertexCount - SIDE);
-      return new Cell(
+      return new CellArcs(
           new CellLayout(0, SIDE, vertexCount, vertexCount, new int[0], new long[0]),
           new long[vertexCount],
           IntStream.range(0, edgeCount).map(edge -> edge / 2).toArray(),

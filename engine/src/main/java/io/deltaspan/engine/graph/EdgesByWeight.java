@@ -1,0 +1,127 @@
+package io.deltaspan.engine.graph;
+
+import io.deltaspan.common.PackedColumn;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.PackedCell;
+import java.util.Arrays;
+
+/**
+ * The edges of a cell in ascending order of (weight, edge id), read in place. It takes about a
+ * third of the memory of {@link CellArcs}. An edge is addressed by its index in that order, which
+ * is also its bit in a stored forest. An edge with a weight for each direction is ordered by the
+ * smaller.
+ */
+public final class EdgesByWeight {
+  private static final PartSource.Decoder<EdgesByWeight> DECODER =
+      new PartSource.Decoder<>(EdgesByWeight::open, EdgesByWeight::getMemoryBytes);
+
+  private final PackedCell cell;
+
+  private EdgesByWeight(PackedCell cell) {
+    this.cell = cell;
+  }
+
+  /** Opens a snapshot's part, with one edge per row of the input. */
+  public static EdgesByWeight open(byte[] content) {
+    return new EdgesByWeight(PackedCell.open(content));
+  }
+
+  /** Opens a snapshot's part, with one edge per arc of its {@link CellArcs}. */
+  public static EdgesByWeight openArcs(byte[] content) {
+    return new EdgesByWeight(PackedCell.openArcs(content));
+  }
+
+  /** Returns the result of {@link #open}, from the node's cache when it is there. */
+  public static EdgesByWeight load(PartSource snapshotParts, int cellIndex) {
+    return snapshotParts.getDecoded(cellIndex, DECODER);
+  }
+
+  public CellLayout getLayout() {
+    return cell.layout();
+  }
+
+  public int getEdgeCount() {
+    return cell.getEdgeCount();
+  }
+
+  public long getMemoryBytes() {
+    return cell.memoryBytes();
+  }
+
+  /** Returns the user's id of the vertex at {@code localIndex}. */
+  public long getVertexId(int localIndex) {
+    return cell.vertexIds().getValue(localIndex);
+  }
+
+  /** Returns the local index that {@code edge} leaves in {@code direction}. */
+  public int getSource(int edge, Direction direction) {
+    return (int)
+        (direction == Direction.FORWARD ? cell.edgeSources() : cell.edgeTargets()).getValue(edge);
+  }
+
+  public long getEdgeId(int edge) {
+    return cell.edgeIds().getValue(edge);
+  }
+
+  /** Returns the weight by which {@code edge} is ordered. */
+  public long getWeight(int edge) {
+    return cell.weights().getValue(edge);
+  }
+
+  /** Returns whether each edge states its directions, and a weight for each. */
+  public boolean hasTwoWayRows() {
+    return cell.arcCodes() != null;
+  }
+
+  /**
+   * Returns the weight of {@code edge} in {@code direction}, or {@link EdgeBatch#NO_ARC} if it is
+   * closed in it. Without {@link #hasTwoWayRows} that is {@link #getWeight} in both directions.
+   */
+  public long getArcWeight(int edge, Direction direction) {
+    PackedColumn codes = cell.arcCodes();
+    return codes == null
+        ? getWeight(edge)
+        : ArcCodes.decodeWeight(
+            getWeight(edge), codes.getValue(edge), direction == Direction.REVERSE);
+  }
+
+  /**
+   * Unpacks the local indexes of {@code count} edges from {@code start} to the arrays' beginning.
+   */
+  public void unpackEnds(int start, int count, int[] sources, int[] targets) {
+    cell.edgeSources().unpackInts(start, count, sources);
+    cell.edgeTargets().unpackInts(start, count, targets);
+  }
+
+  /** Like {@link #unpackEnds}, for {@link #getWeight}; {@code count} is positive. */
+  public void unpackWeights(int start, int count, long[] weights) {
+    PackedColumn column = cell.weights();
+    long firstWeight = column.getValue(start);
+    if (firstWeight == column.getValue(start + count - 1)) {
+      Arrays.fill(weights, 0, count, firstWeight);
+    } else {
+      for (int index = 0; index < count; index++) {
+        weights[index] = column.getValue(start + index);
+      }
+    }
+  }
+
+  /** Returns the number of edges whose (weight, edge id) is at most the given one. */
+  public int countEdgesUpTo(long weight, long edgeId) {
+    int low = 0;
+    int high = getEdgeCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long middleWeight = getWeight(middle);
+      if (middleWeight > weight || (middleWeight == weight && getEdgeId(middle) > edgeId)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+}
