@@ -454,3 +454,4 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [Four tests had been deleted or weakened](bug-weakened-tests.md)
 - [A worker that was no seed followed obsolete voters](bug-worker-follows-obsolete-voters.md)
 - [A running worker that joined after the backup stayed unregistered](bug-worker-missing-after-restore.md)
+- [Wrong clocks on most machines made `prune` delete new data](bug-wrong-clocks-prune-new-data.md)

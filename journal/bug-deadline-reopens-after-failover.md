@@ -14,3 +14,5 @@ It is never stored and dates nothing, so it may stay ahead after a correction.
 **Cost.** None beyond the survey.
 
 **Limits.** While the clock is ahead of the cluster time, a fail-over can set it back by the delay of one probe, and a restart of all nodes sets it back to the cluster time.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -16,3 +16,5 @@ A shared file system dates files by its own clock, so a staging directory must a
 **The listing.** It compared the file system's dates with the cluster time, so a running export was `interrupted` if that clock was a minute behind, and a dead one `running` if it was ahead.
 A date that is over a minute from the cluster time is now compared with that of a newly created entry, which costs one `mkdir` per such export.
 `ExportDirectoryTest.listsExportAsRunningOnAFileSystemWhoseClockIsBehind` and `listsIdleExportAsInterruptedByTheClockOfItsFileSystem` test it. If no entry can be created, the cluster time decides.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

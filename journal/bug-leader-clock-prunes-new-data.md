@@ -15,3 +15,5 @@ Of two medians, the one closer to the previous leader's time wins, or after a fu
 **Cost.** Probes and heartbeats have new fields. A term's first commit waits for one round of calls, or for 1 s times the timeout scale if a machine is silent and no majority agrees with the leader.
 
 **Limits.** A single machine has only its own clock. Dates that are already stored stay as they are. Artifact ids, and job ids after a recovery, still start from a local clock; they date nothing.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -21,3 +21,5 @@ On five processes with fault tolerance 1, `prune --older-than 30d` selected new 
 **Open** (`boundsTheTrueTimeIfNoReachedMachineHasKnownItSinceTheLastCommit`). Nothing measures the time between the last commit and the restart, so an age can still be too high by that much.
 If the catalog's image covers the whole log, the newest job's date stands for the last commit.
 An unlimited error for all unconfirmed dates was rejected by reasoning: a cluster that has lost most of its machines would never prune what it creates afterwards.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -44,3 +44,5 @@ By the code, a third clock that drifts in steps below 2 s is not checked either.
 
 **Open: case 2** (`keepsTheInheritedTimeWhileCorrectClocksAreUnreachable`). The new leader has the same readings if the inherited time is wrong and two of three wrong machines have been stopped.
 Keeping the inherited time would there let one wrong clock of three hold it indefinitely, with the same loss. That change was therefore rejected without being implemented.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -12,3 +12,5 @@ With the [bounds of an age](bug-minority-sets-cluster-time.md#the-deletion), a r
 **Test.** `LeaderTimeTest.ignoresTheWrongClockOfARebuildsSource`.
 
 **Cost.** Without such a majority, a term's first commit waits up to 1 s longer, times the timeout scale, if one of these addresses is silent.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -17,3 +17,5 @@ The [bounds of an age](bug-minority-sets-cluster-time.md#the-deletion) prevent b
 
 **Open: the dates of case 1** (`correctsTheTimeOnceAWrongMajorityHasStopped`). Dropping silent samples that agree was rejected by reasoning: a leader that is cut off from two correct machines has the same readings,
 and would follow two wrong clocks of five. That needs fewer faults than case 1, which starts with a wrong majority.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

@@ -14,3 +14,5 @@
 
 **Cost.** A change sent to a node that has never been ready takes another attempt. Such a node checks a rebuild's deadline against its own estimate, so
 it does not enforce one that was computed from a probed node's health response. The clients send both requests to one address.
+
+**Superseded.** The cluster time and its tests [have been deleted](bug-wrong-clocks-prune-new-data.md).

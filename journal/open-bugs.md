@@ -53,10 +53,6 @@ In most of these, an ordinary file has the same form as the misread one.
 | [Obsolete voters that no node contradicts](bug-abandoned-rebuild-voters.md) | `LogRebuilderTest.votersOfAnAbandonedRebuildFormNoSecondClusterByThemselves` | |
 | [A disk of an undone restore blocks a recovery](bug-undone-restore-outranks-originals.md) | `LogRebuilderTest.originalVotersRecoverBesideAnUndoneRestore` | |
 | [Skewed clocks misorder two rebuilds](bug-clock-behind-after-restore.md) | `LogRebuilderTest.rebuildOutranksAnUnknownOneWhoseClockWasAhead` | The generations; a remembered term replaces the clock |
-| [A new leader follows a minority of wrong clocks](bug-minority-sets-cluster-time.md) | `ClusterClockTest.keepsTheInheritedTimeWhileCorrectClocksAreUnreachable` | The cluster time |
-| [The clocks of machines that have just stopped count](bug-minority-sets-cluster-time.md) | `ClusterClockTest.ignoresTheWrongClocksOfMachinesThatHaveJustStopped` | The cluster time |
-| [A leader that reaches only wrong clocks dates new data back](bug-leader-reaches-only-wrong-clocks.md) | `ClusterClockTest.boundsTheTrueTimeIfNoReachedMachineHasKnownItSinceTheLastCommit` | The bounds, not the deletion |
-| [A wrong majority's time outlasts its machines](bug-stopped-clocks-hold-time.md) | `ClusterClockTest.correctsTheTimeOnceAWrongMajorityHasStopped` | The cluster time |
 
 ## Without a test
 

@@ -144,3 +144,13 @@ def test_prunes_old_data(client, snapshot_name):
         client.get_snapshot(snapshot_name)
     with pytest.raises(deltaspan.InvalidInputError, match="older_than"):
         client.prune(30)
+
+
+def test_keeps_latest_results(client, snapshot_name):
+    snapshot = client.load_snapshot(snapshot_name, io.BytesIO(b"1,2,3\n"), directed=True)
+    job_ids = [client.run_mst(snapshot).job_id for _ in range(3)]
+    options = {"keep_latest": 2, "prefix": snapshot_name, "snapshots": True}
+    assert client.prune("1h", **options) == deltaspan.PrunePlan(jobs=[], snapshots=[])
+    assert client.prune(**options) == deltaspan.PrunePlan(jobs=job_ids[:1], snapshots=[])
+    with pytest.raises(TypeError, match="keep_latest"):
+        client.prune()

@@ -2,7 +2,7 @@
 
 import io
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import pyarrow as pa
 import pytest
@@ -117,15 +117,13 @@ def test_prune_sends_clock_of_client(client, snapshot_name, monkeypatch):
     assert bodies[0]["client_time_millis"] == pytest.approx(time.time() * 1000, abs=600_000)
 
 
-def test_prune_ignores_clock_of_client(client, snapshot_name, monkeypatch):
-    class FutureDatetime(datetime):
-        @classmethod
-        def now(cls, tz=UTC):
-            return datetime.now(tz) + timedelta(days=365)
-
-    load_edge(client, snapshot_name, 5)
-    monkeypatch.setattr(deltaspan.client, "datetime", FutureDatetime, raising=False)
-    plan = client.prune("30d", prefix=snapshot_name, snapshots=True)
+def test_prune_measures_age_from_date_of_submitting_client(client, snapshot_name, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: int((time.time() + 86_400) * 1e9))
+        load_edge(client, snapshot_name, 5)
+        # The leader's clock limits the age although the client's is ahead.
+        patch.setattr(time, "time_ns", lambda: int((time.time() + 9 * 86_400) * 1e9))
+        plan = client.prune(timedelta(milliseconds=1), prefix=snapshot_name, snapshots=True)
     assert plan == deltaspan.PrunePlan(jobs=[], snapshots=[])
 
 

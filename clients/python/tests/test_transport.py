@@ -233,6 +233,7 @@ def test_ends_change_whose_failures_alternate_with_busy(server):
 
 def test_extends_lifetime_beyond_the_duration_of_a_slow_attempt(server, monkeypatch):
     clock = SimpleNamespace(now=0, monotonic=lambda: clock.now, sleep=lambda _: None)
+    clock.time_ns = time.time_ns
     monkeypatch.setattr("deltaspan.transport.time", clock)
 
     class SlowHandler(ScriptedHandler):

@@ -444,8 +444,9 @@ class Client(ExportMethods, TokenMethods):
 
     def prune(
         self,
-        older_than: timedelta | str,
+        older_than: timedelta | str | None = None,
         *,
+        keep_latest: int | None = None,
         prefix: str = "",
         snapshots: bool = False,
         user: str | None = None,
@@ -454,17 +455,22 @@ class Client(ExportMethods, TokenMethods):
         """Delete this user's old finished jobs with their results, and return what was deleted.
 
         Args:
-            older_than: The minimum age by the cluster's clock, as a ``timedelta`` or a string
-                such as ``"30d"``.
+            older_than: The minimum age by both the leader's and this machine's clock, as a
+                ``timedelta`` or a string such as ``"30d"``.
+            keep_latest: Keep this many of the latest snapshots, and of the latest complete jobs of
+                each kind, whatever their age. Give it, ``older_than`` or both.
             prefix: Consider only the snapshots whose name starts with it, and their jobs.
             snapshots: Also delete old snapshots that no remaining job pins.
             user: Another user's data instead; for administrators.
             dry_run: Only return what would be deleted.
         """
-        age = parse_duration("older_than", older_than)
+        if older_than is None and keep_latest is None:
+            raise TypeError("prune() needs older_than, keep_latest or both")
+        age = timedelta() if older_than is None else parse_duration("older_than", older_than)
         body = {
             "older_than_millis": age // timedelta(milliseconds=1),
             "client_time_millis": time.time_ns() // 1_000_000,
+            "keep_latest": keep_latest,
             "prefix": prefix,
             "snapshots": snapshots,
             "user": user,

@@ -248,6 +248,8 @@ class Transport:
                     return response
             if leader_millis is not None:
                 request = attempts.add_deadline(request, leader_millis, self._retry_timeout)
+            date = {"Deltaspan-Client-Time": str(time.time_ns() // 1_000_000)}
+            request = replace(request, headers={**request.headers, **date})
         return self._connector.send_attempt(address, request, attempts.probe_timeout)
 
     def _select_address(self, attempts: _Attempts, preferred: Sequence[str], rotation: int) -> str:

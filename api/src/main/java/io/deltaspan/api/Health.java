@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestActive whether the node is receiving or executing the request with the query's
  *     {@code request_id}; absent without that parameter
- * @param leaderTimeMillis the node's estimate of the leader's time since the Unix epoch, from which
- *     a client computes its {@code Deltaspan-Deadline}
+ * @param leaderTimeMillis a lower bound of the present leader's clock, which is no date, and from
+ *     which a client computes its {@code Deltaspan-Deadline}
  * @param version the node's release
  */
 public record Health(

@@ -18,16 +18,23 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExamples:",
       "  deltaspan prune --older-than 30d --dry-run",
-      "  deltaspan prune --older-than 30d --prefix roads- --snapshots"
+      "  deltaspan prune --older-than 30d --prefix roads- --snapshots",
+      "  deltaspan prune --keep-latest 7 --prefix roads- --snapshots"
     })
 final class PruneCommand extends BaseCommand implements Runnable {
   @Option(
       names = "--older-than",
-      required = true,
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description = "The minimum age, such as 12h or 30d.")
-  Duration minAge;
+  @Nullable Duration minAge;
+
+  @Option(
+      names = "--keep-latest",
+      paramLabel = "N",
+      description =
+          "Keep the latest N snapshots, and the latest N complete jobs of each kind, whatever their age.")
+  @Nullable Integer keptCount;
 
   @Option(
       names = "--prefix",
@@ -51,16 +58,25 @@ final class PruneCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
+    if (minAge == null && keptCount == null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "prune needs --older-than, --keep-latest or both");
+    }
+    if (keptCount != null && keptCount < 0) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "--keep-latest must be at least 0, not " + keptCount);
+    }
     DeltaspanClient client = createClient();
     PrunePlan plan =
         client.planPrune(
             new PruneRequest(
                 null,
-                minAge.toMillis(),
+                minAge == null ? null : minAge.toMillis(),
                 prefix,
                 includesSnapshots,
                 user,
-                System.currentTimeMillis()));
+                null,
+                keptCount));
     List<String> jobs =
         plan.jobs().stream().filter(id -> deleteUnlessPinned(() -> client.deleteJob(id))).toList();
     List<String> snapshots = new ArrayList<>();

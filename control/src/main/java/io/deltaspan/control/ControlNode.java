@@ -128,12 +128,7 @@ public final class ControlNode implements AutoCloseable {
             timings,
             assignments,
             new LeaderService.NodeServices(
-                controlPlane,
-                blobClient,
-                health,
-                driver,
-                settings.machine(),
-                settings.faultTolerance()));
+                controlPlane, blobClient, health, driver, settings.faultTolerance()));
     log =
         RatisLog.start(
             settings.dataDirectory().resolve(LOG_DIRECTORY),

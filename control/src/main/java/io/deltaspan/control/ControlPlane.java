@@ -4,7 +4,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
-import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -14,6 +13,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -39,11 +39,14 @@ public interface ControlPlane {
    */
   ControlPlane bindDeadline(long deadlineMillis);
 
-  /** Returns the clock of deadlines according to the latest probe, without a call; it may lag. */
-  long estimateLeaderMillis();
+  /** Returns a view whose submissions also get {@code clientTimeMillis} as a date. */
+  ControlPlane bindClientTime(long clientTimeMillis);
 
-  /** Reads the clock of deadlines on the leader. */
-  long fetchLeaderMillis();
+  /** Returns the clock of deadlines according to the latest probe, without a call; it may lag. */
+  long estimateDeadlineClockMillis();
+
+  /** Reads the leader's clocks. */
+  LeaderTimes fetchLeaderTimes();
 
   /**
    * Makes {@code refusal} the outcome of {@code requestId} unless it has one. Returns only if an
@@ -54,14 +57,11 @@ public interface ControlPlane {
   /** Returns whether an attempt under {@code requestId} has changed the catalog or been refused. */
   boolean hasOutcome(String requestId);
 
-  /** Asks the leader for the bounds of the ages of the objects that exist now. */
-  AgeBounds fetchAgeBounds();
-
   /**
-   * Returns the cluster time, which dates all objects. It calls the leader only before its first
+   * Returns the leader's wall clock, which dates objects. It calls the leader only before its first
    * probe, and may lag.
    */
-  long estimateClusterMillis();
+  long estimateLeaderWallMillis();
 
   /** Returns the key's job, after binding an unused key to the index build {@code jobId}. */
   JobRecord joinBuild(String user, String idempotencyKey, long requestDigest, String jobId);

@@ -94,7 +94,7 @@ class NodeStageDriverTest {
         3,
         new JobRecord(null, new JobDetails(request, List.of(), List.of())),
         plan,
-        new SnapshotRecord("roads", "ana", 0, createStep(1, load), null, null),
+        new SnapshotRecord("roads", "ana", 0, 0, createStep(1, load), null, null),
         null,
         List.of(new ArtifactRecord(INDEX_ID, 3, false, table, Map.of(), null)),
         Map.of(),

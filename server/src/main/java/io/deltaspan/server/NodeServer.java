@@ -143,7 +143,6 @@ public final class NodeServer implements AutoCloseable {
     TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     UploadStore uploads = new UploadStore(directory.resolve("uploads"));
-    uploads.setClock(() -> controlPlane.join().estimateClusterMillis());
     LoadInputs inputs =
         new LoadInputs(
             new UploadService(uploads, endpoint, chunk -> controlPlane.join().locateUpload(chunk)),

@@ -235,6 +235,9 @@ class CommandLineTest {
         other.awaitCompletion(other.submitMst(new MstRequest("pruned-used")), (_, _) -> {});
 
     assertThat(prune("--older-than=1d", "--snapshots")).allMatch(JsonNode::isEmpty);
+    assertThat(prune("--keep-latest=2", "--snapshots")).allMatch(JsonNode::isEmpty);
+    JsonNode allButLatest = prune("--keep-latest=1", "--dry-run").get("jobs");
+    assertThat(allButLatest).extracting(JsonNode::asText).hasSize(2).doesNotContain(ownJobId);
     JsonNode plan = prune("--older-than=0s", "--snapshots", "--dry-run");
     assertThat(plan.get("snapshots")).extracting(JsonNode::asText).containsExactly("pruned-unused");
     JsonNode jobsOnly = prune("--older-than=0s");
@@ -256,6 +259,7 @@ class CommandLineTest {
         .contains("pruned-used", "not-pruned")
         .doesNotContain("pruned-unused");
     cluster.run("prune", "--older-than=30").requireFailure(2, "30d");
+    cluster.run("prune").requireFailure(2, "--older-than, --keep-latest or both");
   }
 
   @Test

@@ -168,6 +168,7 @@ class OpenApiTest {
         200,
         "POST /v1/snapshots/described/compare",
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
+    callOperation(200, "POST /v1/prune-plan", "{'keep_latest': 1}");
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
     callOperation(200, "POST /v1/snapshots/described/reindex" + createIdQuery("described"), "");
     callOperation(200, "POST /v1/snapshots/described/export", "{}");

@@ -436,7 +436,12 @@ public final class DeltaspanClient {
 
   /** Lists old jobs and snapshots, and deletes nothing. */
   public PrunePlan planPrune(PruneRequest request) {
-    return post("/v1/prune-plan", request, PrunePlan.class);
+    return post(
+        "/v1/prune-plan",
+        request.clientTimeMillis() == null
+            ? request.withClientTime(System.currentTimeMillis())
+            : request,
+        PrunePlan.class);
   }
 
   /** Deletes the snapshot that has {@code name} now, and never a later one. */

@@ -233,6 +233,8 @@ final class NodeConnector {
     }
     if (call.idempotencyKey() != null) {
       connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
+      connection.setRequestProperty(
+          "Deltaspan-Client-Time", Long.toString(System.currentTimeMillis()));
     }
     HttpCall.Body body = call.body();
     // In any other mode HttpURLConnection resends a request when its connection is closed, which

@@ -6,7 +6,9 @@ import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.consensus.KnownClusterState;
 import io.deltaspan.consensus.LeaderVerifier;
 import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -30,7 +32,6 @@ public final class LeaderClient {
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final int DISCOVERY_FAN_OUT = 12;
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(30 * 365);
 
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
@@ -50,17 +51,15 @@ public final class LeaderClient {
   private volatile String refusalSuffix = "";
 
   /**
-   * A lower bound of the leader's time, minus the monotonic time. Before the first probe it derives
-   * from the local time, so that nodes without a leader agree about the deadline of a rebuild.
+   * The leader's clocks as of their latest message, minus the monotonic time. Until then both are
+   * the local wall clock, so that nodes without a leader agree about the deadline of a rebuild.
    */
-  private volatile long clockOffsetMillis =
-      Math.max(0, System.currentTimeMillis() - MAX_CLOCK_SKEW.toMillis()) - getMonotonicMillis();
+  private volatile LeaderTimes clockOffsets;
+
+  private volatile boolean hasLeaderTimes;
 
   /** The lowest term to accept below the stored one, whose history was then discarded. */
   private long verifiedTerm = Long.MAX_VALUE;
-
-  /** The cluster time minus the monotonic time; null until a probe has carried it. */
-  private volatile @Nullable Long clusterOffsetMillis;
 
   private long leaderTerm;
   private long probedAtNanos;
@@ -86,6 +85,8 @@ public final class LeaderClient {
             identity::findFaultTolerance,
             faultToleranceOption);
     verifier = new LeaderVerifier(endpoint, knownState);
+    long offsetMillis = timings.getMillis() - getMonotonicMillis();
+    clockOffsets = new LeaderTimes(offsetMillis, offsetMillis);
     discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
   }
 
@@ -110,34 +111,43 @@ public final class LeaderClient {
         .toList();
   }
 
-  long estimateLeaderMillis() {
-    return getMonotonicMillis() + clockOffsetMillis;
+  /** Returns a lower bound of the clock of deadlines, without a call. */
+  long estimateDeadlineClockMillis() {
+    return getMonotonicMillis() + clockOffsets.deadlineClockMillis();
   }
 
-  /** Returns nothing until a probe has carried the leader's clocks. */
-  Optional<NodeProtocol.LeaderTimes> estimateTimes() {
-    return Optional.ofNullable(clusterOffsetMillis)
-        .map(
-            offset ->
-                new NodeProtocol.LeaderTimes(
-                    getMonotonicMillis() + offset, estimateLeaderMillis()));
+  /** Calls the leader only if no message has carried its clocks yet. */
+  long estimateLeaderWallMillis() {
+    return hasLeaderTimes
+        ? getMonotonicMillis() + clockOffsets.wallMillis()
+        : fetchTimes().wallMillis();
   }
 
-  private static long getMonotonicMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  /** Reads the leader's clocks, and continues the estimates from them. */
+  LeaderTimes fetchTimes() {
+    LeaderTimes times = callLeader(LeaderProtocol.GET_TIME, true);
+    recordTimes(times);
+    return times;
+  }
+
+  private void recordTimes(LeaderTimes times) {
+    long nowMillis = getMonotonicMillis();
+    clockOffsets =
+        new LeaderTimes(times.wallMillis() - nowMillis, times.deadlineClockMillis() - nowMillis);
+    hasLeaderTimes = true;
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(timings.getNanos());
   }
 
   /** Records a message from the leader of {@code term}; returns false if a later one is known. */
-  synchronized boolean recordLeader(
-      long term, String address, NodeProtocol.@Nullable LeaderTimes times) {
+  synchronized boolean recordLeader(long term, String address, LeaderTimes times) {
     if (term < leaderTerm || term < Math.min(verifiedTerm, verifier.getKnownTerm())) {
       return false;
     }
     leaderTerm = term;
-    if (times != null) {
-      clockOffsetMillis = times.deadlineClockMillis() - getMonotonicMillis();
-      clusterOffsetMillis = times.clusterMillis() - getMonotonicMillis();
-    }
+    recordTimes(times);
     refusalSuffix = "";
     probedAtNanos = System.nanoTime();
     setLeaderAddress(address);
@@ -175,8 +185,12 @@ public final class LeaderClient {
               request,
               Duration.ofNanos(Math.min(tryTimeout.toNanos(), deadlineNanos - System.nanoTime())));
         } catch (DeltaspanException failure) {
+          if (ExpiredDeadline.matchesFailure(failure)) {
+            // The client's next deadline must be this leader's, even before its first probe.
+            var _ = fetchTimes();
+            throw failure;
+          }
           if (failure.getCode() != ErrorCode.UNAVAILABLE
-              || ExpiredDeadline.matchesFailure(failure)
               || Thread.currentThread().isInterrupted()) {
             throw failure;
           }

@@ -101,11 +101,6 @@ public final class NodeAgent {
           leader.acceptHint(hint);
           return true;
         });
-    endpoint.register(
-        NodeProtocol.READ_CLOCK,
-        _ ->
-            new NodeProtocol.ClockReading(
-                registration.machine(), timings.getMillis(), leader.estimateTimes().orElse(null)));
     endpoint.register(NodeProtocol.RUN_STEP, steps::runStep);
     endpoint.register(
         NodeProtocol.UPDATE_FENCE,

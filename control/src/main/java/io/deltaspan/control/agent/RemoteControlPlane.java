@@ -10,7 +10,6 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -23,6 +22,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -47,6 +47,7 @@ public final class RemoteControlPlane implements ControlPlane {
   private final DetailsReader details;
   private final Supplier<String> requestIds;
   private final long deadlineMillis;
+  private final @Nullable Long clientTimeMillis;
 
   public RemoteControlPlane(LeaderClient leader, BlobClient blobs) {
     this(
@@ -55,33 +56,42 @@ public final class RemoteControlPlane implements ControlPlane {
             (id, length, holders) -> blobs.readRange(id, 0, length, holders),
             Runtime.getRuntime().maxMemory()),
         () -> UUID.randomUUID().toString(),
-        NO_DEADLINE);
+        NO_DEADLINE,
+        null);
   }
 
   private RemoteControlPlane(
       LeaderClient leader,
       DetailsReader details,
       Supplier<String> requestIds,
-      long deadlineMillis) {
+      long deadlineMillis,
+      @Nullable Long clientTimeMillis) {
     this.leader = leader;
     this.details = details;
     this.requestIds = requestIds;
     this.deadlineMillis = deadlineMillis;
+    this.clientTimeMillis = clientTimeMillis;
   }
 
   @Override
   public ControlPlane bindRequest(String requestId) {
-    return new RemoteControlPlane(leader, details, () -> requestId, deadlineMillis);
+    return new RemoteControlPlane(
+        leader, details, () -> requestId, deadlineMillis, clientTimeMillis);
   }
 
   @Override
   public ControlPlane bindDeadline(long newDeadlineMillis) {
-    return new RemoteControlPlane(leader, details, requestIds, newDeadlineMillis);
+    return new RemoteControlPlane(leader, details, requestIds, newDeadlineMillis, clientTimeMillis);
   }
 
   @Override
-  public long estimateLeaderMillis() {
-    return leader.estimateLeaderMillis();
+  public ControlPlane bindClientTime(long newTimeMillis) {
+    return new RemoteControlPlane(leader, details, requestIds, deadlineMillis, newTimeMillis);
+  }
+
+  @Override
+  public long estimateDeadlineClockMillis() {
+    return leader.estimateDeadlineClockMillis();
   }
 
   @Override
@@ -104,21 +114,13 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public AgeBounds fetchAgeBounds() {
-    return leader.callLeader(LeaderProtocol.GET_AGE_BOUNDS, true);
+  public long estimateLeaderWallMillis() {
+    return leader.estimateLeaderWallMillis();
   }
 
   @Override
-  public long estimateClusterMillis() {
-    return leader
-        .estimateTimes()
-        .orElseGet(() -> leader.callLeader(LeaderProtocol.GET_TIME, true))
-        .clusterMillis();
-  }
-
-  @Override
-  public long fetchLeaderMillis() {
-    return leader.callLeader(LeaderProtocol.GET_TIME, true).deadlineClockMillis();
+  public LeaderTimes fetchLeaderTimes() {
+    return leader.fetchTimes();
   }
 
   @Override
@@ -140,7 +142,8 @@ public final class RemoteControlPlane implements ControlPlane {
     }
     LeaderProtocol.Submission submission =
         leader.callLeader(
-            LeaderProtocol.SUBMIT_JOB, new LeaderProtocol.TimedRequest(request, deadlineMillis));
+            LeaderProtocol.SUBMIT_JOB,
+            new LeaderProtocol.TimedRequest(request, deadlineMillis, clientTimeMillis));
     if (submission.refusal() != null) {
       throw submission.refusal().toException();
     }

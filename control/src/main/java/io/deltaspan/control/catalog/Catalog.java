@@ -8,6 +8,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.consensus.ReplicatedState;
+import io.deltaspan.control.legacy.UncertainPeriods;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
@@ -17,7 +18,6 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
-import io.deltaspan.control.model.UncertainPeriod;
 import io.deltaspan.storage.PlacementTable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,7 +25,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -43,13 +42,15 @@ public final class Catalog implements ReplicatedState {
    * A log entry. One from an earlier term than the latest applied is refused.
    *
    * @param artifactIdBase the number that all new artifact ids exceed; null from an earlier release
-   * @param timeErrorMillis by how much {@code timeMillis} may be too early; null if it is certain
+   * @param timeErrorMillis only from release 0.2.0: by how much {@code timeMillis} may be too early
+   * @param retentionMillis the time by which requests are forgotten; null from an earlier release
    */
   record LogEntry(
       long term,
       long timeMillis,
       @Nullable Long artifactIdBase,
       @Nullable Long timeErrorMillis,
+      @Nullable Long retentionMillis,
       Command command) {}
 
   /** The response to a log entry. */
@@ -65,7 +66,7 @@ public final class Catalog implements ReplicatedState {
       JobTable.Image jobs,
       List<SnapshotRecord> snapshots,
       TokenTable.Image tokens,
-      @Nullable List<UncertainPeriod> uncertainPeriods) {}
+      @Nullable List<UncertainPeriods.Period> uncertainPeriods) {}
 
   /**
    * The estimated heap of the catalog.
@@ -98,9 +99,8 @@ public final class Catalog implements ReplicatedState {
   private JobIndex jobIndex = new JobIndex();
   private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
   private TokenTable tokens = new TokenTable();
-  private UncertainPeriodTable uncertainPeriods = new UncertainPeriodTable();
+  private UncertainPeriods uncertainPeriods = new UncertainPeriods();
   private int logVersion = RELEASED_VERSION;
-  private OptionalLong latestTime = OptionalLong.empty();
   private long term;
 
   /**
@@ -111,23 +111,21 @@ public final class Catalog implements ReplicatedState {
   }
 
   public static byte[] encodeCommand(long term, long timeMillis, Command command) {
-    return encodeCommand(term, timeMillis, null, command);
-  }
-
-  public static byte[] encodeCommand(
-      long term, long timeMillis, @Nullable Long artifactIdBase, Command command) {
-    return encodeCommand(term, timeMillis, artifactIdBase, null, command);
+    return encodeCommand(term, timeMillis, null, timeMillis, command);
   }
 
   public static byte[] encodeCommand(
       long term,
       long timeMillis,
       @Nullable Long artifactIdBase,
-      @Nullable Long timeErrorMillis,
+      long retentionMillis,
       Command command) {
-    byte[] entry =
-        Json.encode(new LogEntry(term, timeMillis, artifactIdBase, timeErrorMillis, command));
-    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(entry).toByteArray();
+    return encodeEntry(
+        new LogEntry(term, timeMillis, artifactIdBase, null, retentionMillis, command));
+  }
+
+  static byte[] encodeEntry(LogEntry entry) {
+    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(Json.encode(entry)).toByteArray();
   }
 
   /** Returns a command's value, which is {@code true} if it has none, or throws its refusal. */
@@ -174,7 +172,7 @@ public final class Catalog implements ReplicatedState {
     jobIndex = new JobIndex();
     jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
     tokens = new TokenTable();
-    uncertainPeriods = new UncertainPeriodTable();
+    uncertainPeriods = new UncertainPeriods();
     logVersion = RELEASED_VERSION;
     term = 0;
     int version = input.read();
@@ -221,24 +219,22 @@ public final class Catalog implements ReplicatedState {
     return artifacts.chooseIdBase(nowMillis);
   }
 
-  /** Returns the time of the latest entry that this process has applied. */
-  public synchronized OptionalLong findLatestTime() {
-    return latestTime;
+  /** Returns the value from which a new leader continues the retention clock. */
+  public synchronized long getRetentionMillis() {
+    return idempotency.getLatestMillis();
   }
 
-  /**
-   * Returns the latest true time at which the last entry can have been written. An image lacks that
-   * entry's time, so the newest job's date replaces it.
-   */
-  public synchronized OptionalLong findLatestPossibleTime() {
-    OptionalLong date = latestTime.isPresent() ? latestTime : jobIndex.findNewestDate();
-    return date.stream()
-        .map(millis -> UncertainPeriod.computeLatestMillis(listUncertainPeriods(), millis))
-        .findAny();
+  /** Gives a job of an earlier release the latest date that it can have, as its client's. */
+  public synchronized JobStatus completeDates(JobStatus job) {
+    return job.clientTimeMillis() != 0
+        ? job
+        : job.withClientTime(uncertainPeriods.computeLatestMillis(job.submittedAtMillis()));
   }
 
-  public synchronized List<UncertainPeriod> listUncertainPeriods() {
-    return uncertainPeriods.listPeriods();
+  private SnapshotRecord completeDates(SnapshotRecord snapshot) {
+    return snapshot.clientTimeMillis() != 0
+        ? snapshot
+        : snapshot.withClientTime(uncertainPeriods.computeLatestMillis(snapshot.createdAtMillis()));
   }
 
   public synchronized ClusterSettings getSettings() {
@@ -354,7 +350,7 @@ public final class Catalog implements ReplicatedState {
 
   /** Returns the first snapshots whose name sorts after {@code afterName}. */
   public synchronized List<SnapshotRecord> listSnapshots(String afterName, int limit) {
-    return snapshots.streamSnapshots(afterName).limit(limit).toList();
+    return snapshots.streamSnapshots(afterName).limit(limit).map(this::completeDates).toList();
   }
 
   public synchronized List<TokenRecord> listTokens() {
@@ -438,9 +434,10 @@ public final class Catalog implements ReplicatedState {
       artifacts.skipIds(entry.artifactIdBase());
     }
     long nowMillis = entry.timeMillis();
-    latestTime = OptionalLong.of(nowMillis);
-    uncertainPeriods.recordDate(nowMillis, entry.timeErrorMillis());
-    idempotency.removeExpired(nowMillis);
+    if (entry.retentionMillis() == null) {
+      uncertainPeriods.recordDate(nowMillis, entry.timeErrorMillis());
+    }
+    idempotency.advanceTime(Objects.requireNonNullElse(entry.retentionMillis(), nowMillis));
     if (version > RELEASED_VERSION) {
       if (logVersion == RELEASED_VERSION) {
         // Every voter does this at the same entry, wherever it took its last version-1 image.
@@ -462,7 +459,7 @@ public final class Catalog implements ReplicatedState {
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
-      case Command.SubmitJob submit -> value = jobs.submitJob(submit.request(), nowMillis);
+      case Command.SubmitJob submit -> value = jobs.submitJob(submit, nowMillis);
       case Command.StartAttempt start ->
           value = jobs.openStage(start.jobId(), StagePlan.createStep(List.of()), term, nowMillis);
       case Command.OpenStage open ->
@@ -479,28 +476,24 @@ public final class Catalog implements ReplicatedState {
       case Command.CancelJob cancel ->
           value = jobs.abandonJob(cancel.jobId(), JobState.CANCELLED, null, nowMillis);
       case Command.DeleteJob delete ->
-          idempotency.deleteOnce(
-              delete.requestId(), nowMillis, () -> jobs.deleteJob(delete.jobId(), nowMillis));
+          idempotency.deleteOnce(delete.requestId(), () -> jobs.deleteJob(delete.jobId()));
       case Command.DeleteSnapshot delete ->
           idempotency.deleteOnce(
               delete.requestId(),
-              nowMillis,
               () -> jobs.deleteSnapshot(delete.name(), delete.snapshotId(), nowMillis));
       case Command.CreateToken create -> value = tokens.createToken(create, nowMillis);
       case Command.IssueToken issue ->
           value = tokens.issueToken(issue, nowMillis, jobs::renameUser);
       case Command.RevokeToken revoke ->
           idempotency.deleteOnce(
-              revoke.requestId(),
-              nowMillis,
-              () -> tokens.revokeToken(revoke.name(), revoke.tokenId()));
-      case Command.JoinBuild join -> value = jobs.joinBuild(join, nowMillis);
+              revoke.requestId(), () -> tokens.revokeToken(revoke.name(), revoke.tokenId()));
+      case Command.JoinBuild join -> value = jobs.joinBuild(join);
       case Command.RunOnce once ->
           value =
               idempotency.runOnce(
-                  once.requestId(), nowMillis, () -> executeCommand(once.command(), nowMillis));
+                  once.requestId(), () -> executeCommand(once.command(), nowMillis));
       case Command.RefuseRequest refuse ->
-          idempotency.refuseRequest(refuse.requestId(), refuse.failure(), nowMillis);
+          idempotency.refuseRequest(refuse.requestId(), refuse.failure());
       case Command.MoveParts move ->
           move.moves().forEach(new ReleasedPlacements(artifacts)::moveParts);
       case Command.MoveGroups move -> artifacts.moveGroups(move.moves(), nodes);

@@ -1,5 +1,6 @@
 package io.deltaspan.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.deltaspan.common.Priority;
@@ -7,6 +8,7 @@ import io.deltaspan.common.Role;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
@@ -72,8 +74,18 @@ public sealed interface Command {
 
   record FinishDrain(int nodeId) implements Command {}
 
-  /** Responds with the job's status. */
-  record SubmitJob(JobRequest request) implements Command {}
+  /**
+   * Responds with the job's status.
+   *
+   * @param clientTimeMillis see {@link JobStatus#clientTimeMillis}
+   */
+  record SubmitJob(
+      JobRequest request, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis)
+      implements Command {
+    public SubmitJob(JobRequest request) {
+      this(request, 0);
+    }
+  }
 
   /** Version 1 of {@link OpenStage}, without a plan. */
   record StartAttempt(String jobId) implements Command {}

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers requests, so that a retry gets the first response instead of a second effect. */
 final class IdempotencyTable {
-  /** The serialized table; both lists are ordered by time. */
+  /** The serialized table; both lists are ordered by their retention times. */
   record Image(List<DeletedJob> deletedJobs, List<Deletion> deletions) {}
 
   /**
@@ -44,6 +44,7 @@ final class IdempotencyTable {
 
   private final LinkedHashMap<UUID, DeletedJob> deletedJobs = new LinkedHashMap<>();
   private final LinkedHashMap<String, Deletion> deletions = new LinkedHashMap<>();
+  private long nowMillis;
 
   /** Returns 128 bits for a key of any length. Keys are scoped by user. */
   static UUID digestKey(String user, String idempotencyKey) {
@@ -52,12 +53,12 @@ final class IdempotencyTable {
     return new UUID(digest.getLong(), digest.getLong());
   }
 
-  void rememberDeletedJob(UUID keyDigest, JobStatus job, long nowMillis) {
+  void rememberDeletedJob(UUID keyDigest, JobStatus job) {
     deletedJobs.put(
         keyDigest, new DeletedJob(keyDigest, job.user(), job.jobNumber(), nowMillis, null));
   }
 
-  void rememberJoin(Command.JoinBuild join, JobStatus build, long nowMillis) {
+  void rememberJoin(Command.JoinBuild join, JobStatus build) {
     UUID keyDigest = digestKey(join.user(), join.idempotencyKey());
     deletedJobs.put(
         keyDigest,
@@ -83,11 +84,10 @@ final class IdempotencyTable {
   }
 
   /** Runs {@code deletion} once per {@code requestId}, and repeats its failure on every call. */
-  void deleteOnce(String requestId, long nowMillis, Runnable deletion) {
+  void deleteOnce(String requestId, Runnable deletion) {
     var _ =
         runOnce(
             requestId,
-            nowMillis,
             () -> {
               deletion.run();
               return true;
@@ -95,29 +95,29 @@ final class IdempotencyTable {
   }
 
   /** Like {@link #deleteOnce}; returns the value of {@code change}, or true for a repetition. */
-  Object runOnce(String requestId, long nowMillis, Supplier<Object> change) {
+  Object runOnce(String requestId, Supplier<Object> change) {
     checkNotRefused(requestId);
     if (deletions.containsKey(requestId)) {
       return true;
     }
     try {
       Object value = change.get();
-      recordOutcome(requestId, null, nowMillis);
+      recordOutcome(requestId, null);
       return value;
     } catch (DeltaspanException refusal) {
-      recordOutcome(requestId, JobRecord.Failure.fromThrowable(refusal), nowMillis);
+      recordOutcome(requestId, JobRecord.Failure.fromThrowable(refusal));
       throw refusal;
     }
   }
 
   /** Returns only if the request has already succeeded. */
-  void refuseRequest(String requestId, JobRecord.Failure failure, long nowMillis) {
-    recordOutcome(requestId, failure, nowMillis);
+  void refuseRequest(String requestId, JobRecord.Failure failure) {
+    recordOutcome(requestId, failure);
     checkNotRefused(requestId);
   }
 
   /** Keeps an earlier outcome; a null {@code failure} is a success. */
-  void recordOutcome(String requestId, JobRecord.@Nullable Failure failure, long nowMillis) {
+  void recordOutcome(String requestId, JobRecord.@Nullable Failure failure) {
     deletions.putIfAbsent(requestId, new Deletion(requestId, failure, nowMillis));
   }
 
@@ -132,7 +132,16 @@ final class IdempotencyTable {
     }
   }
 
-  void removeExpired(long nowMillis) {
+  /** Returns the retention time of the latest request that is remembered, or 0. */
+  long getLatestMillis() {
+    return Math.max(
+        deletedJobs.isEmpty() ? 0 : deletedJobs.lastEntry().getValue().timeMillis(),
+        deletions.isEmpty() ? 0 : deletions.lastEntry().getValue().timeMillis());
+  }
+
+  /** Sets the retention time of the next entry, and forgets what has expired by then. */
+  void advanceTime(long retentionMillis) {
+    nowMillis = retentionMillis;
     long oldestMillis = nowMillis - RETENTION.toMillis();
     while (!deletedJobs.isEmpty()
         && deletedJobs.firstEntry().getValue().timeMillis() < oldestMillis) {

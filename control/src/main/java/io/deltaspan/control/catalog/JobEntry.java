@@ -41,7 +41,7 @@ public record JobEntry(
    * @param blockedMillis for how long no attempt has been able to start
    * @param stallCount the attempts that ended because no node reported progress
    * @param preemptionCount the attempts that gave their memory to a job of a higher priority
-   * @param servedAtMillis the cluster time since which a started job has waited for a turn; 0 if
+   * @param servedAtMillis the leader's time since which a started job has waited for a turn; 0 if
    *     that wait is short
    */
   public record Waits(
@@ -83,9 +83,10 @@ public record JobEntry(
   /** An open stage, which writes the artifact {@code artifactId}. */
   public record Stage(long artifactId, StagePlan plan) {}
 
-  static JobEntry createQueued(long jobNumber, JobRequest request, long nowMillis) {
+  static JobEntry createQueued(
+      long jobNumber, JobRequest request, long nowMillis, long clientTimeMillis) {
     return new JobEntry(
-        JobStatus.createQueued(jobNumber, request, nowMillis),
+        JobStatus.createQueued(jobNumber, request, nowMillis).withClientTime(clientTimeMillis),
         IdempotencyTable.digestKey(request.user(), request.idempotencyKey()),
         JobDetails.fromRequest(request),
         0,

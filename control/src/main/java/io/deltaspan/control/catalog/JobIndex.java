@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -50,12 +49,6 @@ final class JobIndex {
 
   boolean isUnmoved(String jobId) {
     return unmovedJobs.containsKey(JobStatus.parseId(jobId));
-  }
-
-  OptionalLong findNewestDate() {
-    return jobs.isEmpty()
-        ? OptionalLong.empty()
-        : OptionalLong.of(jobs.lastEntry().getValue().status().submittedAtMillis());
   }
 
   Stream<JobEntry> streamJobs() {

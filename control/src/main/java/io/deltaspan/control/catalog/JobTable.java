@@ -70,12 +70,12 @@ final class JobTable {
     return Optional.ofNullable(earlier);
   }
 
-  JobStatus joinBuild(Command.JoinBuild join, long nowMillis) {
+  JobStatus joinBuild(Command.JoinBuild join) {
     return findSubmission(join.user(), join.idempotencyKey(), join.requestDigest())
         .orElseGet(
             () -> {
               JobStatus build = jobs.getJob(join.jobId()).status();
-              idempotency.rememberJoin(join, build, nowMillis);
+              idempotency.rememberJoin(join, build);
               return build;
             });
   }
@@ -103,8 +103,9 @@ final class JobTable {
     return Optional.empty();
   }
 
-  JobStatus submitJob(JobRequest request, long nowMillis) {
-    return checkSubmission(request).orElseGet(() -> addJob(request, nowMillis));
+  JobStatus submitJob(Command.SubmitJob submit, long nowMillis) {
+    return checkSubmission(submit.request())
+        .orElseGet(() -> addJob(submit.request(), nowMillis, submit.clientTimeMillis()));
   }
 
   long openStage(String jobId, StagePlan plan, long term, long nowMillis) {
@@ -264,7 +265,7 @@ final class JobTable {
     return List.copyOf(inputIds);
   }
 
-  void deleteJob(String jobId, long nowMillis) {
+  void deleteJob(String jobId) {
     JobEntry entry = jobs.getJob(jobId);
     if (!entry.status().state().isTerminal()) {
       throw createConflict("job " + jobId + " has not finished; cancel it first");
@@ -277,7 +278,7 @@ final class JobTable {
     releaseArtifacts(entry);
     jobs.removeJob(entry);
     if (entry.keyDigest() != null) {
-      idempotency.rememberDeletedJob(entry.keyDigest(), entry.status(), nowMillis);
+      idempotency.rememberDeletedJob(entry.keyDigest(), entry.status());
     }
     snapshots
         .findSnapshot(entry.status().snapshotName())
@@ -330,11 +331,11 @@ final class JobTable {
     image.jobs().forEach(jobs::putJob);
   }
 
-  private JobStatus addJob(JobRequest request, long nowMillis) {
-    JobEntry entry = JobEntry.createQueued(++lastJobNumber, request, nowMillis);
+  private JobStatus addJob(JobRequest request, long nowMillis, long clientTimeMillis) {
+    JobEntry entry = JobEntry.createQueued(++lastJobNumber, request, nowMillis, clientTimeMillis);
     jobs.putJob(entry);
     if (request.requestId() != null) {
-      idempotency.recordOutcome(request.requestId(), null, nowMillis);
+      idempotency.recordOutcome(request.requestId(), null);
     }
     if (request.kind().buildsIndex()) {
       snapshots.setIndexJob(request.snapshotName(), entry.status().jobId());
@@ -363,10 +364,17 @@ final class JobTable {
       snapshots.replaceIndex(job.snapshotName(), lastStep);
     } else if (job.kind().createsSnapshot()) {
       snapshots.putSnapshot(
-          new SnapshotRecord(job.snapshotName(), job.user(), nowMillis, lastStep, null, null));
+          new SnapshotRecord(
+              job.snapshotName(),
+              job.user(),
+              nowMillis,
+              job.clientTimeMillis(),
+              lastStep,
+              null,
+              null));
       JobRequest followUp = entry.job().request().followUp();
       if (followUp != null) {
-        addJob(followUp.followJob(job, lastStep.artifactId()), nowMillis);
+        addJob(followUp.followJob(job, lastStep.artifactId()), nowMillis, job.clientTimeMillis());
       }
     }
   }

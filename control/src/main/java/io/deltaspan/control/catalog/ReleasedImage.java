@@ -68,7 +68,8 @@ record ReleasedImage(
     JobEntry convert() {
       JobRequest request = job.request();
       JobEntry queued =
-          JobEntry.createQueued(JobStatus.parseId(job.jobId()), request, job.submittedAtMillis());
+          JobEntry.createQueued(
+              JobStatus.parseId(job.jobId()), request, job.submittedAtMillis(), 0);
       return new JobEntry(
           queued
               .status()

@@ -111,7 +111,13 @@ final class SnapshotTable {
       @Nullable String jobId) {
     putSnapshot(
         new SnapshotRecord(
-            snapshot.name(), user, snapshot.createdAtMillis(), snapshot.load(), index, jobId));
+            snapshot.name(),
+            user,
+            snapshot.createdAtMillis(),
+            snapshot.clientTimeMillis(),
+            snapshot.load(),
+            index,
+            jobId));
   }
 
   private static long countBytes(@Nullable SnapshotRecord snapshot) {

@@ -27,6 +27,7 @@ final class IndexRetrier {
   private final LeaderContext context;
   private final Function<JobRequest, LeaderProtocol.Submission> submitter;
   private final Map<Long, Integer> retryCountOfSnapshot = new HashMap<>();
+  private final Map<String, Long> seenAtNanosOfJob = new HashMap<>();
 
   IndexRetrier(LeaderContext context, Function<JobRequest, LeaderProtocol.Submission> submitter) {
     this.context = context;
@@ -46,10 +47,11 @@ final class IndexRetrier {
   private void retryIfDue(JobRecord failed) {
     JobRequest request = failed.request();
     int retryCount = retryCountOfSnapshot.getOrDefault(request.snapshotArtifactId(), 0);
-    long delayMillis =
-        context.timings().replacementDelay().toMillis()
+    long delayNanos =
+        context.timings().replacementDelay().toNanos()
             << (2 * Math.min(retryCount, MAX_DELAY_EXPONENT));
-    if (context.getClusterMillis() - failed.status().finishedAtMillis() < delayMillis) {
+    long seenAtNanos = seenAtNanosOfJob.computeIfAbsent(failed.jobId(), _ -> context.getNanos());
+    if (context.getNanos() - seenAtNanos < delayNanos) {
       return;
     }
     // A refused submission costs nothing, so it is repeated until the capacity has returned.
@@ -58,6 +60,7 @@ final class IndexRetrier {
     if (submission.job() != null) {
       LOG.info("{} retries the failed index build {}", submission.job().jobId(), failed.jobId());
       retryCountOfSnapshot.put(request.snapshotArtifactId(), retryCount + 1);
+      seenAtNanosOfJob.remove(failed.jobId());
     }
   }
 }

@@ -41,7 +41,10 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
   }
 
   JobStatus[] listJobs(JobFilter filter) {
-    return catalog.listJobs(filter).stream().map(this::summarizeJob).toArray(JobStatus[]::new);
+    return catalog.listJobs(filter).stream()
+        .map(this::summarizeJob)
+        .map(catalog::completeDates)
+        .toArray(JobStatus[]::new);
   }
 
   CatalogTotals getTotals() {

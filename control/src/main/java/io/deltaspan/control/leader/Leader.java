@@ -101,7 +101,6 @@ final class Leader implements AutoCloseable {
 
   /** Does not block. */
   void start() {
-    context.clocks().start(context);
     membership.start(inheritedFaults);
     health.start();
     inventories.start();
@@ -120,7 +119,12 @@ final class Leader implements AutoCloseable {
               if (awaitResumption()) {
                 scheduler.start();
                 detailMover.start();
-                new IndexRetrier(context, request -> submitJob(request, ControlPlane.NO_DEADLINE))
+                new IndexRetrier(
+                        context,
+                        request ->
+                            submitJob(
+                                new LeaderProtocol.TimedRequest(
+                                    request, ControlPlane.NO_DEADLINE, null)))
                     .start();
               }
             });
@@ -222,15 +226,16 @@ final class Leader implements AutoCloseable {
     return true;
   }
 
-  LeaderProtocol.Submission submitJob(JobRequest request, long deadlineMillis) {
+  LeaderProtocol.Submission submitJob(LeaderProtocol.TimedRequest timed) {
     try {
-      return admitJob(request, deadlineMillis);
+      return admitJob(timed);
     } finally {
-      specs.releaseBytes(request);
+      specs.releaseBytes(timed.request());
     }
   }
 
-  private LeaderProtocol.Submission admitJob(JobRequest request, long deadlineMillis) {
+  private LeaderProtocol.Submission admitJob(LeaderProtocol.TimedRequest timed) {
+    JobRequest request = timed.request();
     awaitReady();
     LeaderProtocol.Submission answer = answerWithoutCommit(request);
     if (answer != null) {
@@ -241,14 +246,18 @@ final class Leader implements AutoCloseable {
     if (answer != null) {
       return answer;
     }
+    Command command =
+        new Command.SubmitJob(
+            request,
+            Objects.requireNonNullElseGet(
+                timed.clientTimeMillis(), membership::getLatestWallMillis));
     try {
       return new LeaderProtocol.Submission(
           uploads.commitWithCopies(
               request,
               () ->
                   Json.fromTree(
-                      context.commitCommand(new Command.SubmitJob(request), deadlineMillis),
-                      JobStatus.class)),
+                      context.commitCommand(command, timed.deadlineMillis()), JobStatus.class)),
           null);
     } catch (DeltaspanException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LOST) {

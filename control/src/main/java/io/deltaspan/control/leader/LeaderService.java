@@ -18,8 +18,8 @@ import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
-import io.deltaspan.control.term.ClockSynchronizer;
 import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.control.term.TermClock;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -37,7 +37,6 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
       BlobClient blobs,
       HealthAgent health,
       StageDriver driver,
-      String machine,
       int faultToleranceOption) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderService.class);
@@ -77,9 +76,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(
         LeaderProtocol.REPEAT_REGISTRATION, command -> getLeader().registerNode(command, true));
     endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
-    endpoint.register(
-        LeaderProtocol.SUBMIT_JOB,
-        timed -> getLeader().submitJob(timed.request(), timed.deadlineMillis()));
+    endpoint.register(LeaderProtocol.SUBMIT_JOB, timed -> getLeader().submitJob(timed));
     endpoint.register(
         LeaderProtocol.COMMIT_COMMAND,
         timed -> getLeader().commitCommand(timed.command(), timed.deadlineMillis()));
@@ -91,8 +88,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
     endpoint.register(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
-    registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().readTimes());
-    registerRead(LeaderProtocol.GET_AGE_BOUNDS, _ -> getLeader().getContext().readAgeBounds());
+    registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().clock().readTimes());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
@@ -174,7 +170,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                   endpoint,
                   assignments,
                   timings,
-                  new ClockSynchronizer(node.machine(), timings),
+                  new TermClock(timings, catalog.getRetentionMillis()),
                   changes,
                   new TaskGroup()),
               node);

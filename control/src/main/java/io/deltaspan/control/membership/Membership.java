@@ -42,7 +42,7 @@ public final class Membership {
     NodeEntry entry;
     Heartbeat heartbeat =
         new Heartbeat(
-            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of(), null);
+            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of(), 0);
     boolean probing;
     long sentProbeNanos;
     long answeredProbeNanos;
@@ -152,6 +152,14 @@ public final class Membership {
         .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
         .filter(peer -> !peer.detector.hasRespondedSince(sinceNanos))
         .toList();
+  }
+
+  /** Returns the latest time that the wall clock of the leader or of a live node has shown. */
+  public synchronized long getLatestWallMillis() {
+    return peers.values().stream()
+        .filter(peer -> peer.detector.isLive())
+        .mapToLong(peer -> peer.heartbeat.wallMillis())
+        .reduce(context.getWallMillis(), Math::max);
   }
 
   /** Returns the members without the drained ones, which stay listed after they were stopped. */
@@ -297,7 +305,6 @@ public final class Membership {
     boolean isBuilding =
         context.catalog().listUnfinishedJobs().stream()
             .anyMatch(entry -> entry.job().request().kind().isBuild());
-    context.clocks().updateMachines(context);
     List<Runnable> sends = new ArrayList<>();
     synchronized (this) {
       advanceClock();
@@ -311,7 +318,7 @@ public final class Membership {
               voterAddresses,
               context.endpoint().getTimeoutScale(),
               exclusions.listFaults(System.nanoTime()));
-      NodeProtocol.LeaderTimes times = context.clocks().findTimes().orElse(null);
+      NodeProtocol.LeaderTimes times = context.clock().readTimes();
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
           sends.add(prepareProbe(peer, tombstoneCount, directory, times));
@@ -432,10 +439,7 @@ public final class Membership {
   }
 
   private Runnable prepareProbe(
-      Peer peer,
-      long tombstoneCount,
-      Directory directory,
-      NodeProtocol.@Nullable LeaderTimes times) {
+      Peer peer, long tombstoneCount, Directory directory, NodeProtocol.LeaderTimes times) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
@@ -457,20 +461,12 @@ public final class Membership {
                 peers.size() * PROBE_SPACING_NANOS * context.endpoint().getTimeoutScale());
     long sentAtNanos = clockNanos;
     String address = peer.entry.getAddress();
-    String machine = peer.entry.getMachine();
     return () -> {
-      long sentAtMillis = context.clocks().getMonotonicMillis();
       var _ =
           context
               .endpoint()
               .call(address, method, probe, context.timings().probeTimeout())
-              .whenComplete(
-                  (heartbeat, _) -> {
-                    if (heartbeat != null && heartbeat.wallMillis() != null) {
-                      context.clocks().recordSample(machine, heartbeat.wallMillis(), sentAtMillis);
-                    }
-                    recordOutcome(peer, probe, sentAtNanos, heartbeat);
-                  });
+              .whenComplete((heartbeat, _) -> recordOutcome(peer, probe, sentAtNanos, heartbeat));
     };
   }
 

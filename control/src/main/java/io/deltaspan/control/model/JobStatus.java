@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestDigest see {@link JobRequest}
  * @param attemptCount 1 plus the number of steps that were restarted; 0 before the first step
+ * @param clientTimeMillis the submission's date by the client's clock or, if that sent none, by the
+ *     latest of the nodes' clocks; 0 from an earlier release
  * @param summary what {@code StageDriver.summarizeJob} returned; always present in a list of jobs
  * @param progress the running step's latest report; not replicated
  */
@@ -25,6 +28,7 @@ public record JobStatus(
     JobState state,
     int attemptCount,
     long submittedAtMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis,
     long startedAtMillis,
     long finishedAtMillis,
     JobRecord.@Nullable Failure failure,
@@ -51,6 +55,7 @@ public record JobStatus(
         JobState.QUEUED,
         0,
         nowMillis,
+        0,
         0,
         0,
         null,
@@ -108,6 +113,7 @@ public record JobStatus(
         newState,
         newAttemptCount,
         submittedAtMillis,
+        clientTimeMillis,
         startMillis,
         finishMillis,
         newFailure,
@@ -117,15 +123,22 @@ public record JobStatus(
 
   public JobStatus withReport(
       byte @Nullable [] newSummary, JobRecord.@Nullable Progress newProgress) {
-    return copyWith(user, newSummary, newProgress);
+    return copyWith(user, clientTimeMillis, newSummary, newProgress);
   }
 
   public JobStatus withUser(String newUser) {
-    return copyWith(newUser, summary, progress);
+    return copyWith(newUser, clientTimeMillis, summary, progress);
+  }
+
+  public JobStatus withClientTime(long timeMillis) {
+    return copyWith(user, timeMillis, summary, progress);
   }
 
   private JobStatus copyWith(
-      String newUser, byte @Nullable [] newSummary, JobRecord.@Nullable Progress newProgress) {
+      String newUser,
+      long newClientTimeMillis,
+      byte @Nullable [] newSummary,
+      JobRecord.@Nullable Progress newProgress) {
     return new JobStatus(
         jobNumber,
         kind,
@@ -137,6 +150,7 @@ public record JobStatus(
         state,
         attemptCount,
         submittedAtMillis,
+        newClientTimeMillis,
         startedAtMillis,
         finishedAtMillis,
         failure,

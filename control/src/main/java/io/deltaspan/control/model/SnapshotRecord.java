@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A snapshot in the catalog.
  *
  * @param user who loaded it
+ * @param clientTimeMillis the {@link JobStatus#clientTimeMillis} of its load
  * @param load the load's step, whose artifact is the snapshot
  * @param index the index build's step, once it is committed
  * @param indexJobId the index build, in whatever state, if one was enqueued
@@ -16,9 +18,14 @@ public record SnapshotRecord(
     String name,
     String user,
     long createdAtMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis,
     CommittedStage load,
     @Nullable CommittedStage index,
     @Nullable String indexJobId) {
+  public SnapshotRecord withClientTime(long timeMillis) {
+    return new SnapshotRecord(name, user, createdAtMillis, timeMillis, load, index, indexJobId);
+  }
+
   /** Returns this snapshot; fails with {@code NOT_FOUND} if {@code snapshotId} is another's. */
   public SnapshotRecord requireId(@Nullable Long snapshotId) {
     if (snapshotId != null && snapshotId != load.artifactId()) {

@@ -2,7 +2,6 @@ package io.deltaspan.control.protocol;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -24,8 +23,13 @@ public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
   public record Enrollment(String clusterId, int nodeId, int faultTolerance) {}
 
-  /** A submission that the leader does not append to its log from {@code deadlineMillis} on. */
-  public record TimedRequest(JobRequest request, long deadlineMillis) {}
+  /**
+   * A submission that the leader does not append to its log from {@code deadlineMillis} on.
+   *
+   * @param clientTimeMillis the submitting client's wall clock, if it has sent it
+   */
+  public record TimedRequest(
+      JobRequest request, long deadlineMillis, @Nullable Long clientTimeMillis) {}
 
   /** A command that the leader does not append to its log from {@code deadlineMillis} on. */
   public record TimedCommand(Command command, long deadlineMillis) {}
@@ -94,9 +98,6 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Boolean, NodeProtocol.LeaderTimes> GET_TIME =
       RpcMethod.forJson("control.get_time", Boolean.class, NodeProtocol.LeaderTimes.class);
-
-  public static final RpcMethod<Boolean, AgeBounds> GET_AGE_BOUNDS =
-      RpcMethod.forJson("control.get_age_bounds", Boolean.class, AgeBounds.class);
 
   public static final RpcMethod<String, Boolean> HAS_OUTCOME =
       RpcMethod.forJson("control.has_outcome", String.class, Boolean.class);

@@ -48,21 +48,17 @@ public final class NodeProtocol {
       List<NodeFault> faults) {}
 
   /**
-   * The leader's clocks, in milliseconds since the Unix epoch.
+   * The leader's clocks.
    *
-   * @param clusterMillis the median of the machines' wall clocks, which dates and expires objects
-   * @param deadlineClockMillis the clock of requests' deadlines, which never decreases
+   * @param wallMillis its wall clock, which dates objects and may be wrong
+   * @param deadlineClockMillis the clock of requests' deadlines, which is valid for one term
    */
-  public record LeaderTimes(long clusterMillis, long deadlineClockMillis) {}
-
-  /** A node's wall clock, and its estimate of the leader's clocks if a probe has carried them. */
-  public record ClockReading(String machine, long wallMillis, @Nullable LeaderTimes leaderTimes) {}
+  public record LeaderTimes(long wallMillis, long deadlineClockMillis) {}
 
   /**
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
-   * @param times null until a new leader has read the other nodes' clocks
    */
   public record Probe(
       String clusterId,
@@ -71,7 +67,7 @@ public final class NodeProtocol {
       Fence fence,
       long tombstoneCount,
       Directory directory,
-      @Nullable LeaderTimes times) {}
+      LeaderTimes times) {}
 
   /**
    * A node's answer to a probe.
@@ -88,7 +84,7 @@ public final class NodeProtocol {
       HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress,
       @Nullable Map<Long, Long> blockedMillis,
-      @Nullable Long wallMillis) {}
+      long wallMillis) {}
 
   /** The addresses of the leader and the voters, as last known to one node. */
   public record LeaderHint(
@@ -200,9 +196,6 @@ public final class NodeProtocol {
   public static final RpcMethod<Probe, Heartbeat> URGENT_PROBE =
       new RpcMethod<>(
           "control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true, false);
-
-  public static final RpcMethod<Boolean, ClockReading> READ_CLOCK =
-      RpcMethod.forJson("control.read_clock", Boolean.class, ClockReading.class);
 
   public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
       RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class).allowAliases();

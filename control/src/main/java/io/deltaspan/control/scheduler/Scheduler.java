@@ -217,7 +217,7 @@ public final class Scheduler {
       return 0;
     }
     long recordedMillis = getWaits(entry).servedAtMillis();
-    return recordedMillis != 0 ? recordedMillis : context.getClusterMillis() - wait.toMillis();
+    return recordedMillis != 0 ? recordedMillis : context.getWallMillis() - wait.toMillis();
   }
 
   private static JobEntry.Waits getWaits(JobEntry entry) {
@@ -371,7 +371,7 @@ public final class Scheduler {
         job.state() == JobState.QUEUED
             ? entry.status().submittedAtMillis()
             : getWaits(entry).servedAtMillis();
-    long waitedMillis = servedAtMillis == 0 ? 0 : context.getClusterMillis() - servedAtMillis;
+    long waitedMillis = servedAtMillis == 0 ? 0 : context.getWallMillis() - servedAtMillis;
     scheduled.servedAtNanos =
         context.getNanos() - Duration.ofMillis(Math.max(0, waitedMillis)).toNanos();
     scheduled.remainingDiskBytes = estimateRemainingBytes(job);

@@ -6,12 +6,11 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.protocol.AssignmentCodec;
-import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -32,7 +31,7 @@ public record LeaderContext(
     RpcEndpoint endpoint,
     AssignmentCodec assignments,
     ControlTimings baseTimings,
-    ClockSynchronizer clocks,
+    TermClock clock,
     Signal changes,
     TaskGroup tasks) {
 
@@ -47,31 +46,16 @@ public record LeaderContext(
     return baseTimings.getNanos();
   }
 
-  /** Blocks at the start of a term, until the other nodes' clocks are known. */
-  public NodeProtocol.LeaderTimes readTimes() {
-    return clocks.awaitTimes(timings().callTimeout());
-  }
-
-  public long getClusterMillis() {
-    return readTimes().clusterMillis();
-  }
-
-  public AgeBounds readAgeBounds() {
-    ClusterClock.TimeBounds time = readTimeBounds();
-    return new AgeBounds(time.earliestMillis(), time.isConfirmed(), catalog.listUncertainPeriods());
-  }
-
-  private ClusterClock.TimeBounds readTimeBounds() {
-    return clocks.awaitBounds(timings().callTimeout());
+  public long getWallMillis() {
+    return baseTimings.getMillis();
   }
 
   /** Commits {@code command} and returns its response. After {@code UNAVAILABLE} it is in doubt. */
   public JsonNode commitCommand(Command command) {
     checkLeading();
-    ClusterClock.TimeBounds time = readTimeBounds();
     byte[] entry =
         Catalog.encodeCommand(
-            term, time.clusterMillis(), artifactIdBase, time.findErrorMillis(), command);
+            term, getWallMillis(), artifactIdBase, clock.getRetentionMillis(), command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =
@@ -94,7 +78,9 @@ public record LeaderContext(
   /** Commits a client's {@code command}, unless its call may have ended. */
   public JsonNode commitCommand(Command command, long deadlineMillis) {
     checkLeading();
-    ExpiredDeadline.checkDeadline(deadlineMillis, readTimes().deadlineClockMillis());
+    if (deadlineMillis != ControlPlane.NO_DEADLINE) {
+      ExpiredDeadline.checkDeadline(deadlineMillis, clock.readTimes().deadlineClockMillis());
+    }
     return commitCommand(command);
   }
 

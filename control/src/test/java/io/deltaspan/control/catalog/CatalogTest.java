@@ -178,6 +178,19 @@ class CatalogTest {
   }
 
   @Test
+  void forgetsKeysByTheRetentionTimeInsteadOfTheLeadersClock() {
+    JobRequest request = createQuery("ana", loadSnapshot("roads", null), 1);
+    String jobId = submitJob(request);
+    apply(new Command.CancelJob(jobId));
+    apply(new Command.DeleteJob("request", jobId));
+    assertThat(catalog.getRetentionMillis()).isEqualTo(timeMillis);
+    long wrongMillis = timeMillis + 2 * IdempotencyTable.RETENTION.toMillis();
+    catalog.applyCommand(
+        Catalog.encodeCommand(term, wrongMillis, null, timeMillis, new Command.MarkFormed()));
+    assertFails(ErrorCode.CONFLICT, "has been deleted", () -> submitJob(request));
+  }
+
+  @Test
   void refusesAKeyWithAnotherRequest() {
     SnapshotRecord snapshot = loadSnapshot("roads", null);
     String jobId = submitJob(createRequest(JobKind.SSSP, snapshot, "night", 1));

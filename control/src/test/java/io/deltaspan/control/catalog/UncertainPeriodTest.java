@@ -2,13 +2,16 @@ package io.deltaspan.control.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.control.model.AgeBounds;
+import io.deltaspan.control.TestRequests;
+import io.deltaspan.control.legacy.UncertainPeriods;
+import io.deltaspan.control.model.JobStatus;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
+/** The dates that release 0.2.0 marked as uncertain age as they did in that release. */
 class UncertainPeriodTest {
   private static final long DAY_MILLIS = 86_400_000;
 
@@ -22,7 +25,6 @@ class UncertainPeriodTest {
     ByteArrayOutputStream image = new ByteArrayOutputStream();
     catalog.saveSnapshot(image);
     catalog.restoreSnapshot(new ByteArrayInputStream(image.toByteArray()));
-    assertThat(catalog.listUncertainPeriods()).hasSize(1);
     assertThat(computeAgeDays(900, 1020)).isEqualTo(120);
     assertThat(computeAgeDays(600, 1020)).isEqualTo(20);
     assertThat(computeAgeDays(610, 1020)).isEqualTo(10);
@@ -40,35 +42,34 @@ class UncertainPeriodTest {
 
   @Test
   void mergesTheOldestPeriodsWithoutIncreasingAnAge() {
-    int periodCount = 2 * UncertainPeriodTable.MAX_PERIODS;
+    int periodCount = 2 * UncertainPeriods.MAX_PERIODS;
     for (int day = 0; day < periodCount; day++) {
       applyEntry(day, 5000L);
       applyEntry(5000 + day, null);
     }
-    assertThat(catalog.listUncertainPeriods()).hasSize(UncertainPeriodTable.MAX_PERIODS);
     for (int day = 0; day < periodCount; day++) {
       assertThat(computeAgeDays(day, 10_000)).isEqualTo(5000 - day);
     }
   }
 
   @Test
-  void addsTheErrorToTheTimeOfTheLastEntry() {
-    assertThat(catalog.findLatestPossibleTime()).isEmpty();
+  void keepsAPeriodOpenUnderALaterReleaseWhoseClockIsBehind() {
     applyEntry(600, 400L);
-    assertThat(catalog.findLatestPossibleTime()).hasValue(1000 * DAY_MILLIS);
-    applyEntry(700, null);
-    assertThat(catalog.findLatestPossibleTime()).hasValue(700 * DAY_MILLIS);
+    catalog.applyCommand(Catalog.encodeCommand(2, 601 * DAY_MILLIS, new Command.Resume()));
+    assertThat(computeAgeDays(600, 1020)).isEqualTo(20);
   }
 
   private void applyEntry(long day, @Nullable Long errorDays) {
     Long errorMillis = errorDays == null ? null : errorDays * DAY_MILLIS;
     catalog.applyCommand(
-        Catalog.encodeCommand(1, day * DAY_MILLIS, null, errorMillis, new Command.Resume()));
+        Catalog.encodeEntry(
+            new Catalog.LogEntry(
+                1, day * DAY_MILLIS, null, errorMillis, null, new Command.Resume())));
   }
 
   private long computeAgeDays(long day, long currentDay) {
-    return new AgeBounds(currentDay * DAY_MILLIS, true, catalog.listUncertainPeriods())
-            .computeMinAgeMillis(day * DAY_MILLIS)
-        / DAY_MILLIS;
+    JobStatus job =
+        JobStatus.createQueued(1, TestRequests.createLoad("roads", null), day * DAY_MILLIS);
+    return Math.max(0, currentDay - catalog.completeDates(job).clientTimeMillis() / DAY_MILLIS);
   }
 }

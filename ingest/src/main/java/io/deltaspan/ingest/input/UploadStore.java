@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -57,7 +58,10 @@ public final class UploadStore {
   /** The chunks of which a read has failed since their file was written. */
   private final Set<String> readFailureIds = ConcurrentHashMap.newKeySet();
 
-  private volatile LongSupplier clock = System::currentTimeMillis;
+  /** When this process last wrote or read each chunk, or else first listed it. */
+  private final Map<String, Long> usedAtNanosOfChunk = new ConcurrentHashMap<>();
+
+  private final LongSupplier nanoClock;
 
   /** Opens a store that may fill half of the space that other files leave at each upload. */
   public UploadStore(Path directory) {
@@ -65,15 +69,20 @@ public final class UploadStore {
   }
 
   UploadStore(Path directory, LongSupplier freeBytes) {
-    this(directory, storedBytes -> (storedBytes + freeBytes.getAsLong()) / 2, DEFAULT_EXPIRY);
+    this(
+        directory,
+        storedBytes -> (storedBytes + freeBytes.getAsLong()) / 2,
+        DEFAULT_EXPIRY,
+        System::nanoTime);
   }
 
   /** Opens a store whose chunks expire when unused for {@code expiry}. */
   public UploadStore(Path directory, long capacityBytes, Duration expiry) {
-    this(directory, _ -> capacityBytes, expiry);
+    this(directory, _ -> capacityBytes, expiry, System::nanoTime);
   }
 
-  private UploadStore(Path directory, LongUnaryOperator capacity, Duration expiry) {
+  UploadStore(Path directory, LongUnaryOperator capacity, Duration expiry, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.directory = directory;
     this.capacity = capacity;
     this.expiry = expiry;
@@ -89,11 +98,6 @@ public final class UploadStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /** Sets the clock, in milliseconds since the Unix epoch, that dates and expires chunks. */
-  public void setClock(LongSupplier newClock) {
-    clock = newClock;
   }
 
   /** Opens a store for a load's temporary data, on the disk of the uploads. */
@@ -145,7 +149,6 @@ public final class UploadStore {
           output.write(block, 0, length + Integer.BYTES);
           sizeBytes += length;
         }
-        var _ = temporary.toFile().setLastModified(clock.getAsLong());
         if (syncs) {
           output.getFD().sync();
         }
@@ -154,6 +157,7 @@ public final class UploadStore {
       long replacedBytes = file.toFile().exists() ? getChargedBytes(file) : 0;
       Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
       chargedBytes = replacedBytes;
+      usedAtNanosOfChunk.put(chunkId, nanoClock.getAsLong());
       readFailureIds.remove(chunkId);
       if (syncs) {
         DurableFiles.syncDirectory(directory);
@@ -176,8 +180,7 @@ public final class UploadStore {
     validateChunkId(chunk.chunkId());
     Path path = directory.resolve(chunk.chunkId());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      // A disk that has become read-only still serves its chunks.
-      var _ = path.toFile().setLastModified(clock.getAsLong());
+      usedAtNanosOfChunk.put(chunk.chunkId(), nanoClock.getAsLong());
       if (file.length() != getFileOffset(chunk.sizeBytes())) {
         throw createLostError(chunk, "does not have " + chunk.sizeBytes() + " bytes");
       }
@@ -222,12 +225,11 @@ public final class UploadStore {
 
   public List<StoredChunk> listChunks() {
     restoreDirectory();
-    long expiredMillis = clock.getAsLong() - expiry.toMillis();
     List<StoredChunk> chunks = new ArrayList<>();
     try {
       for (Path path : listFiles(directory)) {
         if (isChunk(path)) {
-          describeChunk(path, expiredMillis).ifPresent(chunks::add);
+          describeChunk(path).ifPresent(chunks::add);
         }
       }
     } catch (IOException | UncheckedIOException e) {
@@ -237,15 +239,17 @@ public final class UploadStore {
   }
 
   /** Returns nothing if the file was deleted meanwhile or is unreadable. */
-  private static Optional<StoredChunk> describeChunk(Path file, long expiredMillis) {
+  private Optional<StoredChunk> describeChunk(Path file) {
     try {
       BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
       long blockCount = Math.ceilDiv(attributes.size(), BLOCK_BYTES + Integer.BYTES);
+      String chunkId = String.valueOf(file.getFileName());
+      long usedAtNanos = usedAtNanosOfChunk.computeIfAbsent(chunkId, _ -> nanoClock.getAsLong());
       return Optional.of(
           new StoredChunk(
-              String.valueOf(file.getFileName()),
+              chunkId,
               (int) (attributes.size() - Integer.BYTES * blockCount),
-              attributes.lastModifiedTime().toMillis() < expiredMillis));
+              nanoClock.getAsLong() - usedAtNanos > expiry.toNanos()));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -296,7 +300,9 @@ public final class UploadStore {
     long chargedBytes = getChargedBytes(file);
     if (file.toFile().delete()) {
       usedBytes.addAndGet(-chargedBytes);
-      readFailureIds.remove(String.valueOf(file.getFileName()));
+      String chunkId = String.valueOf(file.getFileName());
+      readFailureIds.remove(chunkId);
+      usedAtNanosOfChunk.remove(chunkId);
     }
   }
 

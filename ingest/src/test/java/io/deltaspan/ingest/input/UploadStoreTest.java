@@ -121,26 +121,20 @@ class UploadStoreTest {
   }
 
   @Test
-  void listsEachChunkWithItsSizeAndExpiry() {
+  void expiresChunksByTheMonotonicClockInsteadOfTheirDates() {
     UploadedChunk abandoned = storeZeros(new UploadStore(directory), 65_536);
-    UploadedChunk recent = storeZeros(new UploadStore(directory), 65_537);
     assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(0)).isTrue();
-    assertThat(new UploadStore(directory).listChunks())
+    AtomicLong nowNanos = new AtomicLong();
+    UploadStore store =
+        new UploadStore(directory, _ -> 1 << 20, Duration.ofHours(6), nowNanos::get);
+    UploadedChunk used = storeZeros(store, 65_537);
+    assertThat(store.listChunks()).hasSize(2).noneMatch(UploadStore.StoredChunk::expired);
+    nowNanos.addAndGet(Duration.ofHours(7).toNanos());
+    store.readFully(used, 0, ByteBuffer.allocate(1));
+    assertThat(store.listChunks())
         .containsExactlyInAnyOrder(
             new UploadStore.StoredChunk(abandoned.chunkId(), 65_536, true),
-            new UploadStore.StoredChunk(recent.chunkId(), 65_537, false));
-  }
-
-  @Test
-  void datesAndExpiresChunksByItsClockInsteadOfTheLocalOne() {
-    AtomicLong nowMillis =
-        new AtomicLong(System.currentTimeMillis() + Duration.ofDays(2).toMillis());
-    UploadStore store = new UploadStore(directory);
-    store.setClock(nowMillis::get);
-    String chunkId = storeZeros(store, 10).chunkId();
-    assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, false));
-    nowMillis.addAndGet(Duration.ofHours(7).toMillis());
-    assertThat(store.listChunks()).containsExactly(new UploadStore.StoredChunk(chunkId, 10, true));
+            new UploadStore.StoredChunk(used.chunkId(), 65_537, false));
   }
 
   /** The chunk is a link to a file that is renamed back and forth, so that some lookups fail. */

@@ -43,6 +43,7 @@ class IndexJobTest {
             0,
             0,
             0,
+            0,
             null,
             null,
             null);
@@ -52,7 +53,7 @@ class IndexJobTest {
             switch (method.getName()) {
               case "findSubmission" -> Optional.empty();
               case "getSnapshot" ->
-                  new SnapshotRecord("roads", "ana", 0, load, null, buildIds.next());
+                  new SnapshotRecord("roads", "ana", 0, 0, load, null, buildIds.next());
               case "getJobStatus" -> getStatus(status, arguments[0]);
               case "joinBuild" -> new JobRecord(getStatus(status, arguments[3]), null);
               default -> throw new UnsupportedOperationException(method.getName());

@@ -279,7 +279,8 @@ record ExportDirectory(Path root, String name, String fingerprint) {
   boolean cancelStaging(long nowMillis) throws IOException {
     Path origin = getStagingPath().resolve(ORIGIN_NAME);
     try {
-      Files.setLastModifiedTime(origin, FileTime.fromMillis(nowMillis));
+      long latestMillis = Math.max(nowMillis, readFileSystemMillis(root).orElse(nowMillis));
+      Files.setLastModifiedTime(origin, FileTime.fromMillis(latestMillis));
       Files.move(origin, getCancellationPath(), StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException _) {
       return false;
@@ -325,11 +326,11 @@ record ExportDirectory(Path root, String name, String fingerprint) {
     }
   }
 
-  /** A modification time that is far from the cluster time may be that of another clock. */
-  private boolean isRecent(long modifiedMillis, long clusterMillis) {
+  /** A modification time that is far from the leader's time may be that of another clock. */
+  private boolean isRecent(long modifiedMillis, long leaderMillis) {
     long maxIdleMillis = MAX_IDLE_TIME.toMillis();
-    return Math.abs(clusterMillis - modifiedMillis) < maxIdleMillis
-        || readFileSystemMillis(root).orElse(clusterMillis) - modifiedMillis < maxIdleMillis;
+    return Math.abs(leaderMillis - modifiedMillis) < maxIdleMillis
+        || readFileSystemMillis(root).orElse(leaderMillis) - modifiedMillis < maxIdleMillis;
   }
 
   LongSummaryStatistics measureStagedParts() throws IOException {
@@ -362,13 +363,13 @@ record ExportDirectory(Path root, String name, String fingerprint) {
 
   /**
    * Deletes the staging directories and markers of cancellations in {@code root} that were last
-   * written more than {@link #STAGING_RETENTION} ago, both by {@code clusterClock} and by the clock
+   * written more than {@link #STAGING_RETENTION} ago, both by {@code leaderClock} and by the clock
    * that dates the files. Any number of nodes may do so at once.
    */
-  static void deleteAbandonedStaging(Path root, LongSupplier clusterClock) throws IOException {
+  static void deleteAbandonedStaging(Path root, LongSupplier leaderClock) throws IOException {
     for (Path staging : listFiles(root)) {
       if (STAGING_NAME.matcher(staging.toFile().getName()).matches()
-          && hasExpired(staging, clusterClock.getAsLong())
+          && hasExpired(staging, leaderClock.getAsLong())
           // A full file system is still cleaned.
           && hasExpired(staging, readFileSystemMillis(root).orElse(Long.MAX_VALUE))) {
         if (Files.isDirectory(staging, LinkOption.NOFOLLOW_LINKS)) {

@@ -105,7 +105,7 @@ public final class ServerExports {
   public void deleteAbandonedExports() {
     try {
       if (root != null && Files.isDirectory(root)) {
-        ExportDirectory.deleteAbandonedStaging(root, control::estimateClusterMillis);
+        ExportDirectory.deleteAbandonedStaging(root, control::estimateLeaderWallMillis);
       }
       for (Map.Entry<ExportDirectory, ExportRun> entry : Map.copyOf(runs).entrySet()) {
         if (entry.getValue().completion.isDone() && !entry.getKey().isStaged()) {
@@ -117,14 +117,14 @@ public final class ServerExports {
     }
   }
 
-  public long fetchLeaderMillis() {
-    return control.fetchLeaderMillis();
+  public long fetchDeadlineClockMillis() {
+    return control.fetchLeaderTimes().deadlineClockMillis();
   }
 
   public List<UnfinishedExport> listExports() throws IOException {
     List<UnfinishedExport> exports = new ArrayList<>();
     for (ExportDirectory directory : listStaged()) {
-      directory.describeStaging(control.estimateClusterMillis()).ifPresent(exports::add);
+      directory.describeStaging(control.estimateLeaderWallMillis()).ifPresent(exports::add);
     }
     return exports;
   }
@@ -143,7 +143,7 @@ public final class ServerExports {
         requester
             .identity()
             .checkOwner("the export " + name, () -> resolveOwner(origin, requester));
-        if (directory.cancelStaging(control.estimateClusterMillis())) {
+        if (directory.cancelStaging(control.estimateLeaderWallMillis())) {
           LOG.info(
               "{} cancelled the export to {}", requester.identity().user(), directory.getPath());
           return;
@@ -394,7 +394,7 @@ public final class ServerExports {
         new ExportDirectory.Origin(
             jobId,
             requester.identity().user(),
-            control.estimateClusterMillis(),
+            control.estimateLeaderWallMillis(),
             partCount,
             requester.token().get().map(TokenRecord::deriveId).orElse(null),
             requestId);

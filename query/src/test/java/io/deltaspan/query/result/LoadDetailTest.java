@@ -48,6 +48,6 @@ class LoadDetailTest {
     CommittedStage load =
         new CommittedStage(
             artifactId, 0, StageOutput.encode(0, WorkCounters.ZERO, new byte[0], detail));
-    return new SnapshotRecord(name, "ana", 0, load, null, null);
+    return new SnapshotRecord(name, "ana", 0, 0, load, null, null);
   }
 }

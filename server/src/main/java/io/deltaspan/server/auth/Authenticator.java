@@ -58,13 +58,18 @@ public final class Authenticator {
       Pattern.compile(GRANT_PREFIX + "([\\w-]+)\\.([0-9a-f]{32})");
   private static final Duration DEFAULT_GRANT_LIFETIME = Duration.ofHours(1);
   private static final Duration MAX_GRANT_LIFETIME = Duration.ofDays(1);
+
+  /** A leader whose clock is further behind a dashboard token's issuer must not prolong it. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._@-]{0,63}");
 
   /** The catalog's answer for one token; {@code identity} is null if it was revoked. */
   private record Lookup(@Nullable Identity identity, long startNanos) {}
 
   /** The signed content of a dashboard token; {@code creatorHash} is null for the root token. */
-  private record Grant(String user, @Nullable String creatorHash, long expiresAtMillis) {}
+  private record Grant(
+      String user, @Nullable String creatorHash, long issuedAtMillis, long expiresAtMillis) {}
 
   private final ControlPlane control;
   private final ClusterCredentials credentials;
@@ -117,7 +122,9 @@ public final class Authenticator {
   }
 
   private Identity authenticateGrant(Grant grant) {
-    if (control.estimateClusterMillis() >= grant.expiresAtMillis()) {
+    long nowMillis = control.estimateLeaderWallMillis();
+    if (nowMillis >= grant.expiresAtMillis()
+        || nowMillis < grant.issuedAtMillis() - MAX_CLOCK_SKEW.toMillis()) {
       throw new DeltaspanException(
           ErrorCode.UNAUTHORIZED,
           "the dashboard's token has expired; run 'deltaspan dashboard' for a new one");
@@ -143,11 +150,13 @@ public final class Authenticator {
           "a dashboard token's lifetime must be 1 to %d seconds, not %d"
               .formatted(MAX_GRANT_LIFETIME.toSeconds(), seconds));
     }
+    long nowMillis = control.estimateLeaderWallMillis();
     Grant grant =
         new Grant(
             user,
             isEqual(creatorToken, credentials.clientToken()) ? null : hashToken(creatorToken),
-            control.estimateClusterMillis() + 1000 * seconds);
+            nowMillis,
+            nowMillis + 1000 * seconds);
     String content = Base64.getUrlEncoder().withoutPadding().encodeToString(Json.encode(grant));
     return new DashboardToken(
         GRANT_PREFIX + content + "." + signGrant(content),

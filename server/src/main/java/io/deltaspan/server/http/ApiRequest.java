@@ -32,6 +32,7 @@ final class ApiRequest implements AutoCloseable {
   static final String REQUEST_ID_HEADER = "Deltaspan-Request-Id";
 
   static final String DEADLINE_HEADER = "Deltaspan-Deadline";
+  static final String CLIENT_TIME_HEADER = "Deltaspan-Client-Time";
   private static final int REQUEST_ID_BYTES = 16;
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int MAX_HEADER_LENGTH = 200;
@@ -210,6 +211,11 @@ final class ApiRequest implements AutoCloseable {
   /** Returns the time on the leader's clock from which this attempt must change nothing. */
   @Nullable Long findDeadlineMillis() {
     return parseLong(DEADLINE_HEADER, exchange.getHead().headers().get(DEADLINE_HEADER));
+  }
+
+  /** Returns the client's wall clock, in milliseconds since the Unix epoch. */
+  @Nullable Long findClientTimeMillis() {
+    return parseLong(CLIENT_TIME_HEADER, exchange.getHead().headers().get(CLIENT_TIME_HEADER));
   }
 
   /** For a change that is no log entry, whose deadline the leader therefore does not check. */

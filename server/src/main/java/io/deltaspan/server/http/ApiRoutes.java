@@ -101,7 +101,9 @@ public record ApiRoutes(
                     request ->
                         control
                             .streamJobs(ListQueries.parseJobFilter(request, types.listKinds()))
-                            .map(job -> JobViews.describeJob(job, control.estimateClusterMillis()))
+                            .map(
+                                job ->
+                                    JobViews.describeJob(job, control.estimateLeaderWallMillis()))
                             .iterator()),
             declare(
                     READER,
@@ -223,7 +225,7 @@ public record ApiRoutes(
     JobRecord job = control.cancelJob(jobId);
     return job.state() == JobState.COMPLETE
         ? jobs.awaitJob(jobId, Duration.ZERO)
-        : JobViews.describeJob(types, job, control.estimateClusterMillis());
+        : JobViews.describeJob(types, job, control.estimateLeaderWallMillis());
   }
 
   private Snapshot compareLoad(ApiRequest request, LoadComparison comparison) {
@@ -249,7 +251,7 @@ public record ApiRoutes(
                 new ReindexRequest(
                     request.getPathParameter(), getSnapshotId(request), request.findPriority()),
                 snapshot -> checkOwner(request, snapshot)),
-        control.estimateClusterMillis());
+        control.estimateLeaderWallMillis());
   }
 
   private static void deleteSnapshot(ControlPlane control, ApiRequest request) {
@@ -302,7 +304,7 @@ public record ApiRoutes(
                     types,
                     types.submitJob(
                         type, services.withControl(bound), request.getCaller(), submission),
-                    bound.estimateClusterMillis()));
+                    bound.estimateLeaderWallMillis()));
   }
 
   private Snapshot describeSnapshot(SnapshotRecord snapshot) {

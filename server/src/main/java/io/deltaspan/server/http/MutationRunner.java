@@ -80,7 +80,9 @@ record MutationRunner(ControlPlane control) {
   private ControlPlane bindControl(ApiRequest request) {
     String requestId = request.findRequestId();
     Long deadlineMillis = request.findDeadlineMillis();
+    Long clientTimeMillis = request.findClientTimeMillis();
     ControlPlane bound = requestId == null ? control : control.bindRequest(requestId);
+    bound = clientTimeMillis == null ? bound : bound.bindClientTime(clientTimeMillis);
     return deadlineMillis == null ? bound : bound.bindDeadline(deadlineMillis);
   }
 }

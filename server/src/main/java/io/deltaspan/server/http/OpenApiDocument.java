@@ -3,6 +3,7 @@ package io.deltaspan.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.Job;
 import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Locale;
@@ -98,6 +99,12 @@ final class OpenApiDocument {
     if (route.description().hasIdempotencyKey()) {
       addParameter(target, "header", "Idempotency-Key", false)
           .put("description", "A repeated request with the same key returns the first result.");
+      if (route.description().responseType() == Job.class) {
+        addParameter(target, "header", ApiRequest.CLIENT_TIME_HEADER, false)
+            .put(
+                "description",
+                "The client's clock, in milliseconds since 1970. A prune measures the job's age from no earlier date.");
+      }
     }
   }
 

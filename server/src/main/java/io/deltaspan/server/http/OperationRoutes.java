@@ -178,7 +178,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
 
   /** A delayed request must not rebuild the catalog again in a later outage. */
   private CatalogRebuild rebuildGeneration(ApiRequest request) {
-    request.checkDeadline(node.getControlPlane()::estimateLeaderMillis);
+    request.checkDeadline(node.getControlPlane()::estimateDeadlineClockMillis);
     long generation = request.getNumericTargetId("generation", "GET /v1/cluster/rebuild");
     if (generation != rebuildCatalog(true).generation()) {
       throw new DeltaspanException(
@@ -196,7 +196,7 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .findQueryParameter("request_id")
             .map(id -> request.getOpenExchanges().isRequestActive(id, node.isExcluded()))
             .orElse(null),
-        node.getControlPlane().estimateLeaderMillis());
+        node.getControlPlane().estimateDeadlineClockMillis());
   }
 
   private Health checkReady() {

@@ -126,7 +126,7 @@ public record ResultRoutes(
                 "Stops an unfinished server-side export, and deletes its parts.")
             .serve(
                 request -> {
-                  request.checkDeadline(serverExports::fetchLeaderMillis);
+                  request.checkDeadline(serverExports::fetchDeadlineClockMillis);
                   serverExports.cancelExport(
                       request.getPathParameter(),
                       request.getTargetId("started_at", "GET /v1/server-exports"),
@@ -137,7 +137,7 @@ public record ResultRoutes(
 
   private ServerExport exportOnServer(ApiRequest request, ServerExportRequest export) {
     if (!Boolean.FALSE.equals(export.start())) {
-      request.checkDeadline(serverExports::fetchLeaderMillis);
+      request.checkDeadline(serverExports::fetchDeadlineClockMillis);
     }
     return serverExports.awaitExport(
         request.getPathParameter(), export, request.getRequester(), request.getWaitTimeout());

@@ -52,7 +52,7 @@ public final class JobDescriber {
     try {
       JobRecord job = control.getJob(jobId);
       reserveBytes.accept(DecodedJobCache.estimateBytes(job));
-      return JobViews.describeJob(types, job, control.estimateClusterMillis());
+      return JobViews.describeJob(types, job, control.estimateLeaderWallMillis());
     } finally {
       permits.release();
     }

@@ -26,7 +26,7 @@ public final class JobViews {
 
   private JobViews() {}
 
-  /** {@code nowMillis} is the cluster time. */
+  /** {@code nowMillis} is the leader's wall clock. */
   public static Job describeJob(JobTypes types, JobRecord job, long nowMillis) {
     JobType<?> type = types.getType(job.request());
     byte[] summary = job.status().summary();

@@ -5,99 +5,140 @@ import io.deltaspan.api.PruneRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
-import io.deltaspan.control.model.AgeBounds;
 import io.deltaspan.control.model.JobFilter;
+import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 
 /** Selects what a prune deletes. The client then deletes each item with its own rights. */
-public record PrunePlanner(String owner, String prefix) {
-  /** A job or snapshot that is selected if it is old enough. */
-  private record Candidate(String name, long dateMillis, long snapshotId, boolean isPinning) {}
+public final class PrunePlanner {
+  private final ControlPlane control;
+  private final String owner;
+  private final String prefix;
+  private final int keptCount;
+
+  /** Tests the latest of an object's dates. */
+  private final LongPredicate isOld;
+
+  private final Set<Long> pinnedSnapshotIds = new HashSet<>();
+
+  private PrunePlanner(ControlPlane control, String user, PruneRequest request) {
+    this.control = control;
+    owner = Objects.requireNonNullElse(request.user(), user);
+    prefix = Objects.requireNonNullElse(request.prefix(), "");
+    keptCount = Objects.requireNonNullElse(request.keepLatest(), 0);
+    if (keptCount < 0) {
+      throw createInputError("'keep_latest' must be at least 0, not " + keptCount);
+    }
+    isOld = createAgeFilter(control, request);
+  }
 
   public static PrunePlan planPrune(ControlPlane control, String user, PruneRequest request) {
-    BiPredicate<AgeBounds, Long> isOld = parseAgeFilter(request);
-    PrunePlanner planner =
-        new PrunePlanner(
-            Objects.requireNonNullElse(request.user(), user),
-            Objects.requireNonNullElse(request.prefix(), ""));
-    List<Candidate> jobs = new ArrayList<>();
-    Set<Long> pinnedIds = new HashSet<>();
+    PrunePlanner planner = new PrunePlanner(control, user, request);
+    List<String> jobIds = planner.selectJobs();
+    List<SnapshotRecord> snapshots =
+        Boolean.TRUE.equals(request.snapshots()) ? planner.selectSnapshots() : List.of();
+    return new PrunePlan(
+        jobIds,
+        snapshots.stream().map(SnapshotRecord::name).toList(),
+        snapshots.stream().map(PrunePlanner::getId).toList());
+  }
+
+  /**
+   * Selects a job only if {@link #keptCount} complete jobs of its kind follow it, so failures evict
+   * no result. Records the snapshots that the other jobs pin.
+   */
+  private List<String> selectJobs() {
+    List<JobStatus> candidates = new ArrayList<>();
     control
         .streamJobs(JobFilter.ALL)
         .forEachOrdered(
             job -> {
-              if (job.state().isTerminal() && planner.isSelected(job.user(), job.snapshotName())) {
-                jobs.add(
-                    new Candidate(
-                        job.jobId(),
-                        job.submittedAtMillis(),
-                        job.snapshotArtifactId(),
-                        job.pinsSnapshot()));
-              } else if (job.pinsSnapshot()) {
-                pinnedIds.add(job.snapshotArtifactId());
+              if (job.state().isTerminal() && isSelected(job.user(), job.snapshotName())) {
+                candidates.add(job.withReport(null, null));
+              } else {
+                keepJob(job);
               }
             });
-    Stream<SnapshotRecord> records =
-        Boolean.TRUE.equals(request.snapshots()) ? control.streamSnapshots("") : Stream.empty();
-    List<Candidate> snapshots =
-        records
-            .filter(snapshot -> planner.isSelected(snapshot.user(), snapshot.name()))
-            .map(
-                snapshot ->
-                    new Candidate(
-                        snapshot.name(),
-                        snapshot.createdAtMillis(),
-                        snapshot.load().artifactId(),
-                        false))
-            .toList();
-    // The bounds cover only the objects that exist when they are read.
-    AgeBounds bounds =
-        control
-            .fetchAgeBounds()
-            .includeClientTime(
-                Objects.requireNonNullElse(request.clientTimeMillis(), Long.MAX_VALUE));
     List<String> jobIds = new ArrayList<>();
-    for (Candidate job : jobs) {
-      if (isOld.test(bounds, job.dateMillis())) {
-        jobIds.add(job.name());
-      } else if (job.isPinning()) {
-        pinnedIds.add(job.snapshotId());
+    Map<JobKind, Integer> laterCountOfKind = new HashMap<>();
+    for (JobStatus job : candidates.reversed()) {
+      if (laterCountOfKind.getOrDefault(job.kind(), 0) >= keptCount
+          && isOld.test(Math.max(job.submittedAtMillis(), job.clientTimeMillis()))) {
+        jobIds.add(job.jobId());
+      } else {
+        keepJob(job);
+      }
+      if (job.state() == JobState.COMPLETE) {
+        laterCountOfKind.merge(job.kind(), 1, Integer::sum);
       }
     }
-    List<Candidate> oldSnapshots =
-        snapshots.stream()
-            .filter(snapshot -> isOld.test(bounds, snapshot.dateMillis()))
-            .filter(snapshot -> !pinnedIds.contains(snapshot.snapshotId()))
-            .toList();
-    return new PrunePlan(
-        jobIds,
-        oldSnapshots.stream().map(Candidate::name).toList(),
-        oldSnapshots.stream().map(Candidate::snapshotId).toList());
+    return jobIds.reversed();
   }
 
-  /** Returns whether an object with a given date is certainly old enough for {@code request}. */
-  private static BiPredicate<AgeBounds, Long> parseAgeFilter(PruneRequest request) {
+  private void keepJob(JobStatus job) {
+    if (job.pinsSnapshot()) {
+      pinnedSnapshotIds.add(job.snapshotArtifactId());
+    }
+  }
+
+  /** The catalog allocates ids in increasing order, so they order snapshots without a clock. */
+  private List<SnapshotRecord> selectSnapshots() {
+    return control
+        .streamSnapshots("")
+        .filter(snapshot -> isSelected(snapshot.user(), snapshot.name()))
+        .sorted(Comparator.comparingLong(PrunePlanner::getId).reversed())
+        .skip(keptCount)
+        .filter(
+            snapshot ->
+                isOld.test(Math.max(snapshot.createdAtMillis(), snapshot.clientTimeMillis())))
+        .filter(snapshot -> !pinnedSnapshotIds.contains(getId(snapshot)))
+        .sorted(Comparator.comparing(SnapshotRecord::name))
+        .toList();
+  }
+
+  private static long getId(SnapshotRecord snapshot) {
+    return snapshot.load().artifactId();
+  }
+
+  private static LongPredicate createAgeFilter(ControlPlane control, PruneRequest request) {
     Long ageMillis = request.olderThanMillis();
-    if (ageMillis == null && request.createdBefore() != null) {
+    if (request.createdBefore() != null) {
+      if (ageMillis != null) {
+        throw createInputError("give either 'created_before' or 'older_than_millis', not both");
+      }
       Instant createdBefore = parseTime(request.createdBefore());
-      return (bounds, dateMillis) ->
-          Instant.ofEpochMilli(bounds.computeLatestMillis(dateMillis)).isBefore(createdBefore);
+      return dateMillis -> Instant.ofEpochMilli(dateMillis).isBefore(createdBefore);
     }
-    if (ageMillis == null || ageMillis < 0 || request.createdBefore() != null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "the request needs either 'created_before' or a non-negative 'older_than_millis'");
+    if (ageMillis == null ? request.keepLatest() == null : ageMillis < 0) {
+      throw createInputError(
+          "the request needs 'keep_latest', 'created_before' or a non-negative 'older_than_millis'");
     }
-    return (bounds, dateMillis) -> bounds.computeMinAgeMillis(dateMillis) >= ageMillis;
+    if (ageMillis == null || ageMillis == 0) {
+      return _ -> true;
+    }
+    if (request.clientTimeMillis() == null || request.clientTimeMillis() < 0) {
+      throw createInputError(
+          "'older_than_millis' needs 'client_time_millis', the caller's clock in milliseconds since 1970 (date +%s000), so that a leader's wrong clock deletes nothing");
+    }
+    long nowMillis = Math.min(request.clientTimeMillis(), control.fetchLeaderTimes().wallMillis());
+    return dateMillis -> nowMillis - dateMillis >= ageMillis;
+  }
+
+  private static DeltaspanException createInputError(String message) {
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 
   private boolean isSelected(String user, String snapshotName) {

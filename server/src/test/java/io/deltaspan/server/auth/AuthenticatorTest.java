@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 
 class AuthenticatorTest {
   @Test
-  void expiresADashboardTokenByTheClusterTime() {
-    AtomicLong clusterMillis = new AtomicLong(1_000_000);
+  void expiresADashboardTokenByTheLeadersClock() {
+    AtomicLong leaderMillis = new AtomicLong(1_000_000);
     ControlPlane control =
         (ControlPlane)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {ControlPlane.class},
-                (_, _, _) -> clusterMillis.get());
+                (_, _, _) -> leaderMillis.get());
     ClusterCredentials credentials = ClusterCredentials.generate();
     Authenticator authenticator = new Authenticator(control, credentials);
     String token =
@@ -27,9 +27,12 @@ class AuthenticatorTest {
             .createDashboardToken(new DashboardTokenRequest(null), "ana", credentials.clientToken())
             .token();
 
-    clusterMillis.addAndGet(3_599_999);
+    leaderMillis.addAndGet(3_599_999);
     assertThat(authenticator.authenticateToken(token, () -> "").user()).isEqualTo("ana");
-    clusterMillis.incrementAndGet();
+    leaderMillis.incrementAndGet();
+    assertThatThrownBy(() -> authenticator.authenticateToken(token, () -> ""))
+        .hasMessageContaining("has expired");
+    leaderMillis.set(0);
     assertThatThrownBy(() -> authenticator.authenticateToken(token, () -> ""))
         .hasMessageContaining("has expired");
   }
