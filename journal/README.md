@@ -89,6 +89,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Placement groups](placement-groups.md)
 - [Idempotency keys, and building an index again](idempotency-and-reindex.md)
 - [A reserve for full disks](full-disks.md)
+- [Room for repair](room-for-repair.md)
 - [Upgrading from the first release](upgrades.md)
 
 ## Fault tests

@@ -140,10 +140,16 @@ class Node(Model):
 
 
 class ClusterStatus(Model):
-    """``write_refusal`` tells why loads and jobs are refused, if they are."""
+    """``write_refusal`` tells why loads and jobs are refused, if they are.
+
+    ``headroom_bytes`` is the part of ``capacity_bytes`` that new jobs may take, per copy. It is
+    negative if the disks lack the room to restore the copies of lost machines.
+    """
 
     nodes: list[Node]
     under_replicated_count: int
     lost_count: int
     misplaced_count: int
+    capacity_bytes: int
+    headroom_bytes: int
     write_refusal: str | None = None

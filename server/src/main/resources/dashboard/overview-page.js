@@ -97,6 +97,14 @@ function renderHealth(cluster, runningCount, queuedCount) {
       formatCount(sumValues(upNodes, (node) => node.thread_count)),
       `${formatBytes(sumValues(upNodes, (node) => node.memory_bytes))} of memory for jobs`,
     ),
+    createTile(
+      "Disk for new jobs",
+      formatBytes(Math.max(0, cluster.headroom_bytes)),
+      cluster.headroom_bytes > 0
+        ? `of ${formatBytes(cluster.capacity_bytes)} per copy`
+        : "no room for repair; jobs are refused",
+      getState(cluster.headroom_bytes > 0),
+    ),
     createTile("Jobs running", formatCount(runningCount), `${formatCount(queuedCount)} queued`),
   ];
 }

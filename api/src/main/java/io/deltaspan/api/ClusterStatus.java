@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicatedCount parts with fewer than {@code replicaCount} copies on live machines
  * @param lostCount those of them that have no copy on any live machine
  * @param misplacedCount parts with two copies in one zone, although there are enough zones
+ * @param capacityBytes how large one copy of all data may become, so that the machines that are up
+ *     keep room for repair
+ * @param headroomBytes what stored data and unfinished jobs leave of that; a larger job is refused.
+ *     Negative if the room for repair is short
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
  */
 public record ClusterStatus(
@@ -17,6 +21,8 @@ public record ClusterStatus(
     long underReplicatedCount,
     long lostCount,
     long misplacedCount,
+    long capacityBytes,
+    long headroomBytes,
     @Nullable String writeRefusal) {
 
   /**

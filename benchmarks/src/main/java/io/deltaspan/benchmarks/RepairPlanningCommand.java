@@ -190,7 +190,7 @@ final class RepairPlanningCommand implements Callable<Integer> {
               : null;
       nodes.add(
           new NodeStatus(
-              node, live, true, !live, false, SyntheticCatalog.DISK_BYTES, 0, inventory));
+              node, live, true, !live, false, 0, SyntheticCatalog.DISK_BYTES, 0, inventory));
     }
     return new ReplicaView(nodes, SyntheticCatalog.REPLICA_COUNT);
   }

@@ -83,7 +83,7 @@ public final class ControlNode implements AutoCloseable {
             settings.threadCount(),
             settings.processorCount(),
             settings.memoryBytes(),
-            store.getDiskBytes(),
+            store.getSpace().getTotalBytes(),
             ProcessHandle.current().pid(),
             settings.dataDirectory().toAbsolutePath().toString());
     LeaderClient leader =

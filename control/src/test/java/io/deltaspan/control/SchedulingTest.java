@@ -305,8 +305,7 @@ class SchedulingTest {
         "of disk",
         () -> control.submitJob(createQuery("ana", snapshot, 1, 0, 1L << 55)));
     holdStages(_ -> true);
-    // Two copies of this size take two thirds of the three nodes' shared disk.
-    long diskBytes = cluster.getNode(0).store().getFreeBytes();
+    long diskBytes = control.getClusterView().disk().headroomBytes() / 3 * 2;
     JobRecord job = control.submitJob(createQuery("ana", snapshot, 1, 0, diskBytes));
     assertFails(
         ErrorCode.BUSY,

@@ -1,7 +1,6 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PageCache;
@@ -11,7 +10,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,14 +35,8 @@ public final class BlobStore {
       Pattern.compile("(\\d{1,18})-(\\d{1,9})\\.blob(\\.damaged)?");
   private static final String DAMAGED_SUFFIX = ".damaged";
 
-  /** A disk with fewer free inodes counts as full; the rest is left for the Raft log. */
-  private static final int MIN_FREE_INODE_COUNT = 128;
-
-  /** A heartbeat reports the free space, and must not be late because the disk is. */
-  private static final Duration SPACE_TIMEOUT = Duration.ofMillis(50);
-
   private final Path directory;
-  private final DiskSpace space;
+  private final BlobSpace space;
   private final DiskMonitor diskMonitor;
   private final BlobIndex blobs = new BlobIndex();
 
@@ -77,10 +69,11 @@ public final class BlobStore {
       for (Path file : scanDirectory(blobs, damagedBlobs)) {
         Files.delete(file);
       }
+      space = new BlobSpace(directory);
     } catch (IOException failure) {
       throw describeFailure("open", failure);
     }
-    space = new DiskSpace(directory, SPACE_TIMEOUT);
+    space.recountBytes(0, this::streamFiles);
   }
 
   /**
@@ -133,14 +126,18 @@ public final class BlobStore {
 
   private void writeFile(BlobId id, byte[] content) {
     try {
-      diskMonitor.timeWrite(
-          content.length,
-          () -> {
-            if (!Files.isDirectory(directory)) {
-              DurableFiles.createDirectories(directory);
-            }
-            BlobFile.writeBlob(resolveFile(id, ""), id, content);
-          });
+      Path file = resolveFile(id, "");
+      try (var _ = space.reserveBytes(content.length)) {
+        diskMonitor.timeWrite(
+            content.length,
+            () -> {
+              if (!Files.isDirectory(directory)) {
+                DurableFiles.createDirectories(directory);
+              }
+              BlobFile.writeBlob(file, id, content);
+            });
+      }
+      space.recordWrite(id, file);
       unreadableBlobs.removeBlob(id);
       blobs.addBlob(id);
       if (damagedBlobs.removeBlob(id)) {
@@ -270,6 +267,7 @@ public final class BlobStore {
       LOG.warn("lost {} copies: their files were deleted from {}", deletedCount, directory);
       lossCount.addAndGet(deletedCount);
     }
+    space.recountBytes(getListingVersion(), this::streamFiles);
     for (BlobId id : files.iterateBlobs()) {
       if (!pendingWrites.containsKey(id)
           && !blobs.containsBlob(id)
@@ -277,6 +275,13 @@ public final class BlobStore {
         unreadableBlobs.addBlob(id);
       }
     }
+  }
+
+  private Stream<Path> streamFiles() {
+    return blobs
+        .streamArtifacts(0)
+        .flatMap(StoredParts::streamBlobIds)
+        .map(id -> resolveFile(id, ""));
   }
 
   private void restoreDirectory() {
@@ -319,7 +324,9 @@ public final class BlobStore {
   }
 
   public void deleteBlob(BlobId id) {
-    blobs.removeBlob(id);
+    if (blobs.removeBlob(id)) {
+      space.recordDeletion(resolveFile(id, ""));
+    }
     unreadableBlobs.removeBlob(id);
     try {
       Files.deleteIfExists(resolveFile(id, ""));
@@ -343,15 +350,8 @@ public final class BlobStore {
     return diskMonitor;
   }
 
-  /** Returns the space for new blobs, each of which also takes an inode. Does not hang. */
-  public long getFreeBytes() {
-    DiskSpace.Sample sample = space.measureSpace();
-    return sample.freeInodeCount() < MIN_FREE_INODE_COUNT ? 0 : sample.freeBytes();
-  }
-
-  /** Returns the size of the file system that holds the store. */
-  public long getDiskBytes() {
-    return space.measureSpace().totalBytes();
+  public BlobSpace getSpace() {
+    return space;
   }
 
   /** Adds each blob file to one of the indexes, and returns the files of unfinished writes. */

@@ -181,7 +181,7 @@ class DeviceFaultTest {
   @Test
   void deletedDirectoryIsNotFullAndReturningFilesCountAgain() throws Exception {
     Path moved = Files.move(directory, root.resolve("moved"));
-    assertThat(store.getFreeBytes()).isPositive();
+    assertThat(store.getSpace().getFreeBytes()).isPositive();
     store.findDeletedFiles();
     assertThat(directory).isEmptyDirectory();
     assertThat(store.listBlobs()).isEmpty();

@@ -199,6 +199,7 @@ public final class NodeAgent {
     }
     health.updateFaults(probe.directory().faults());
     return blobs.createHeartbeat(
+        probe.fence(),
         health.drainSuspicions(),
         steps.getProgress(),
         steps.measureBlockedMillis(),

@@ -56,13 +56,14 @@ public final class ReplicaHost {
   }
 
   NodeProtocol.Heartbeat createHeartbeat(
+      NodeProtocol.Fence fence,
       HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress,
       Map<Long, Long> blockedMillis,
       long wallMillis) {
     return new NodeProtocol.Heartbeat(
         incarnation,
-        store.getFreeBytes(),
+        store.getSpace().createReport(fence.artifactIds()),
         store.getListingVersion(),
         suspicions,
         progress,
@@ -109,11 +110,11 @@ public final class ReplicaHost {
 
   /** Returns false if no source has an intact copy. */
   private boolean makeCopy(BlobId id, List<StorageNode> sources, long minFreeBytes) {
-    if (!store.containsBlob(id) && store.getFreeBytes() < minFreeBytes) {
+    long freeBytes = store.getSpace().getFreeBytes();
+    if (!store.containsBlob(id) && freeBytes < minFreeBytes) {
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
-          "the disk has %d free bytes, and must keep %d"
-              .formatted(store.getFreeBytes(), minFreeBytes));
+          "the disk has %d free bytes, and must keep %d".formatted(freeBytes, minFreeBytes));
     }
     try {
       blobClient.copyBlob(id, sources);

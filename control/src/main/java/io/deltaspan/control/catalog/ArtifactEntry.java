@@ -74,7 +74,7 @@ public record ArtifactEntry(
   }
 
   /** Returns the other artifacts whose blobs this one shares. */
-  LongStream streamOriginIds() {
+  public LongStream streamOriginIds() {
     return origins == null
         ? LongStream.empty()
         : Arrays.stream(origins.artifactIds())

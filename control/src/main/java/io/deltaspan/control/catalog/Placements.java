@@ -1,5 +1,6 @@
 package io.deltaspan.control.catalog;
 
+import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
@@ -95,6 +96,14 @@ public record Placements(
 
   public Table getTable(long tableId) {
     return Objects.requireNonNull(tables.get(tableId));
+  }
+
+  /** Returns an upper bound of the disk space of one copy of all blobs. */
+  public long sumDiskBytes() {
+    return artifacts.stream()
+        .mapToLong(
+            each -> each.sizeBytes() + (long) BlobSpace.BLOCK_BYTES * each.countStoredBlobs())
+        .sum();
   }
 
   public boolean hasCopyOn(int nodeId) {

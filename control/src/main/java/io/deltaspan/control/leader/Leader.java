@@ -29,6 +29,7 @@ import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.control.repair.Reconciler;
 import io.deltaspan.control.repair.UploadReconciler;
 import io.deltaspan.control.scheduler.Admission;
+import io.deltaspan.control.scheduler.DiskBudget;
 import io.deltaspan.control.scheduler.Scheduler;
 import io.deltaspan.control.scheduler.StageAttempt;
 import io.deltaspan.control.scheduler.StagePlanner;
@@ -62,6 +63,7 @@ final class Leader implements AutoCloseable {
   private final Reconciler reconciler;
   private final UploadReconciler uploads;
   private final SpecBudget specs;
+  private final DiskBudget disk;
   private final StagePlanner planner;
   private final Scheduler scheduler;
   private final JobReader jobReader;
@@ -81,6 +83,7 @@ final class Leader implements AutoCloseable {
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
     uploads = new UploadReconciler(context, membership, node.driver());
     specs = new SpecBudget(context, membership, node.driver());
+    disk = new DiskBudget(catalog, () -> membership.getMembers().values(), node.driver());
     planner = new StagePlanner(catalog, membership, inventories);
     scheduler =
         new Scheduler(
@@ -93,6 +96,7 @@ final class Leader implements AutoCloseable {
                 fences,
                 health,
                 planner,
+                disk,
                 node.control(),
                 node.driver()));
     jobReader = new JobReader(catalog, membership, scheduler, node.driver());
@@ -231,6 +235,7 @@ final class Leader implements AutoCloseable {
       return admitJob(timed);
     } finally {
       specs.releaseBytes(timed.request());
+      disk.releaseBytes(timed.request());
     }
   }
 
@@ -283,8 +288,7 @@ final class Leader implements AutoCloseable {
     if (command instanceof Command.RunOnce(_, Command.StartDrain drain)) {
       awaitReady();
       Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
-      Admission.checkDrainSpace(
-          drain.nodeId(), catalog.getSettings(), catalog.getPlacements(), membership.getMembers());
+      disk.checkDrain(drain.nodeId());
     }
     return context.commitCommand(command, deadlineMillis);
   }
@@ -328,6 +332,7 @@ final class Leader implements AutoCloseable {
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
                 reconciler.countParts(members).add(uploads.countChunks(members)),
+                disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null)));
   }
 
@@ -354,10 +359,8 @@ final class Leader implements AutoCloseable {
                 Optional<JobStatus> earlier = catalog.checkSubmission(request);
                 if (earlier.isEmpty()) {
                   Admission.checkCapacity(
-                      request,
-                      catalog.getSettings(),
-                      membership.getMembers().values(),
-                      scheduler.sumPendingDiskBytes());
+                      request, catalog.getSettings(), membership.getMembers().values());
+                  disk.reserveBytes(request);
                   Admission.checkCatalogSize(
                       catalog.estimateSize(), membership.getMembers().values());
                   specs.reserveBytes(request);

@@ -1,6 +1,8 @@
 package io.deltaspan.control.membership;
 
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.placement.RepairCapacity;
+import io.deltaspan.storage.BlobSpace;
 import java.time.Duration;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +21,11 @@ public record Member(
     boolean overdue,
     Exclusions.@Nullable Exclusion exclusion,
     long liveSinceNanos,
-    long freeBytes,
+    BlobSpace.Report disk,
     long lossCount) {
 
   /** Changes whenever the node may have lost a copy. */
   public record DiskVersion(String incarnation, long lossCount) {}
-
-  /** Free space that steps and repairs leave for the Raft log and for log files. */
-  private static final long RESERVED_DISK_BYTES = 64L << 20;
 
   public int getId() {
     return entry.id();
@@ -46,7 +45,7 @@ public record Member(
   }
 
   Member markDown() {
-    return new Member(entry, false, overdue, exclusion, liveSinceNanos, freeBytes, lossCount);
+    return new Member(entry, false, overdue, exclusion, liveSinceNanos, disk, lossCount);
   }
 
   public boolean isFaulty() {
@@ -64,7 +63,14 @@ public record Member(
   }
 
   public long getUsableBytes() {
-    return Math.max(0, freeBytes - RESERVED_DISK_BYTES);
+    return Math.max(0, disk.freeBytes() - BlobSpace.RESERVED_BYTES);
+  }
+
+  /** Nodes with one host in their addresses and one device share a file system. */
+  public RepairCapacity.Disk describeDisk(long storedBytes, long usableBytes) {
+    String host = getAddress().replaceFirst(":\\d+$", "");
+    String fileSystem = disk.deviceId() == 0 ? getAddress() : host + "/" + disk.deviceId();
+    return new RepairCapacity.Disk(entry.getMachine(), fileSystem, storedBytes, usableBytes);
   }
 
   public DiskVersion getDiskVersion() {

@@ -13,6 +13,7 @@ import io.deltaspan.control.protocol.NodeProtocol.Heartbeat;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,7 +43,13 @@ public final class Membership {
     NodeEntry entry;
     Heartbeat heartbeat =
         new Heartbeat(
-            "", 0, 0, new HealthProtocol.Suspicions(false, List.of()), Map.of(), Map.of(), 0);
+            "",
+            BlobSpace.Report.EMPTY,
+            0,
+            new HealthProtocol.Suspicions(false, List.of()),
+            Map.of(),
+            Map.of(),
+            0);
     boolean probing;
     long sentProbeNanos;
     long answeredProbeNanos;
@@ -407,7 +414,7 @@ public final class Membership {
                   > context.timings().replacementDelay().toNanos(),
               exclusionsByMachine.get(peer.entry.getMachine()),
               peer.liveSinceNanos,
-              peer.heartbeat.freeBytes(),
+              peer.heartbeat.disk(),
               peer.heartbeat.lossCount());
       changed |=
           previous == null || previous.live() != live || !previous.entry().equals(peer.entry);

@@ -20,4 +20,5 @@ public record ClusterView(
     String leaderAddress,
     int replicaCount,
     ReplicaHealth health,
+    DiskStatus disk,
     @Nullable String writeRefusal) {}

@@ -18,6 +18,7 @@ final class DiskUsage {
   private final long[] leavingBytes;
   private final double[] weights;
   private final double fillLimit;
+  private final long dataBytes;
 
   DiskUsage(Placements placements, ReplicaView view) {
     storedBytes = new long[view.getIdLimit()];
@@ -35,6 +36,7 @@ final class DiskUsage {
         }
       }
     }
+    dataBytes = placements.sumDiskBytes();
     List<NodeStatus> nodes = view.getNodes().stream().filter(NodeStatus::isWritable).toList();
     DiskWeights diskWeights = DiskWeights.fromSizes(nodes.stream().mapToLong(this::getCapacity));
     view.getNodes()
@@ -64,6 +66,16 @@ final class DiskUsage {
   /** Returns whether this plan's copies and {@code byteCount} more fit into {@code limitBytes}. */
   boolean fitsWithin(NodeStatus node, long byteCount, long limitBytes) {
     return plannedBytes[node.getId()] + byteCount < limitBytes;
+  }
+
+  /**
+   * Returns how many bytes repair may add to the node. The estimates of groups can be too high, so
+   * they do not limit a node that has room for a copy of everything.
+   */
+  long getRepairLimit(NodeStatus node) {
+    return node.storedBytes() + node.usableBytes() >= dataBytes
+        ? Long.MAX_VALUE
+        : node.usableBytes();
   }
 
   /**

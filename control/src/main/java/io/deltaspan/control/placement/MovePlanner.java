@@ -31,6 +31,12 @@ public final class MovePlanner {
   private static final int MAX_FAILURE_COUNT = 3;
 
   private final ShareBalancer balancer = new ShareBalancer();
+  private boolean lacksTarget;
+
+  /** Returns whether the latest plan has found no node for a copy, which free space may change. */
+  public boolean lacksTarget() {
+    return lacksTarget;
+  }
 
   /**
    * Returns the moves, those of the groups with the fewest copies first.
@@ -43,6 +49,7 @@ public final class MovePlanner {
       Set<Move.Group> movingGroups,
       Set<Move.Group> deferredGroups) {
     DiskUsage usage = new DiskUsage(placements, view);
+    lacksTarget = false;
     List<NodeStatus> surplusNodes = view.listNodesWith(Inventory::surplus);
     List<Defect> defects = new ArrayList<>();
     placements.tables().values().forEach(table -> findDefects(table, view, defects));
@@ -157,7 +164,7 @@ public final class MovePlanner {
     return node.active() && !node.overdue();
   }
 
-  private static Optional<Move> planMove(Defect defect, ReplicaView view, DiskUsage usage) {
+  private Optional<Move> planMove(Defect defect, ReplicaView view, DiskUsage usage) {
     int[] holderIds = Arrays.copyOf(defect.getHolderIds(), view.getReplicaCount());
     IntArrayList retainedIds = new IntArrayList();
     Deque<Integer> openSlots = new ArrayDeque<>();
@@ -178,6 +185,7 @@ public final class MovePlanner {
     for (int slot : openSlots) {
       NodeStatus target =
           selectTarget(defect, holderIds, slot, retainedIds.toIntArray(), view, usage);
+      lacksTarget |= target == null;
       if (target != null) {
         usage.recordMove(defect.group, holderIds[slot], target.getId());
         holderIds[slot] = target.getId();
@@ -231,7 +239,7 @@ public final class MovePlanner {
     int bestRank = Integer.MAX_VALUE;
     double bestLoad = 0;
     for (NodeStatus node : view.getNodes()) {
-      long limitBytes = isZoneMove ? usage.getZoneMoveLimit(node) : node.usableBytes();
+      long limitBytes = isZoneMove ? usage.getZoneMoveLimit(node) : usage.getRepairLimit(node);
       if (!node.isWritable()
           || node.getId() == holderIds[slot]
           || !usage.fitsWithin(node, groupBytes, limitBytes)

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param active whether it may receive copies; a draining node may not
  * @param overdue whether it has been down for the replacement delay
  * @param excluded whether it has a fault, so that copies to it wait
+ * @param storedBytes as the node has measured them
  * @param failureCount its latest consecutive failures to make copies
  * @param inventory null unless it is live and has listed its copies since it last could lose one
  */
@@ -19,6 +20,7 @@ public record NodeStatus(
     boolean active,
     boolean overdue,
     boolean excluded,
+    long storedBytes,
     long usableBytes,
     int failureCount,
     @Nullable Inventory inventory) {

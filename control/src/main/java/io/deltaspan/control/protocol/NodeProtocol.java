@@ -4,6 +4,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.StageResult;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.storage.StoredParts;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -79,7 +80,7 @@ public final class NodeProtocol {
    */
   public record Heartbeat(
       String incarnation,
-      long freeBytes,
+      BlobSpace.Report disk,
       long lossCount,
       HealthProtocol.Suspicions suspicions,
       Map<Long, JobRecord.Progress> progress,

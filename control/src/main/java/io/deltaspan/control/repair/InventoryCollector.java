@@ -173,6 +173,7 @@ public final class InventoryCollector {
                         member.entry().isActive(),
                         member.overdue(),
                         isExcluded.test(member),
+                        member.disk().storedBytes(),
                         isExcluded.test(member) && member.isFaultyFor(evictionDelay)
                             ? 0
                             : member.getUsableBytes(),

@@ -9,6 +9,7 @@ import io.deltaspan.control.placement.Transfer;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.PlacementTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -180,7 +181,7 @@ final class MoveExecution {
                 .distinct()
                 .mapToObj(nodeId -> getMember(nodeId).entry().toStorageNode())
                 .toList(),
-            move.minFreeBytes() + target.freeBytes() - target.getUsableBytes());
+            move.minFreeBytes() + BlobSpace.RESERVED_BYTES);
     return context
         .endpoint()
         .call(node.address(), NodeProtocol.MAKE_COPIES, request, PAGE_TIMEOUT)

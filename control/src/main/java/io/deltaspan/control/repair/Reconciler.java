@@ -185,7 +185,15 @@ public final class Reconciler {
     return List.of(
         context.catalog().getPlacementRevision(),
         inventories.getRevision(),
-        Set.copyOf(retryAtNanosByGroup.keySet()));
+        Set.copyOf(retryAtNanosByGroup.keySet()),
+        planner.lacksTarget() ? listUsableMebibytes() : List.of());
+  }
+
+  /** A deletion frees its space later than it changes the catalog. */
+  private List<Long> listUsableMebibytes() {
+    return membership.getMembers().values().stream()
+        .map(member -> member.getUsableBytes() >> 20)
+        .toList();
   }
 
   private void planMoves() {

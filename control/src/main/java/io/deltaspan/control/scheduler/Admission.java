@@ -4,17 +4,12 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
-import io.deltaspan.control.catalog.Placements;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.model.JobRequest;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** Decides whether the cluster has the machines, memory and disk for a submission. */
 public final class Admission {
@@ -84,14 +79,10 @@ public final class Admission {
 
   /**
    * Fails with {@code BUSY} if capacity can return by itself, else {@code INSUFFICIENT_CAPACITY}.
-   *
-   * @param pendingDiskBytes what one copy of the further output of all unfinished jobs takes
+   * The free disk is left to {@link DiskBudget}.
    */
   public static void checkCapacity(
-      JobRequest request,
-      ClusterSettings settings,
-      Collection<Member> members,
-      long pendingDiskBytes) {
+      JobRequest request, ClusterSettings settings, Collection<Member> members) {
     Optional<String> refusal = findWriteRefusal(settings, members);
     if (refusal.isPresent()) {
       throw new DeltaspanException(
@@ -100,17 +91,13 @@ public final class Admission {
     List<Member> active = members.stream().filter(member -> member.entry().isActive()).toList();
     List<Member> up = active.stream().filter(Member::live).toList();
     checkMemory(ErrorCode.INSUFFICIENT_CAPACITY, request, active, settings, TOO_LARGE_ADVICE);
-    long copyBytes = request.diskBytes() + request.getFollowUpDiskBytes();
-    int replicaCount = settings.countReplicas();
     // A registration of 0.1.0 has no disk size.
     if (active.stream().allMatch(member -> member.entry().registration().diskBytes() > 0)) {
       checkLimit(
           ErrorCode.INSUFFICIENT_CAPACITY,
-          "disk",
-          copyBytes * replicaCount,
-          active.stream()
-              .mapToLong(member -> Math.min(copyBytes, member.entry().registration().diskBytes()))
-              .sum(),
+          "disk per copy",
+          request.diskBytes() + request.getFollowUpDiskBytes(),
+          DiskBudget.computeEmptyCapacity(active, settings),
           TOO_LARGE_ADVICE);
     }
     checkMemory(
@@ -119,28 +106,6 @@ public final class Admission {
         up,
         settings,
         "on the nodes that are up; retry when the others have returned");
-    long diskBytes = copyBytes * replicaCount;
-    checkLimit(
-        up.size() == active.size() ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.BUSY,
-        "disk",
-        diskBytes,
-        sumPlaceableBytes(up, copyBytes),
-        "free on the nodes that are up; retry after deleting jobs or snapshots, or adding nodes");
-    long reservedBytes = pendingDiskBytes * settings.countReplicas();
-    checkLimit(
-        ErrorCode.BUSY,
-        "disk",
-        diskBytes,
-        Math.max(0, sumPlaceableBytes(up, copyBytes + pendingDiskBytes) - reservedBytes),
-        "free beyond what unfinished jobs reserve; retry when they have finished");
-    int writableCount =
-        Member.countMachines(up.stream().filter(member -> member.getUsableBytes() > 0).toList());
-    if (request.kind().needsDisk() && writableCount < settings.countReplicas()) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "%d machines have free disk, and %d copies need as many; retry after deleting jobs or snapshots"
-              .formatted(writableCount, settings.countReplicas()));
-    }
   }
 
   /**
@@ -167,78 +132,8 @@ public final class Admission {
     }
   }
 
-  /**
-   * Refuses to drain a node that is up if its copies, with those of earlier drains, exceed the free
-   * disk of the nodes that can take them. Parts count as equally large.
-   */
-  public static void checkDrainSpace(
-      int nodeId, ClusterSettings settings, Placements placements, Map<Integer, Member> members) {
-    Member drained = members.get(nodeId);
-    if (drained == null || !drained.isUp()) {
-      return;
-    }
-    long movedBytes = 0;
-    Map<String, Long> heldBytesByMachine = new HashMap<>();
-    for (Placements.Table table : placements.tables().values()) {
-      long[] groupBytes = table.estimateGroupBytes();
-      for (int group = 0; group < groupBytes.length; group++) {
-        int[] holderIds = table.getGroups().holderIds()[group];
-        List<String> keptMachines =
-            Arrays.stream(holderIds)
-                .filter(id -> id != nodeId)
-                .mapToObj(members::get)
-                .filter(member -> member != null && member.entry().isActive())
-                .map(member -> member.entry().getMachine())
-                .toList();
-        long bytes = groupBytes[group] * (holderIds.length - keptMachines.size());
-        movedBytes += bytes;
-        keptMachines.forEach(machine -> heldBytesByMachine.merge(machine, bytes, Long::sum));
-      }
-    }
-    Map<String, Long> freeBytesByMachine =
-        members.values().stream()
-            .filter(member -> member.isUp() && member.getId() != nodeId)
-            .collect(
-                Collectors.toMap(
-                    member -> member.entry().getMachine(), Member::getUsableBytes, Long::sum));
-    long placeableBytes = 0;
-    for (Map.Entry<String, Long> machine : freeBytesByMachine.entrySet()) {
-      placeableBytes +=
-          Math.min(
-              machine.getValue(),
-              movedBytes - heldBytesByMachine.getOrDefault(machine.getKey(), 0L));
-    }
-    // The catalog refuses a drain that leaves too few machines, and names that cause.
-    if (placeableBytes < movedBytes && freeBytesByMachine.size() >= settings.countVoters()) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "draining node %d would move about %s, and the other machines have room for %s of it; delete jobs or snapshots, or add a machine first"
-              .formatted(nodeId, formatMebibytes(movedBytes), formatMebibytes(placeableBytes)));
-    }
-  }
-
   public static String formatMebibytes(long bytes) {
     return String.format(Locale.ROOT, "%,d MiB", Math.ceilDiv(bytes, 1L << 20));
-  }
-
-  /** Compares the measured size of one copy of a job's further output with the free disk. */
-  static Optional<DeltaspanException> findDiskShortage(
-      long remainingBytes, ClusterSettings settings, Collection<Member> members) {
-    long neededBytes = remainingBytes * settings.countReplicas();
-    long freeBytes =
-        sumPlaceableBytes(members.stream().filter(Member::isUp).toList(), remainingBytes);
-    return neededBytes <= freeBytes
-        ? Optional.empty()
-        : Optional.of(
-            new DeltaspanException(
-                ErrorCode.INSUFFICIENT_CAPACITY,
-                "at the size of its first results, the job needs about %s more disk, and %s is free; use fewer sources, delete jobs or snapshots, or add nodes"
-                    .formatted(formatMebibytes(neededBytes), formatMebibytes(freeBytes))));
-  }
-
-  /** A node stores at most one copy, so its free space beyond {@code copyBytes} is of no use. */
-  private static long sumPlaceableBytes(List<Member> members, long copyBytes) {
-    return members.stream().mapToLong(member -> Math.min(copyBytes, member.getUsableBytes())).sum();
   }
 
   private static void checkMemory(

@@ -62,9 +62,6 @@ public final class Scheduler {
     /** Whether nodes may still run a task stage of an earlier leader, which has no grant yet. */
     boolean hasInheritedStage;
 
-    /** What one copy of the job's further output takes, as last measured. */
-    long remainingDiskBytes;
-
     long servedAtNanos;
 
     /** Ahead of the catalog's until the next attempt has committed it. */
@@ -136,18 +133,6 @@ public final class Scheduler {
     return Optional.ofNullable(scheduledJobs.get(jobId))
         .map(scheduled -> scheduled.waitReason)
         .map(reason -> new JobRecord.Progress(JobRecord.Progress.WAITING_PREFIX + reason, 0));
-  }
-
-  /** Returns what one copy of the further output of all unfinished jobs is expected to take. */
-  public synchronized long sumPendingDiskBytes() {
-    List<JobEntry> entries = context.catalog().listUnfinishedJobs();
-    updateScheduledJobs(entries);
-    return entries.stream()
-        .mapToLong(
-            entry ->
-                getScheduledJob(entry).remainingDiskBytes
-                    + entry.job().request().getFollowUpDiskBytes())
-        .sum();
   }
 
   public synchronized boolean isParticipant(int nodeId) {
@@ -374,18 +359,8 @@ public final class Scheduler {
     long waitedMillis = servedAtMillis == 0 ? 0 : context.getWallMillis() - servedAtMillis;
     scheduled.servedAtNanos =
         context.getNanos() - Duration.ofMillis(Math.max(0, waitedMillis)).toNanos();
-    scheduled.remainingDiskBytes = estimateRemainingBytes(job);
-    return scheduled;
-  }
 
-  /** One job's unreadable outputs must not stop the scheduling and admission of the others. */
-  private long estimateRemainingBytes(JobRecord job) {
-    try {
-      return services.driver().estimateRemainingBytes(job);
-    } catch (RuntimeException failure) {
-      LOG.warn("cannot estimate the remaining output of {}", job.jobId(), failure);
-      return job.request().diskBytes();
-    }
+    return scheduled;
   }
 
   /** Inherited stages go first, then overdue jobs, then those of a higher priority. */
@@ -440,16 +415,8 @@ public final class Scheduler {
 
   private StagePlanner.@Nullable Plan planStage(JobRecord job, ScheduledJob scheduled) {
     Collection<Member> members = services.membership().getMembers().values();
-    // The remaining bytes include those that an inherited stage has already written.
-    Optional<DeltaspanException> diskShortage =
-        job.steps().isEmpty() || scheduled.hasInheritedStage
-            ? Optional.empty()
-            : Admission.findDiskShortage(
-                scheduled.remainingDiskBytes, context.catalog().getSettings(), members);
+    boolean hasOverrun = false;
     try {
-      if (diskShortage.isPresent()) {
-        throw diskShortage.get();
-      }
       // Only a failed attempt shows that no checkpoint has replaced the uploads.
       Optional<DeltaspanException> inputLoss =
           scheduled.retryPolicy.hasMissedInput()
@@ -465,6 +432,11 @@ public final class Scheduler {
                   job,
                   scheduled.retryPolicy.getDemand(),
                   scheduled.retryPolicy.getUnreliableNodes());
+      Optional<DeltaspanException> diskShortage = services.disk().findShortage(job, 0);
+      if (diskShortage.isPresent()) {
+        hasOverrun = services.disk().exceedsEstimate(job);
+        throw diskShortage.get();
+      }
       scheduled.retryPolicy.recordUnblocked();
       return plan;
     } catch (DeltaspanException reason) {
@@ -472,7 +444,7 @@ public final class Scheduler {
       boolean isPermanent =
           (reason.getCode() == ErrorCode.DATA_LOST
                   || reason.getCode() == ErrorCode.INPUT_LOST
-                  || diskShortage.isPresent())
+                  || hasOverrun)
               && members.stream()
                   .allMatch(
                       member ->
@@ -612,11 +584,7 @@ public final class Scheduler {
     if (failure == null) {
       scheduled.retryPolicy = new RetryPolicy(context.timings(), JobEntry.Waits.NONE);
       scheduled.retryPolicy.applyBackoff(scheduled.backoff);
-      context
-          .catalog()
-          .findJob(job.jobId())
-          .filter(entry -> !entry.status().state().isTerminal())
-          .ifPresent(entry -> scheduled.remainingDiskBytes = estimateRemainingBytes(entry.job()));
+
     } else if (attempt.wasPreempted()) {
       LOG.info("an attempt of {} gave its memory to a job of a higher priority", job.jobId());
       scheduled.retryPolicy.recordPreemption();

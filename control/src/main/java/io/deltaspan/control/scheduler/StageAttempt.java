@@ -24,6 +24,7 @@ import io.deltaspan.control.repair.Reconciler;
 import io.deltaspan.control.repair.UploadReconciler;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.storage.PartPlacement;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class StageAttempt {
       AttemptFences fences,
       HealthMonitor health,
       StagePlanner planner,
+      DiskBudget disk,
       ControlPlane control,
       StageDriver driver) {
     /** Takes a stage out of the fence, and tells {@code nodes} without waiting for their probes. */
@@ -98,6 +100,10 @@ public final class StageAttempt {
   private boolean needsCollective;
   private boolean deferred;
   private volatile boolean preempted;
+  private long nextDiskCheckNanos;
+
+  /** Why the stage's output may not stay on the disks. */
+  private @Nullable DeltaspanException diskShortage;
 
   /**
    * With the {@code grant} of a task stage, the attempt opens no collective stage.
@@ -114,6 +120,7 @@ public final class StageAttempt {
     this.services = services;
     this.context = services.context();
     this.startNanos = context.getNanos();
+    this.nextDiskCheckNanos = startNanos;
     this.jobId = job.jobId();
     this.request = job.request();
     this.plan = plan;
@@ -174,18 +181,25 @@ public final class StageAttempt {
       }
       return Optional.empty();
     } catch (NodeFailure failure) {
-      return Optional.of(JobRecord.Failure.fromThrowable(failure));
+      return findDiskFailure().or(() -> Optional.of(JobRecord.Failure.fromThrowable(failure)));
     } catch (RuntimeException | OutOfMemoryError failure) {
       // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
       boolean permanent =
           cause.getCode() == ErrorCode.INTERNAL || cause.getCode() == ErrorCode.TOO_LARGE;
       ErrorCode code = permanent ? cause.getCode() : ErrorCode.UNAVAILABLE;
-      return Optional.of(new JobRecord.Failure(code, cause.getMessage()));
+      return findDiskFailure()
+          .or(() -> Optional.of(new JobRecord.Failure(code, cause.getMessage())));
     } finally {
       services.fences().removeAttempt(continuedId);
       services.fences().removeAttempt(artifactId);
     }
+  }
+
+  /** The scheduler decides before the next attempt whether the job waits for space or fails. */
+  private Optional<JobRecord.Failure> findDiskFailure() {
+    return Optional.ofNullable(diskShortage)
+        .map(shortage -> new JobRecord.Failure(ErrorCode.UNAVAILABLE, shortage.getMessage()));
   }
 
   /** Commits a new backoff, from which a later leader continues. */
@@ -346,6 +360,11 @@ public final class StageAttempt {
   }
 
   private void commitStage(StageAssignment assignment, List<Member> holders, StageResult result) {
+    long stageBytes = result.writtenParts().stream().mapToLong(PartPlacement::sizeBytes).sum();
+    diskShortage = services.disk().findShortage(getJob(), stageBytes).orElse(null);
+    if (diskShortage != null) {
+      throw diskShortage;
+    }
     long durationMillis = getElapsedMillis();
     CommittedStage step = new CommittedStage(artifactId, durationMillis, result.output());
     services
@@ -376,6 +395,16 @@ public final class StageAttempt {
             .catalog()
             .findJob(jobId)
             .filter(entry -> entry.intentId() == artifactId)
-            .isPresent();
+            .isPresent()
+        && !hasOverrun();
+  }
+
+  /** The nodes report their written bytes once per probe. */
+  private boolean hasOverrun() {
+    if (diskShortage == null && context.getNanos() - nextDiskCheckNanos >= 0) {
+      nextDiskCheckNanos = context.getNanos() + context.timings().probeInterval().toNanos();
+      diskShortage = services.disk().findOverrun(getJob(), artifactId).orElse(null);
+    }
+    return diskShortage != null;
   }
 }

@@ -177,7 +177,7 @@ public final class StagePlanner {
     for (Member member : members) {
       if (member.live() && member.getUsableBytes() == 0) {
         String detail =
-            "its disk has %s free".formatted(Admission.formatMebibytes(member.freeBytes()));
+            "its disk has %s free".formatted(Admission.formatMebibytes(member.disk().freeBytes()));
         faults.put(
             member.getId(), new NodeFault(NodeFault.Kind.FULL_DISK, member.getAddress(), detail));
       } else if (member.exclusion() != null) {

@@ -3,6 +3,7 @@ package io.deltaspan.control.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.storage.BlobSpace;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,7 +60,7 @@ class ExclusionsTest {
                             false,
                             new Exclusions.Exclusion(FAULT, member.getId() % 10),
                             0,
-                            0,
+                            BlobSpace.Report.EMPTY,
                             0))
             .toList();
 
@@ -107,7 +108,13 @@ class ExclusionsTest {
             .map(
                 node ->
                     new Member(
-                        node, true, false, known.getCurrent().get(node.getMachine()), 0, 0, 0))
+                        node,
+                        true,
+                        false,
+                        known.getCurrent().get(node.getMachine()),
+                        0,
+                        BlobSpace.Report.EMPTY,
+                        0))
             .toList();
     return Exclusions.removeExcluded(members, 3).stream().map(Member::getId).toList();
   }

@@ -2,9 +2,11 @@ package io.deltaspan.control.membership;
 
 import io.deltaspan.control.TestRequests;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.storage.BlobSpace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -30,7 +32,7 @@ public final class TestMembers {
   }
 
   private static Member createMember(NodeEntry entry, boolean live, boolean overdue) {
-    return new Member(entry, live, overdue, null, 0, 1L << 30, 0);
+    return new Member(entry, live, overdue, null, 0, createReport(1L << 30), 0);
   }
 
   public static Member createInZone(int id, String zone) {
@@ -80,7 +82,15 @@ public final class TestMembers {
             0,
             "/data");
     NodeEntry entry = new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE);
-    return new Member(entry, live, false, null, 0, freeBytes, 0);
+    return new Member(entry, live, false, null, 0, createReport(freeBytes), 0);
+  }
+
+  private static BlobSpace.Report createReport(long freeBytes) {
+    return new BlobSpace.Report(0, freeBytes, 0, Map.of());
+  }
+
+  public static Member withDisk(Member member, BlobSpace.Report disk) {
+    return new Member(member.entry(), member.live(), false, null, 0, disk, 0);
   }
 
   public static Member createDown(int id, boolean overdue) {

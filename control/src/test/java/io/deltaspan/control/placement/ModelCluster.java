@@ -134,7 +134,7 @@ final class ModelCluster {
     List<NodeStatus> statuses = new ArrayList<>();
     for (NodeEntry entry : catalog.listNodes()) {
       Node node = nodes.get(entry.id());
-      long usableBytes = Math.max(0, node.diskBytes - (long) PART_BYTES * node.blobs.size());
+      long storedBytes = (long) PART_BYTES * node.blobs.size();
       statuses.add(
           new NodeStatus(
               entry.toStorageNode(),
@@ -142,7 +142,8 @@ final class ModelCluster {
               entry.isActive(),
               !node.live && !node.mayReturn,
               node.excluded,
-              usableBytes,
+              storedBytes,
+              Math.max(0, node.diskBytes - storedBytes),
               0,
               node.live
                   ? Inventory.compareListing(catalog.getPlacements(), entry.id(), listCopies(node))

@@ -32,7 +32,7 @@ class MovePlannerTest {
     loadWithResult(1, _ -> new int[] {1, 2, 3});
     List<NodeStatus> unlisted =
         cluster.getView().getNodes().stream()
-            .map(node -> new NodeStatus(node.node(), true, true, false, false, 1, 0, null))
+            .map(node -> new NodeStatus(node.node(), true, true, false, false, 0, 1, 0, null))
             .toList();
     assertThat(
             ReplicaCounter.countParts(

@@ -12,7 +12,6 @@ import io.deltaspan.control.membership.TestMembers;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -35,7 +34,7 @@ class AdmissionTest {
 
   private static void checkDisk(long diskGibibytes, List<Member> members) {
     JobRequest request = TestRequests.createWithEstimates(0, diskGibibytes << 30);
-    Admission.checkCapacity(request, SETTINGS, members, 0);
+    Admission.checkCapacity(request, SETTINGS, members);
   }
 
   @Test
@@ -44,21 +43,9 @@ class AdmissionTest {
         IntStream.rangeClosed(1, 4)
             .mapToObj(id -> TestMembers.createWithDisk(id, 30L << 30, 30L << 30, id < 4))
             .toList();
-    checkDisk(29, members);
-    TestRequests.assertFails(ErrorCode.BUSY, "retry", () -> checkDisk(35, members));
+    checkDisk(26, members);
     TestRequests.assertFails(
-        ErrorCode.INSUFFICIENT_CAPACITY, "too large", () -> checkDisk(41, members));
-  }
-
-  @Test
-  void countsOnlyOneCopyOnALargeDisk() {
-    List<Member> members =
-        LongStream.of(1000, 10, 11)
-            .mapToObj(free -> TestMembers.createWithDisk((int) free, 1000L << 30, free << 30, true))
-            .toList();
-    checkDisk(9, members);
-    TestRequests.assertFails(
-        ErrorCode.INSUFFICIENT_CAPACITY, "of disk", () -> checkDisk(20, members));
+        ErrorCode.INSUFFICIENT_CAPACITY, "too large", () -> checkDisk(27, members));
   }
 
   @Test

@@ -39,6 +39,9 @@ import java.util.TreeMap;
  * it as a job of the kind {@code load} that reads a snapshot.
  */
 public final class DeriveJob extends LoadJob {
+  /** An edge id and a weight in a compressed file. */
+  private static final int CHANGE_ROW_BYTES = 4;
+
   public DeriveJob(LoadInputs inputs) {
     super(inputs);
   }
@@ -70,8 +73,7 @@ public final class DeriveJob extends LoadJob {
     long inputBytes = LoadRequestValidator.validateRequest(request, services.imports());
     SnapshotRecord base = control.getSnapshot(baseName).requireId(request.baseId());
     SnapshotLayout layout = LoadDetail.decodeLayout(base);
-    // A change takes at least two of the inputBytes, and rewrites at most two cells.
-    double changedShare = Math.min(1, (double) inputBytes / layout.countCells());
+    double changedShare = estimateChangedShare(inputBytes, layout.edgeCount(), layout.countCells());
     long addedBytes =
         LoadRequestValidator.measureInputBytes(
             request.selectChange(Change.ADD_EDGES), services.imports());
@@ -91,6 +93,18 @@ public final class DeriveJob extends LoadJob {
             LoadDetail.recoverFromChain(
                     base, name -> control.findSnapshotId(name).map(_ -> control.getSnapshot(name)))
                 .orElse(null)));
+  }
+
+  /**
+   * Returns the share of the cells that changes of {@code inputBytes} are expected to rewrite:
+   * those that as many adjacent edges fill, and two for each doubling of the rows. A change that is
+   * scattered more widely is measured while it is written.
+   */
+  static double estimateChangedShare(long inputBytes, long edgeCount, int cellCount) {
+    double rowCount = (double) inputBytes / CHANGE_ROW_BYTES;
+    double scatteredCellCount = 2 * Math.log(2 + rowCount) / Math.log(2);
+    return Math.min(
+        1, rowCount / Math.max(1, edgeCount) + scatteredCellCount / Math.max(1, cellCount));
   }
 
   @Override

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,6 +39,13 @@ import org.slf4j.LoggerFactory;
 /** Accepts uploads, copies them to other machines, and reads them from any copy. */
 public final class UploadService {
   private static final Logger LOG = LoggerFactory.getLogger(UploadService.class);
+
+  /** {@code headroomBytes} is that of {@code view}, less this node's later uploads. */
+  private record RecentView(ClusterView view, AtomicLong headroomBytes) {
+    RecentView(ClusterView view) {
+      this(view, new AtomicLong(view.disk().headroomBytes()));
+    }
+  }
 
   private record ReadRequest(UploadedChunk chunk, int offset, int length) {}
 
@@ -53,7 +61,7 @@ public final class UploadService {
   private final UploadStore store;
   private final RpcEndpoint endpoint;
   private final Function<UploadProtocol.Chunk, List<String>> locator;
-  private final Cache<Integer, ClusterView> recentView =
+  private final Cache<Integer, RecentView> recentView =
       Caffeine.newBuilder().expireAfterWrite(VIEW_LIFETIME).executor(Runnable::run).build();
 
   /** {@code locator} returns the addresses of a chunk's current holders. */
@@ -88,11 +96,12 @@ public final class UploadService {
   /**
    * Stores {@code content} on this node and tries to copy it, up to {@code maxCopyCount} copies and
    * the cluster's replica count. The leader adds missing copies before it accepts a load. Throws
-   * UNAVAILABLE if loads leave this node out.
+   * UNAVAILABLE if loads leave this node out, and BUSY if the chunk would take the room for repair.
    */
   public UploadedChunk acceptUpload(
       InputStream content, int maxCopyCount, int nodeId, Supplier<ClusterView> viewReader) {
-    ClusterView view = recentView.get(nodeId, _ -> viewReader.get());
+    RecentView recent = recentView.get(nodeId, _ -> new RecentView(viewReader.get()));
+    ClusterView view = recent.view();
     List<StorageNode> workers =
         view.nodes().stream()
             .filter(record -> record.state() == NodeRecord.State.UP)
@@ -105,6 +114,16 @@ public final class UploadService {
           "node " + nodeId + " takes no part in loads now; upload to a node whose state is up");
     }
     UploadedChunk chunk = store.storeDurableChunk(content, UploadStore.createChunkId(), nodeId);
+    if (view.writeRefusal() == null && recent.headroomBytes().addAndGet(-chunk.sizeBytes()) < 0) {
+      store.deleteChunks(List.of(chunk.chunkId()));
+      recentView.invalidateAll();
+      throw new DeltaspanException(
+          ErrorCode.BUSY,
+          "an upload of %d bytes does not fit on the disks beside the room for repair; %s"
+              .formatted(
+                  chunk.sizeBytes(),
+                  Objects.requireNonNullElse(view.disk().deletionAdvice(), "retry later")));
+    }
     long machineCount = workers.stream().map(StorageNode::machine).distinct().count();
     int copyCount = Math.clamp(Math.min(maxCopyCount, machineCount), 1, view.replicaCount());
     List<StorageNode> holders =

@@ -7,6 +7,7 @@ import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ClusterView;
+import io.deltaspan.control.model.DiskStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.ReplicaHealth;
 import io.deltaspan.ingest.input.ImportDirectories;
@@ -42,6 +43,7 @@ class UploadServiceTest {
   private final List<String> incarnations = new ArrayList<>();
   private final byte[] content = new byte[5_000_000];
   private List<String> currentHolders = List.of();
+  private long headroomBytes = 1 << 30;
 
   @org.junit.jupiter.api.BeforeEach
   void startServices() {
@@ -78,7 +80,15 @@ class UploadServiceTest {
             .toList();
     ClusterView view =
         new ClusterView(
-            nodes, excludedIds, Map.of(), List.of(), "", 3, new ReplicaHealth(0, 0, 0), null);
+            nodes,
+            excludedIds,
+            Map.of(),
+            List.of(),
+            "",
+            3,
+            new ReplicaHealth(0, 0, 0),
+            new DiskStatus(1 << 30, headroomBytes, "delete job-1"),
+            null);
     return services
         .getFirst()
         .acceptUpload(new ByteArrayInputStream(content), maxCopyCount, 0, () -> view);
@@ -139,6 +149,13 @@ class UploadServiceTest {
     var _ = new UploadService(otherStore, network.openEndpoint("node2"), _ -> List.of());
     assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
     assertThat(otherStore.listChunks()).isEmpty();
+  }
+
+  @Test
+  void refusesAnUploadThatWouldTakeTheRoomForRepair() {
+    headroomBytes = content.length - 1;
+    assertFailsWith(ErrorCode.BUSY, () -> upload(3, NodeRecord.State.UP, List.of()));
+    assertThat(directory.resolve("0")).isEmptyDirectory();
   }
 
   @ParameterizedTest

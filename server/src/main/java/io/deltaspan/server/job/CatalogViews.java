@@ -72,6 +72,8 @@ public final class CatalogViews {
         view.health().underReplicatedCount(),
         view.health().lostCount(),
         view.health().misplacedCount(),
+        view.disk().capacityBytes(),
+        view.disk().headroomBytes(),
         view.writeRefusal());
   }
 

@@ -63,6 +63,14 @@ public final class ClusterMetrics {
     metrics.addGauge(
         "deltaspan_misplaced_parts", "Parts with two copies in one zone.", status::misplacedCount);
     metrics.addGauge(
+        "deltaspan_capacity_bytes",
+        "Size of one copy of all data that leaves room for repair.",
+        status::capacityBytes);
+    metrics.addGauge(
+        "deltaspan_headroom_bytes",
+        "Capacity left for new jobs; negative if the room for repair is short.",
+        status::headroomBytes);
+    metrics.addGauge(
         "deltaspan_accepting_jobs",
         "1 while enough machines are up for loads and jobs, else 0.",
         () -> status.writeRefusal() == null ? 1 : 0);

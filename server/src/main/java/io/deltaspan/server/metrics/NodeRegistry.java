@@ -47,7 +47,9 @@ final class NodeRegistry {
         .callback(callback -> callback.call((double) decodedColumnCount.getAsLong()))
         .register(metrics.registry);
     metrics.addGauge(
-        "deltaspan_disk_free_bytes", "Usable space on the data disk.", store::getFreeBytes);
+        "deltaspan_disk_free_bytes",
+        "Usable space on the data disk.",
+        store.getSpace()::getFreeBytes);
     metrics.addGauge("deltaspan_blobs", "Copies of parts stored.", () -> store.listBlobs().size());
     CounterWithCallback.builder()
         .name("deltaspan_lost_blobs")

@@ -1,0 +1,323 @@
+package io.deltaspan.control.scheduler;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.StageDriver;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.catalog.ClusterSettings;
+import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.control.catalog.Placements;
+import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.model.CommittedStage;
+import io.deltaspan.control.model.DiskStatus;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.placement.RepairCapacity;
+import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.storage.BlobSpace;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the stored data and the output of unfinished jobs within the {@link RepairCapacity} of the
+ * machines that are up. All sizes are those of one copy. Writing or deleting a blob leaves a disk's
+ * capacity as it is, so neither a late heartbeat nor a copy in progress is counted twice.
+ * Thread-safe.
+ */
+public final class DiskBudget {
+  /** What an unfinished job still needs. It is valid until the job commits another stage. */
+  private static final class Demand {
+    final int stageCount;
+    final long uploadBytes;
+
+    /** The part of the job's estimate, with its tolerance, that its stages have not used yet. */
+    final long admittedBytes;
+
+    long remainingBytes;
+
+    /** Whether {@code remainingBytes} did not fit, so that only {@code admittedBytes} are held. */
+    boolean refused;
+
+    Demand(int stageCount, long uploadBytes, long admittedBytes, long remainingBytes) {
+      this.stageCount = stageCount;
+      this.uploadBytes = uploadBytes;
+      this.admittedBytes = admittedBytes;
+      this.remainingBytes = remainingBytes;
+    }
+  }
+
+  /** {@code groupBytes} bounds the largest placement group. */
+  private record Totals(Placements placements, long dataBytes, long groupBytes) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
+
+  /** The share of the capacity that submissions get. The rest is slack for wrong estimates. */
+  private static final double ADMITTED_SHARE = 0.9;
+
+  /** The share up to which an accepted job may exceed its estimate. */
+  private static final double OVERRUN_SHARE = 0.95;
+
+  /** Output up to this multiple of its estimate counts as admitted. */
+  private static final double ESTIMATE_TOLERANCE = 1.05;
+
+  /** What any job may write beyond its estimate, which for a small one ignores fixed costs. */
+  private static final long TOLERANCE_BYTES = 256 << 10;
+
+  /** The catalog takes an artifact's parts as equally large, so a group can exceed its estimate. */
+  private static final int GROUP_SIZE_FACTOR = 2;
+
+  /** Exceeds the size of any uploaded chunk. */
+  private static final long ADVICE_HEADROOM_BYTES = 256L << 20;
+
+  private final Catalog catalog;
+  private final Supplier<Collection<Member>> members;
+  private final StageDriver driver;
+  private final Map<String, Demand> demandsByJob = new HashMap<>();
+
+  /** Submissions that are admitted and not yet committed. */
+  private final Map<JobRequest, Long> bytesBySubmission = new IdentityHashMap<>();
+
+  private @Nullable Totals totals;
+  private @Nullable String deletionAdvice;
+
+  public DiskBudget(Catalog catalog, Supplier<Collection<Member>> members, StageDriver driver) {
+    this.catalog = catalog;
+    this.members = members;
+    this.driver = driver;
+  }
+
+  public synchronized DiskStatus getStatus() {
+    long pendingBytes = sumPendingBytes(null);
+    long capacityBytes = computeCapacity(ADMITTED_SHARE, catalog.getSettings().faultTolerance());
+    long headroomBytes = capacityBytes - getTotals().dataBytes - pendingBytes;
+    return new DiskStatus(
+        capacityBytes,
+        headroomBytes,
+        headroomBytes < ADVICE_HEADROOM_BYTES ? getDeletionAdvice() : null);
+  }
+
+  /** Holds the space for {@code request} until {@link #releaseBytes}, or fails as {@code BUSY}. */
+  public synchronized void reserveBytes(JobRequest request) {
+    if (!request.kind().needsDisk()) {
+      return;
+    }
+    releaseBytes(request);
+    long neededBytes = request.diskBytes() + request.getFollowUpDiskBytes() + sumUploads(request);
+    DiskStatus status = getStatus();
+    if (neededBytes >= status.headroomBytes()) {
+      boolean fitsLater = neededBytes < status.capacityBytes() - getTotals().dataBytes;
+      throw new DeltaspanException(
+          ErrorCode.BUSY,
+          "the job needs about %s of disk per copy, and %s remain beside the room for repair (capacity %s, stored %s); %s%s"
+              .formatted(
+                  Admission.formatMebibytes(neededBytes),
+                  Admission.formatMebibytes(Math.max(0, status.headroomBytes()) >> 20 << 20),
+                  Admission.formatMebibytes(status.capacityBytes()),
+                  Admission.formatMebibytes(getTotals().dataBytes),
+                  fitsLater ? "retry when unfinished jobs have finished; " : "",
+                  getDeletionAdvice()));
+    }
+    bytesBySubmission.put(request, neededBytes);
+  }
+
+  public synchronized void releaseBytes(JobRequest request) {
+    bytesBySubmission.remove(request);
+  }
+
+  /**
+   * Returns why {@code job} may not write or commit its next stage now. Within its estimate it only
+   * yields to the repair of copies that are already lost, since its admission has provided for that
+   * loss. Beyond it, the job must leave the room for repair and what other jobs hold.
+   *
+   * @param stageBytes the measured size of that stage, or 0
+   */
+  synchronized Optional<DeltaspanException> findShortage(JobRecord job, long stageBytes) {
+    Demand demand = getDemand(job);
+    demand.remainingBytes = Math.max(demand.remainingBytes, stageBytes);
+    if (!job.request().kind().needsDisk()) {
+      return Optional.empty();
+    }
+    long availableBytes = computeCapacity(1, 0) - getTotals().dataBytes;
+    if (exceedsEstimate(job)) {
+      long heldBytes = sumPendingBytes(job.jobId()) + getTotals().dataBytes;
+      long capacityBytes = computeCapacity(OVERRUN_SHARE, catalog.getSettings().faultTolerance());
+      availableBytes =
+          Math.min(availableBytes, Math.max(demand.admittedBytes, capacityBytes - heldBytes));
+    }
+    demand.refused = demand.remainingBytes > availableBytes;
+    return !demand.refused
+        ? Optional.empty()
+        : Optional.of(
+            new DeltaspanException(
+                ErrorCode.INSUFFICIENT_CAPACITY,
+                "%sthe job needs about %s more disk per copy, and %s remain beside the room for repair; %s"
+                    .formatted(
+                        exceedsEstimate(job) ? "at the size of its first results, " : "",
+                        Admission.formatMebibytes(demand.remainingBytes),
+                        Admission.formatMebibytes(Math.max(0, availableBytes) >> 20 << 20),
+                        getDeletionAdvice())));
+  }
+
+  /** Like {@link #findShortage}, for what the nodes have stored of an open stage's artifact. */
+  synchronized Optional<DeltaspanException> findOverrun(JobRecord job, long artifactId) {
+    long writtenBytes =
+        members.get().stream()
+                .filter(Member::isUp)
+                .mapToLong(
+                    member -> member.disk().writtenBytesByArtifact().getOrDefault(artifactId, 0L))
+                .sum()
+            / catalog.getSettings().countReplicas();
+    Demand demand = getDemand(job);
+    if (writtenBytes <= demand.remainingBytes) {
+      return Optional.empty();
+    }
+    Optional<DeltaspanException> shortage = findShortage(job, writtenBytes);
+    if (shortage.isPresent()) {
+      // The stage's size is unknown, and doubling bounds the attempts that find it.
+      demand.remainingBytes *= 2;
+    }
+    return shortage;
+  }
+
+  synchronized boolean exceedsEstimate(JobRecord job) {
+    Demand demand = getDemand(job);
+    return demand.remainingBytes > demand.admittedBytes;
+  }
+
+  /** Refuses to drain a node that is up if the others cannot take all copies. */
+  public synchronized void checkDrain(int nodeId) {
+    ClusterSettings settings = catalog.getSettings();
+    List<Member> up = members.get().stream().filter(Member::isUp).toList();
+    List<Member> others = up.stream().filter(member -> member.getId() != nodeId).toList();
+    long capacityBytes = computeCapacity(others, 0);
+    // The catalog refuses a drain that leaves too few machines, and names that cause.
+    if (others.size() < up.size()
+        && capacityBytes < getTotals().dataBytes
+        && Member.countMachines(others) >= settings.countVoters()) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "node %d cannot be drained: the data takes %s per copy, and the other machines have room for %s; %s"
+              .formatted(
+                  nodeId,
+                  Admission.formatMebibytes(getTotals().dataBytes),
+                  Admission.formatMebibytes(capacityBytes),
+                  getDeletionAdvice()));
+    }
+  }
+
+  /** Returns the capacity for submissions that {@code members} would have with empty disks. */
+  static long computeEmptyCapacity(List<Member> members, ClusterSettings settings) {
+    List<RepairCapacity.Disk> disks =
+        members.stream()
+            .map(
+                member ->
+                    member.describeDisk(
+                        0,
+                        Math.max(
+                            0,
+                            member.entry().registration().diskBytes() - BlobSpace.RESERVED_BYTES)))
+            .toList();
+    return (long)
+        (ADMITTED_SHARE
+            * RepairCapacity.computeBytes(
+                disks, settings.countReplicas(), settings.faultTolerance(), 0));
+  }
+
+  private long computeCapacity(double share, int lossCount) {
+    return (long) (share * computeCapacity(members.get(), lossCount));
+  }
+
+  /** A node with a full disk takes no copy, and so counts as lost. */
+  private long computeCapacity(Collection<Member> candidates, int lossCount) {
+    List<RepairCapacity.Disk> disks =
+        candidates.stream()
+            .filter(member -> member.isUp() && member.getUsableBytes() > 0)
+            .map(
+                member -> member.describeDisk(member.disk().storedBytes(), member.getUsableBytes()))
+            .toList();
+    return RepairCapacity.computeBytes(
+        disks, catalog.getSettings().countReplicas(), lossCount, getTotals().groupBytes);
+  }
+
+  /**
+   * Returns what submissions and unfinished jobs hold, without the output of {@code exceptJobId}.
+   * Call it before {@link #getTotals}, so that a stage that commits meanwhile is not missed.
+   */
+  private long sumPendingBytes(@Nullable String exceptJobId) {
+    long pendingBytes = bytesBySubmission.values().stream().mapToLong(Long::longValue).sum();
+    List<JobRecord> jobs = catalog.listUnfinishedJobs().stream().map(JobEntry::job).toList();
+    demandsByJob.keySet().retainAll(jobs.stream().map(JobRecord::jobId).toList());
+    for (JobRecord job : jobs) {
+      Demand demand = getDemand(job);
+      pendingBytes += demand.uploadBytes + job.request().getFollowUpDiskBytes();
+      if (!job.jobId().equals(exceptJobId)) {
+        pendingBytes +=
+            demand.refused
+                ? Math.min(demand.admittedBytes, demand.remainingBytes)
+                : demand.remainingBytes;
+      }
+    }
+    return pendingBytes;
+  }
+
+  private Demand getDemand(JobRecord job) {
+    Demand demand = demandsByJob.get(job.jobId());
+    if (demand == null || demand.stageCount < job.steps().size()) {
+      JobRequest request = job.request();
+      long committedBytes =
+          DeletionAdvice.sumBytes(
+              catalog, job.steps().stream().mapToLong(CommittedStage::artifactId));
+      long uploadBytes = 0;
+      long remainingBytes = request.diskBytes();
+      try {
+        uploadBytes = sumUploads(request);
+        remainingBytes = driver.estimateRemainingBytes(job);
+      } catch (RuntimeException failure) {
+        // One job's unreadable outputs must not stop the scheduling and admission of the others.
+        LOG.warn("cannot estimate the remaining output of {}", job.jobId(), failure);
+      }
+      long admittedBytes =
+          (long) (ESTIMATE_TOLERANCE * request.diskBytes()) + TOLERANCE_BYTES - committedBytes;
+      demand =
+          new Demand(job.steps().size(), uploadBytes, Math.max(0, admittedBytes), remainingBytes);
+      demandsByJob.put(job.jobId(), demand);
+    }
+    return demand;
+  }
+
+  /** The chunks have left the free space already, but their lost copies are restored too. */
+  private long sumUploads(JobRequest request) {
+    return driver.listUploads(request).stream().mapToLong(UploadProtocol.Chunk::sizeBytes).sum();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Totals getTotals() {
+    Placements placements = catalog.getPlacements();
+    if (totals == null || totals.placements != placements) {
+      long groupBytes =
+          placements.tables().values().stream()
+              .flatMapToLong(table -> Arrays.stream(table.estimateGroupBytes()))
+              .max()
+              .orElse(0);
+      totals = new Totals(placements, placements.sumDiskBytes(), GROUP_SIZE_FACTOR * groupBytes);
+      deletionAdvice = null;
+    }
+    return totals;
+  }
+
+  private String getDeletionAdvice() {
+    if (deletionAdvice == null) {
+      deletionAdvice = DeletionAdvice.createAdvice(catalog);
+    }
+    return deletionAdvice;
+  }
+}

@@ -1,0 +1,129 @@
+package io.deltaspan.control.scheduler;
+
+import static io.deltaspan.control.TestRequests.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Json;
+import io.deltaspan.control.StageDriver;
+import io.deltaspan.control.TestRequests;
+import io.deltaspan.control.catalog.Catalog;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.membership.TestMembers;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.storage.BlobSpace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Seven empty machines with 100 GiB each have a capacity of 100 GiB. */
+class DiskBudgetTest {
+  private static final long GIB = 1L << 30;
+  private static final long ARTIFACT_ID = 9;
+
+  private final Catalog catalog = new Catalog(() -> {});
+  private final List<Member> members = new ArrayList<>();
+  private final StageDriver driver =
+      new StageDriver() {
+        @Override
+        public RunningStage startStage(StageAssignment assignment) {
+          throw new UnsupportedOperationException();
+        }
+      };
+  private final DiskBudget budget = new DiskBudget(catalog, () -> members, driver);
+
+  @BeforeEach
+  void registerNodes() {
+    for (int id = 1; id <= 7; id++) {
+      Member member = TestMembers.createOnOwnMachine(id);
+      applyCommand(new Command.RegisterNode(member.entry().registration(), null, 2));
+      members.add(member);
+    }
+    reportWrittenBytes(0);
+  }
+
+  private JsonNode applyCommand(Command command) {
+    return Catalog.decodeResponse(catalog.applyCommand(Catalog.encodeCommand(1, 0, command)));
+  }
+
+  /** Three nodes have a copy of what an open stage has written. */
+  private void reportWrittenBytes(long copyBytes) {
+    members.replaceAll(
+        member -> {
+          long storedBytes = member.getId() <= 3 ? copyBytes : 0;
+          long freeBytes = 100 * GIB + BlobSpace.RESERVED_BYTES - storedBytes;
+          return TestMembers.withDisk(
+              member,
+              new BlobSpace.Report(0, freeBytes, storedBytes, Map.of(ARTIFACT_ID, storedBytes)));
+        });
+  }
+
+  private static JobRequest createLoad(long diskGibibytes) {
+    ObjectNode fields =
+        Json.MAPPER.valueToTree(TestRequests.createLoad("g" + UUID.randomUUID(), null));
+    return Json.fromTree(fields.put("disk_bytes", diskGibibytes * GIB), JobRequest.class);
+  }
+
+  private JobRecord submitLoad(long diskGibibytes) {
+    JobRequest request = createLoad(diskGibibytes);
+    budget.reserveBytes(request);
+    JobStatus job = Json.fromTree(applyCommand(new Command.SubmitJob(request)), JobStatus.class);
+    budget.releaseBytes(request);
+    return catalog.getEntry(job.jobId()).job();
+  }
+
+  @Test
+  void countsASubmissionBeforeItsCommit() {
+    JobRequest first = createLoad(50);
+    budget.reserveBytes(first);
+    assertThat(budget.getStatus().headroomBytes()).isEqualTo(40 * GIB);
+    assertFails(ErrorCode.BUSY, "retry when unfinished", () -> submitLoad(50));
+    budget.releaseBytes(first);
+    submitLoad(50);
+    assertThat(budget.getStatus().headroomBytes()).isEqualTo(40 * GIB);
+  }
+
+  @Test
+  void stopsAStageThatWouldTakeTheRoomForRepairOrOfAnotherJob() {
+    JobRecord job = submitLoad(10);
+    JobRecord other = submitLoad(40);
+    reportWrittenBytes(50 * GIB);
+    assertThat(budget.findOverrun(job, ARTIFACT_ID)).isEmpty();
+    reportWrittenBytes(60 * GIB);
+    assertThat(budget.findOverrun(job, ARTIFACT_ID)).isPresent();
+    reportWrittenBytes(0);
+    assertThat(budget.findShortage(job, 0)).as("the next attempt").isPresent();
+    assertThat(budget.findShortage(other, 40 * GIB)).isEmpty();
+    assertThat(budget.getStatus().headroomBytes()).isGreaterThan(39 * GIB);
+  }
+
+  @Test
+  void completesAnAcceptedJobInTheRoomThatRepairLeaves() {
+    JobRecord job = submitLoad(80);
+    members.subList(0, 2).clear();
+    members.set(
+        0,
+        TestMembers.withDisk(members.getFirst(), new BlobSpace.Report(0, 50 * GIB, 0, Map.of())));
+    assertThat(budget.getStatus().headroomBytes()).isNegative();
+    assertFails(ErrorCode.BUSY, "room for repair", () -> submitLoad(1));
+    assertThat(budget.findShortage(job, 80 * GIB)).isEmpty();
+    members.subList(3, 5).clear();
+    assertThat(budget.findShortage(job, 0)).as("shortage on three machines").isPresent();
+  }
+
+  @Test
+  void countsAFullDiskAsALostMachine() {
+    members.subList(0, 2).clear();
+    members.set(0, TestMembers.withDisk(members.getFirst(), BlobSpace.Report.EMPTY));
+    assertThat(budget.getStatus().capacityBytes()).isEqualTo(90 * GIB);
+  }
+}
