@@ -38,5 +38,5 @@ in 96 MiB with four threads, as the first search after a restart, one run each o
 
 None reaches the factor of 3. Wider waves use up the margin that keeps accepted jobs from failing for memory, and the last change drops a term that several nodes need, so none was kept.
 
-**Open.** The first search thus takes about twelve times the processor time, and a later one 85 s instead of 2 to 5 s. On `float-18`, a repetition gave 6 s instead of 4 s. `SmallHeapSpeedTest.keepsItsSpeedNearTheLeastMemory` is expected to fail at the original factor of 3, which it applies to the number of waves,
-since that does not vary. It fails the build if the processor time after a restart grows sevenfold.
+**Open.** The first search thus takes about twelve times the processor time, and a later one 85 s instead of 2 to 5 s. On `float-18`, a repetition gave 6 s instead of 4 s. `SmallHeapTest.keepsItsBatchCountNearTheLeastMemory` is expected to fail at the original factor of 3, which it applies to the number of waves,
+since that does not vary. `bin/benchmark small-heap` fails if the processor time after a restart grows sevenfold.

@@ -36,7 +36,8 @@ import picocli.CommandLine.Spec;
       ScaleFailureCommand.class,
       NodeScalingCommand.class,
       CatalogGrowthCommand.class,
-      RepairPlanningCommand.class
+      RepairPlanningCommand.class,
+      SmallHeapCommand.class
     },
     footer = {
       "%nExamples:",
