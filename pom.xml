@@ -40,6 +40,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <deltaspan.buildDirectory>target</deltaspan.buildDirectory>
     <jackson.version>2.22.3</jackson.version>
     <junit.version>6.1.3</junit.version>
     <netty.version>4.2.21.Final</netty.version>
@@ -112,6 +113,8 @@
   </dependencies>
 
   <build>
+    <!-- bin/lint compiles into a directory of its own, beside the running tests. -->
+    <directory>${project.basedir}/${deltaspan.buildDirectory}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>
@@ -139,8 +142,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.0</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <deltaspan.testFork>fork-${surefire.forkNumber}</deltaspan.testFork>
           </systemPropertyVariables>

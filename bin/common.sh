@@ -72,15 +72,16 @@ build_if_stale() {
   (
     # perl takes the same lock where flock(1) is absent, as on macOS.
     flock 9 2>/dev/null || perl -e 'open(my $file, ">&=", 9); flock($file, 2)'
-    is_build_current || build_jars
+    is_build_current || build_jars -Dmaven.test.skip -pl benchmarks -am
   ) 9>"$root/lib/build.lock" </dev/null >&2 || exit 1
 }
 
+# Builds the jars and installs them into lib/. Arguments are passed to Maven.
 build_jars() {
   local checksum log=$root/lib/build.log
   checksum=$(compute_source_checksum)
   echo "deltaspan: building (log: $log)"
-  if ! run_maven -T1C -Dquick -Dmaven.test.skip -pl benchmarks -am package >"$log" 2>&1; then
+  if ! run_maven -T1C -Dquick "$@" package >"$log" 2>&1; then
     tail -n 40 "$log"
     echo "deltaspan: the build failed"
     return 1

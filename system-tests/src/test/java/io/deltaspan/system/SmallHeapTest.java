@@ -9,7 +9,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A depot run near the least memory needs a small multiple of its usual number of source batches. */
+/**
+ * A depot run near the least memory needs a small multiple of its usual number of source batches.
+ */
 @Timeout(400)
 class SmallHeapTest {
   @Test
