@@ -46,6 +46,8 @@ public final class JobKind {
   }
 
   /**
+   * Returns the kind of a further job type.
+   *
    * @param name without a colon
    * @param readsIndex whether the snapshot's index, if it has one, is an input of every stage
    */
