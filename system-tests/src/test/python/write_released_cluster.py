@@ -16,16 +16,18 @@ import subprocess
 import sys
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 COMMIT = sys.argv[1]
 IS_FIRST_RELEASE = COMMIT == "68553c8"
+IS_THIRD_RELEASE = COMMIT == "13cda3d7"
 CHECKOUT, OUTPUT = (Path(argument).resolve() for argument in sys.argv[2:])
 JDK = Path(os.environ["JAVA_HOME"], "bin")
 JAR = CHECKOUT / "lib/deltaspan.jar"
 DIRECTORY = Path("/tmp/deltaspan-released-cluster")
 PLANNERS = DIRECTORY / "planners"
-BASE_PORT = {"68553c8": 9400, "fe5e171": 5780}[COMMIT]
+BASE_PORT = {"68553c8": 9400, "fe5e171": 5780, "13cda3d7": 5760}[COMMIT]
 RANDOM = random.Random(68553)
 
 # The release plans cells of at least 16,384 vertices. These limits give graphs of a few thousand
@@ -167,6 +169,36 @@ def load_small_cell_snapshots():
     }
 
 
+def load_shapes_of_all_methods():
+    """Adds the shapes that select the remaining search methods and result encodings."""
+
+    def draw_weight():
+        return RANDOM.randrange(1, 100)
+
+    def draw_edges(vertex_count, edge_count):
+        return [tuple(RANDOM.sample(range(vertex_count), 2)) for _ in range(edge_count)]
+
+    return {
+        "uniform": load_graph("uniform", False, draw_edges(2400, 14000), draw_weight),
+        "large-core": load_graph(
+            "large-core", False, create_grid(64, False) + draw_edges(4096, 700), draw_weight
+        ),
+        "free-zones": load_graph(
+            "free-zones", True, create_grid(36, True), lambda: max(0, RANDOM.randrange(-9, 9))
+        ),
+        "exact-core": load_graph(
+            "exact-core", True, create_grid(64, True) + draw_edges(4096, 1100), RANDOM.random
+        ),
+        "skipped-rows": load_graph(
+            "skipped-rows",
+            False,
+            create_grid(20, False),
+            lambda: RANDOM.choice(("", "", 3, 5, 8)),
+            "--skip-missing-weights",
+        ),
+    }
+
+
 def derive_snapshot(base, name, **contents):
     """Takes each change's file content by its option's name, and returns the command."""
     command = ["snapshot", "derive", base, "--name", name, "--if-absent", "--wait-for-index"]
@@ -246,11 +278,9 @@ def wait_for_job(submission, expected_state="complete"):
 
 
 def run_queries(name, vertices):
+    source_count = 70 if name in ("one-way", "social", "large-core") else 9
     requests = [
-        (
-            "sssp",
-            {"snapshot": name, "sources": vertices[: 70 if name in ("one-way", "social") else 9]},
-        ),
+        ("sssp", {"snapshot": name, "sources": vertices[:source_count]}),
         ("sssp", {"snapshot": name, "sources": vertices[2:5], "no_index": True}),
         ("mst", {"snapshot": name}),
     ]
@@ -312,12 +342,15 @@ def interrupt_jobs(sources):
     while send_request("GET", "jobs/" + search["job_id"])["metrics"]["step_count"] == 0:
         time.sleep(0.002)
     os.kill(paused["pid"], signal.SIGSTOP)
-    submissions = [
-        search,
-        submit_job("mst", {"snapshot": "one-way"}),
-        submit_job("generate", create_generate_request("unfinished", 12)),
-        *(submit_job(kind, request) for kind, request in uploads),
+    jobs = [
+        ("mst", {"snapshot": "one-way"}),
+        ("generate", create_generate_request("unfinished", 12)),
+        *uploads,
     ]
+    # All must be accepted before the leader notices the pause, and none may overtake the search.
+    priority = {"priority": "low"} if IS_THIRD_RELEASE else {}
+    with ThreadPoolExecutor() as pool:
+        submissions = [search, *pool.map(lambda job: submit_job(job[0], job[1] | priority), jobs)]
     states = [send_request("GET", "jobs/" + job["job_id"])["state"] for job in submissions]
     for node in nodes:
         os.kill(node["pid"], signal.SIGKILL)
@@ -328,6 +361,8 @@ def interrupt_jobs(sources):
 def write_cluster():
     start_cluster(5, f"{PLANNERS}:{JAR}")
     vertices = load_small_cell_snapshots()
+    if IS_THIRD_RELEASE:
+        vertices |= load_shapes_of_all_methods()
     run_command("token", "create", "ada", "--output", "ada.json")
     run_command("token", "create", "operator", "--admin", "--output", "operator.json")
     stop_cluster()
@@ -383,6 +418,10 @@ def write_cluster():
         "nightly_command": nightly_command,
         "nightly_job_id": nightly_job["job_id"],
         "repeatable_commands": repeatable_commands,
+        "snapshot_reads": [
+            record_output("snapshot", "export", name, "--output=-", "--verbatim-ids")
+            for name in (vertices if IS_THIRD_RELEASE else ())
+        ],
         "unfinished_jobs": interrupt_jobs(vertices["roads"]),
     }
     (DIRECTORY / "expected.json").write_text(json.dumps(expected, indent=1))

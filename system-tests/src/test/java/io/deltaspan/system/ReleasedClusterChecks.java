@@ -59,6 +59,7 @@ abstract class ReleasedClusterChecks {
       List<String> nightlyCommand,
       String nightlyJobId,
       List<List<String>> repeatableCommands,
+      List<Read> snapshotReads,
       List<Submission> unfinishedJobs) {}
 
   /** A request of the user ada. The first of {@code reads} is the whole export. */
@@ -176,6 +177,10 @@ abstract class ReleasedClusterChecks {
   private void assertRead(Read read, String jobId) throws Exception {
     Object[] arguments = resolveInputs(read.arguments());
     arguments[1] = jobId;
+    assertOutput(read, arguments);
+  }
+
+  void assertOutput(Read read, Object[] arguments) throws Exception {
     String output = cluster.run(arguments).requireSuccess().output();
     byte[] digest =
         MessageDigest.getInstance("SHA-256").digest(output.getBytes(StandardCharsets.UTF_8));

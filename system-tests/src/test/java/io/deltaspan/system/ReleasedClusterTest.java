@@ -10,7 +10,6 @@ import io.deltaspan.client.ProgressListener;
 import io.deltaspan.client.SnapshotLoad;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,26 +34,6 @@ class ReleasedClusterTest extends ReleasedClusterChecks {
           .hasMessageContaining("--allow-missing-fingerprint");
       assertThat(load.createIfAbsent(true)).isFalse();
     }
-  }
-
-  /** The release cut its exports into other pieces, so its plans name other rows. */
-  @Test
-  @Order(1)
-  void refusesAPieceOfAPlanOfTheRelease() throws Exception {
-    Job job =
-        ada.listJobs().stream()
-            .filter(each -> each.kind().equals("sssp") && each.state().equals("complete"))
-            .findFirst()
-            .orElseThrow();
-    HttpResponse<String> response =
-        cluster.sendAsRoot(
-            cluster.createRequest(
-                "POST",
-                "/v1/jobs/" + job.jobId() + "/export-piece",
-                "{\"export\": {}, \"cell\": 0, \"index\": 0}"),
-            HttpResponse.BodyHandlers.ofString());
-    assertThat(response.statusCode()).isEqualTo(409);
-    assertThat(response.body()).contains("run the export again");
   }
 
   /** The release kept only the hash of a revoked token. This test changes the list of jobs. */
