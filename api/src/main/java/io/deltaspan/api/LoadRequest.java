@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseId the submission fails if {@code base} has another id
  * @param updateColumns {@code columns} of the new weights, if edges are added too
  * @param removeColumns {@code columns} of the removed edges, if there is another change too
+ * @param skipLines the lines to skip at the start of each text file
+ * @param keepTotals whether a row that looks like a summary of others is data
  */
 public record LoadRequest(
     String name,
@@ -56,7 +58,9 @@ public record LoadRequest(
     @Nullable Long baseId,
     @Nullable List<String> updateColumns,
     @Nullable List<String> removeColumns,
-    @Nullable Priority priority)
+    @Nullable Priority priority,
+    @Nullable Integer skipLines,
+    @Nullable Boolean keepTotals)
     implements JobSubmission {
 
   /** Returns a request without files, whose other options have their defaults. */

@@ -66,7 +66,7 @@ final class Workload {
   /** Returns at most {@code count} distinct depots. */
   List<String> listDepots(int count) {
     if (sourcesFile != null) {
-      return IdList.readFile(sourcesFile, null, () -> false).ids().stream()
+      return IdList.readFile(sourcesFile, IdList.Options.DEFAULT, () -> false).ids().stream()
           .distinct()
           .limit(count)
           .toList();

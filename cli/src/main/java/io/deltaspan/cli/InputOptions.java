@@ -26,6 +26,17 @@ final class InputOptions {
   @Nullable List<String> columns;
 
   @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "Skip the first N lines of each text file.")
+  @Nullable Integer skipLineCount;
+
+  @Option(
+      names = "--keep-totals",
+      description = "Read a row that looks like a total of others as data.")
+  boolean keepTotals;
+
+  @Option(
       names = "--weight-decimals",
       paramLabel = "N",
       description = "Round weights to N decimals.")
@@ -100,6 +111,8 @@ final class InputOptions {
   LoadOptions createOptions(@Nullable Boolean directed) {
     return new LoadOptions(name, directed)
         .withColumns(columns)
+        .withSkipLines(skipLineCount)
+        .withKeepTotals(keepTotals)
         .withWeightDecimals(weightDecimals)
         .withIdType(idType)
         .withDecimalSeparator(decimalSeparator)

@@ -19,6 +19,17 @@ final class ListOptions {
           "The column of the vertex ids in a list of several columns; A|B accepts either.")
   @Nullable String idColumn;
 
+  @Option(
+      names = "--skip-lines",
+      paramLabel = "N",
+      description = "Skip the first N lines of each list.")
+  int skipLineCount;
+
+  @Option(
+      names = "--keep-totals",
+      description = "Read a row of a list that is labelled like a total as an id.")
+  boolean keepTotals;
+
   /** Returns {@code ids} followed by those in {@code file}, or null if neither is given. */
   @Nullable List<String> collectVertexIds(
       @Nullable List<String> ids,
@@ -28,10 +39,12 @@ final class ListOptions {
     if (file == null) {
       return ids;
     }
-    IdList list = IdList.readFile(file, idColumn, () -> snapshot.get().idType().equals("text"));
-    if (list.note() != null) {
-      console.printNote("note: " + list.note());
-    }
+    IdList list =
+        IdList.readFile(
+            file,
+            new IdList.Options(idColumn, skipLineCount, keepTotals),
+            () -> snapshot.get().idType().equals("text"));
+    list.notes().forEach(note -> console.printNote("note: " + note));
     List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
     allIds.addAll(list.ids());
     return allIds;

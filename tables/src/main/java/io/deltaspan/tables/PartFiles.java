@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * rules and their messages are in {@code part_rules.json}, which the Python package also reads.
  */
 public final class PartFiles {
-  /** Separates a real directory from the name that follows it in {@link #qualifyName}. */
-  public static final String LINK_SEPARATOR = " via ";
-
   private static final int MAX_LISTED_VALUE_COUNT = 10;
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d)}");
 
@@ -150,49 +147,6 @@ public final class PartFiles {
             throw createError("unnamed_header", header);
           }
         });
-  }
-
-  /**
-   * Returns {@code name}, preceded by the real directory of {@code file} if that has further {@code
-   * key=value} directories, which the working directory or a link hides from the name.
-   */
-  public static String qualifyName(String name, Path file) {
-    try {
-      Path parent = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
-      String qualifiedName = prependDirectory(name, parent.toRealPath().resolve(getName(file)));
-      return Files.isRegularFile(file)
-          ? prependDirectory(qualifiedName, file.toRealPath())
-          : qualifiedName;
-    } catch (IOException _) {
-      // Opening the file reports the cause.
-      return name;
-    }
-  }
-
-  /** The result ends with {@code name}, since the name of a link may be a direction. */
-  private static String prependDirectory(String name, Path realPath) {
-    Set<String> named = listPartitionKeys(name);
-    Set<String> real = listPartitionKeys(realPath.toString());
-    if (named.containsAll(real)) {
-      return name;
-    }
-    Path path = Path.of(name);
-    return realPath.endsWith(path.normalize())
-        ? realPath.toString()
-        : realPath.getParent() + "/" + LINK_SEPARATOR + Path.of(".").resolve(path);
-  }
-
-  private static Set<String> listPartitionKeys(String fileName) {
-    return Stream.of(fileName.substring(0, fileName.lastIndexOf('/') + 1).split("/"))
-        .filter(name -> name.contains("="))
-        .map(name -> name.substring(0, name.indexOf('=')))
-        .collect(Collectors.toSet());
-  }
-
-  /** Returns whether a directory's name, such as {@code year=2026}, is a date or a version. */
-  public static boolean isVersionName(String directoryName) {
-    return Rules.INSTANCE.versions().stream()
-        .anyMatch(pattern -> pattern.matcher(directoryName + "/").find());
   }
 
   public static boolean isHeaderFile(Path path) {

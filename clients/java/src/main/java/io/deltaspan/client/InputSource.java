@@ -96,7 +96,7 @@ final class InputSource implements FileContent, AutoCloseable {
 
   static String formatName(Path path) {
     String name = path.toString();
-    return name.equals("-") ? "standard input" : PartFiles.qualifyName(name, path);
+    return name.equals("-") ? "standard input" : name;
   }
 
   /** Unlike a channel's stream, a {@code FileInputStream} also reads named pipes. */

@@ -25,6 +25,14 @@ public record LoadOptions(LoadRequest request) {
     return withField("columns", columns);
   }
 
+  public LoadOptions withSkipLines(@Nullable Integer lineCount) {
+    return withField("skip_lines", lineCount);
+  }
+
+  public LoadOptions withKeepTotals(boolean enabled) {
+    return withField("keep_totals", enabled ? true : null);
+  }
+
   public LoadOptions withWeightType(@Nullable String type) {
     return withField("weight_type", type);
   }

@@ -13,16 +13,15 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.AdditionColumnResolver;
 import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ChangeColumnResolver;
+import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.DerivationColumnResolver;
 import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ParsedRows;
+import io.deltaspan.tables.edges.TableKind;
 import io.deltaspan.tables.edges.ValueOptions;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -73,24 +72,29 @@ public record ChangeReader(
         : completed;
   }
 
-  private DerivationColumnResolver createResolver(
-      Change change, LoadRequest request, BaseColumns columns) {
-    boolean directed = base.layout().directed();
-    if (change != Change.ADD_EDGES) {
-      return new ChangeColumnResolver(
-          request.columns(), change == Change.UPDATE_WEIGHTS, columns, directed);
-    }
+  private ColumnResolver createResolver(Change change, LoadRequest request, BaseColumns columns) {
+    LoadRequest completed = completeRequest(request, change);
     // The default weight of a base with a weight column is only for single rows.
-    LoadRequest weighted =
-        columns.listNames(ColumnRole.WEIGHT).isEmpty() ? completeRequest(request, change) : request;
-    return new AdditionColumnResolver(
-        request.columns(), weighted.defaultWeight() != null, columns, directed);
+    LoadRequest weighted = columns.listNames(ColumnRole.WEIGHT).isEmpty() ? completed : request;
+    TableKind kind =
+        switch (change) {
+          case ADD_EDGES -> TableKind.EDGES;
+          case UPDATE_WEIGHTS -> TableKind.WEIGHT_UPDATES;
+          case REMOVE_EDGES -> TableKind.EDGE_IDS;
+        };
+    return new ColumnResolver(
+        kind,
+        request.columns(),
+        parseOptions(change, completed),
+        weighted.defaultWeight() != null,
+        columns,
+        base.layout().directed());
   }
 
   private Optional<ChangeTable> readTable(
       Change change, LoadRequest ownRequest, BaseColumns baseColumns) {
     LoadRequest request = completeRequest(ownRequest, change);
-    DerivationColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
+    ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
     ValueOptions options = parseOptions(change, request);
 
@@ -118,12 +122,14 @@ public record ChangeReader(
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    input.getColumns().validateDirections(resolver, InputReader.isOneWayExport(exchange, input));
+    NotationValidator notations = new NotationValidator(exchange, input, options);
+    ChangeValidator validator =
+        new ChangeValidator(base, ownRequest, resolver.getOption(), input, notations);
+    validator.validateDirections(change, InputReader.isOneWayExport(exchange, input));
     input.getColumns().validateAgreement(resolver);
     input.getColumns().validatePartitions(request, resolver, base.layout().directed());
-    NotationValidator notations = new NotationValidator(exchange, input, options);
     notations.validateNotations(notes);
-    new ChangeValidator(base, ownRequest, input, notations).validateTable(change);
+    validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
     ChangeTable table = new ChangeTable(change, format, exchange, input);
@@ -131,8 +137,7 @@ public record ChangeReader(
       collectEdges(request, input, table);
     } else {
       table.hasUnconfirmedReverseWeight =
-          resolver instanceof ChangeColumnResolver columns
-              && input.getColumns().hasLayout(columns::hasUnconfirmedReverseWeight);
+          input.getColumns().hasLayout(validator::hasUnconfirmedReverseWeight);
       collectRows(request, input, table);
     }
     input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
@@ -232,6 +237,9 @@ public record ChangeReader(
     new IdTypeSelector(worker, input, idType, notes)
         .convertLikeBase(
             base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table.vertexNames);
+    if (base.textIds() == null) {
+      new TotalRowValidator(worker.getExchange(), input).refuseTotalRows();
+    }
     addDeclaredVertices(input, table);
     if (input.getColumns().hasEdgeIds()) {
       input

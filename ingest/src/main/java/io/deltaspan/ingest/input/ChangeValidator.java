@@ -4,7 +4,9 @@ import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.edges.ColumnOption;
 import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.InvalidRowException;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Map;
@@ -16,7 +18,11 @@ import java.util.Optional;
  * @param request the user's own, without the options of the base
  */
 record ChangeValidator(
-    BaseSnapshot base, LoadRequest request, ParsedInput input, NotationValidator notations) {
+    BaseSnapshot base,
+    LoadRequest request,
+    ColumnOption option,
+    ParsedInput input,
+    NotationValidator notations) {
 
   /** A collective call. */
   void validateTable(Change change) {
@@ -44,6 +50,63 @@ record ChangeValidator(
         && schema.columns().hasColumn(ColumnRole.DIRECTION)) {
       throw createError(
           "the base snapshot does not record whether a weight applies to one direction or to both; give the table a weight and a reverse_weight column");
+    }
+  }
+
+  /**
+   * Throws if a file with rows gives their directions in another way than the base's input.
+   *
+   * @param ignoresReverseWeight whether the reverse_weight column is empty and decides nothing
+   */
+  void validateDirections(Change change, boolean ignoresReverseWeight) {
+    input
+        .getColumns()
+        .validateLayouts(
+            layout -> {
+              if (change == Change.ADD_EDGES) {
+                validateAddedDirections(layout, ignoresReverseWeight);
+              } else if (hasUnconfirmedReverseWeight(layout) && !ignoresReverseWeight) {
+                throw new InvalidRowException(
+                    "the base snapshot has no reverse weights; set them with --columns reverse_weight=NAME, or ignore the column %s with reverse_weight=-"
+                        .formatted(
+                            InvalidRowException.quoteText(
+                                layout.getColumnName(ColumnRole.REVERSE_WEIGHT))));
+              }
+            });
+  }
+
+  /** Returns whether the file has a reverse weight that neither the base nor the option has. */
+  boolean hasUnconfirmedReverseWeight(FileLayout layout) {
+    return base.layout().directed()
+        && layout.hasColumn(ColumnRole.REVERSE_WEIGHT)
+        && !base.schema().columns().hasColumn(ColumnRole.REVERSE_WEIGHT)
+        && !option.isOrdered()
+        && !option.isAssigned(ColumnRole.REVERSE_WEIGHT);
+  }
+
+  /** The base's load has fixed what an update means, and that must hold for the added rows too. */
+  private void validateAddedDirections(FileLayout layout, boolean ignoresReverseWeight) {
+    if (!base.layout().directed() || (layout.isGraphFormat() && layout.header().isEmpty())) {
+      return;
+    }
+    boolean hasReverse = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
+    boolean hasDirection = layout.hasColumn(ColumnRole.DIRECTION);
+    boolean baseHasReverse = base.schema().columns().hasColumn(ColumnRole.REVERSE_WEIGHT);
+    boolean baseHasDirection = base.schema().columns().hasColumn(ColumnRole.DIRECTION);
+    if (hasReverse && !ignoresReverseWeight && !baseHasReverse) {
+      throw new InvalidRowException(
+          "the base snapshot has no reverse weights; add a row for each direction, or ignore the column with --columns reverse_weight=-");
+    }
+    if (hasDirection && !baseHasDirection && baseHasReverse) {
+      throw new InvalidRowException(
+          "the base snapshot has reverse weights and no direction column; give a closed direction the weight -1, and ignore the column with --columns direction=-");
+    }
+    if (baseHasDirection
+        && !hasDirection
+        && !hasReverse
+        && !option.isAssigned(ColumnRole.DIRECTION)) {
+      throw new InvalidRowException(
+          "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
     }
   }
 

@@ -11,9 +11,9 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.FileContent;
 import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ParquetReader;
 import io.deltaspan.tables.edges.ParquetReader.Slice;
+import io.deltaspan.tables.edges.SchemaResolver;
 import io.deltaspan.tables.edges.TextDecoder;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayInputStream;
@@ -63,9 +63,9 @@ final class FileInspector implements AutoCloseable {
   private final UploadStore store;
   private final Map<BlockId, UploadedChunk> ownBlocks = new HashMap<>();
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
-  private LayoutDetector detector;
+  private SchemaResolver detector;
 
-  FileInspector(Worker worker, UploadStore store, LayoutDetector detector) {
+  FileInspector(Worker worker, UploadStore store, SchemaResolver detector) {
     this.worker = worker;
     this.store = store;
     this.detector = detector;
@@ -188,14 +188,14 @@ final class FileInspector implements AutoCloseable {
   }
 
   private Optional<FileLayout> detectTextLayout(FileContent file) {
-    byte[] head = file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES);
+    byte[] head = file.readRange(0, SchemaResolver.HEAD_SIZE_BYTES);
     if (ParquetReader.isParquet(head)) {
       return Optional.empty();
     }
     if (TextDecoder.isEncoded(head)) {
       head =
           TextDecoder.decodeHead(
-              file, LayoutDetector.HEAD_SIZE_BYTES, worker.getMemoryBudgetBytes());
+              file, SchemaResolver.HEAD_SIZE_BYTES, worker.getMemoryBudgetBytes());
     }
     return Optional.of(detector.detectLayout(file.getName(), head));
   }
@@ -209,7 +209,7 @@ final class FileInspector implements AutoCloseable {
   }
 
   private Inspection inspectFile(int fileIndex, FileContent file, Exchange.Outbox outbox) {
-    byte[] head = file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES);
+    byte[] head = file.readRange(0, SchemaResolver.HEAD_SIZE_BYTES);
     if (ParquetReader.isParquet(head)) {
       try (ParquetReader reader = new ParquetReader(file)) {
         return new Inspection(
@@ -324,7 +324,7 @@ final class FileInspector implements AutoCloseable {
         layout =
             detector.detectLayout(
                 fileName,
-                Arrays.copyOf(bytes, Math.min(sizeBytes, LayoutDetector.HEAD_SIZE_BYTES)));
+                Arrays.copyOf(bytes, Math.min(sizeBytes, SchemaResolver.HEAD_SIZE_BYTES)));
       }
       int rank = (fileIndex + blocks.size()) % exchange.getWorkerCount();
       // The last record fills a frame, which the empty one after it sends, so no block stays

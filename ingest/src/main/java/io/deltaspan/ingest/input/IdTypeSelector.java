@@ -53,6 +53,9 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
       chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
       return null;
     }
+    if (text.isPresent()) {
+      refuseStrayRows();
+    }
     text.ifPresent(
         id ->
             notes.add(
@@ -110,6 +113,23 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
         .findConflict(nameOfKey.values(), normalize)
         .ifPresent(conflict -> reportConflict(conflict, normalize));
     chunks.forEach(chunk -> chunk.convertToKeys(textIds.seed()));
+  }
+
+  /** Rows of text ids that no row joins to those of integer ids are titles or footers. */
+  private void refuseStrayRows() {
+    Optional<String> integerRow = locateRowWithTextCount(0);
+    Optional<String> textRow = locateRowWithTextCount(2);
+    if (integerRow.isPresent() && textRow.isPresent() && locateRowWithTextCount(1).isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "%s: the ids are text, but those of %s are integers, and no row has both kinds; remove a footer, skip a title with --skip-lines N, or pass --id-type text if all are edges"
+              .formatted(textRow.get(), integerRow.get()));
+    }
+  }
+
+  private Optional<String> locateRowWithTextCount(int textCount) {
+    return input.locateFirstRow(
+        (_, parsed) -> parsed.getEndpoints().findRowWithTextCount(textCount));
   }
 
   /** Refuses another spelling of an id of the base, or notes it if the user chose text. */

@@ -38,7 +38,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
 
   @Override
   public String getName() {
-    return file.qualifiedName();
+    return file.name();
   }
 
   @Override

@@ -6,10 +6,10 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.DerivationColumnResolver;
 import io.deltaspan.tables.edges.ExportHeader;
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
+import io.deltaspan.tables.edges.InputNote;
 import io.deltaspan.tables.edges.InvalidRowException;
 import io.deltaspan.tables.edges.PartitionColumns;
 import java.util.ArrayList;
@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The columns of the files of a load. Equal on all workers. */
@@ -33,7 +32,10 @@ final class InputColumns {
 
   record Part(String name, FileLayout layout, boolean hasRows) {
     boolean hasOwnHeader() {
-      return !layout.header().isEmpty() && layout.dataOffset() > 0;
+      return !layout.header().isEmpty()
+          && layout.dataOffset() > 0
+          && layout.notes().stream()
+              .noneMatch(note -> note.kind() == InputNote.Kind.INHERITED_HEADER);
     }
   }
 
@@ -92,12 +94,8 @@ final class InputColumns {
     return names;
   }
 
-  /**
-   * Returns what a derivation must know to read a table like these files.
-   *
-   * @param textSelector selects the ignored columns that have no number
-   */
-  BaseColumns describeBase(List<String> option, UnaryOperator<List<String>> textSelector) {
+  /** Returns what a derivation must know to read a table like these files. */
+  BaseColumns describeBase(List<String> option) {
     Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
     for (Part part : parts) {
       List<String> header = part.layout().header();
@@ -114,28 +112,19 @@ final class InputColumns {
     }
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
     namesByRole.forEach((role, names) -> listsByRole.put(role, List.copyOf(names)));
-    return new BaseColumns(
-        listsByRole,
-        parts.getFirst().layout().roles(),
-        option,
-        true,
-        textSelector.apply(listsByRole.getOrDefault(ColumnRole.IGNORED, List.of())));
-  }
-
-  /** Throws if {@code resolver} refuses the direction columns of a part that has rows. */
-  void validateDirections(DerivationColumnResolver resolver, boolean ignoresReverseWeight) {
-    validateLayouts(layout -> resolver.validateDirections(layout, ignoresReverseWeight));
+    return new BaseColumns(listsByRole, parts.getFirst().layout().roles(), option, true);
   }
 
   /** Throws if the directories of the files hold a column that decides their arcs. */
   void validatePartitions(LoadRequest request, ColumnResolver resolver, boolean directed) {
     if (!Boolean.TRUE.equals(request.allPartitions())) {
       PartitionColumns partitions = new PartitionColumns(fileNames);
-      validateLayouts(layout -> partitions.refuseLostArcs(layout, resolver, directed));
+      validateLayouts(layout -> partitions.refuseLostRoles(layout, resolver, directed));
     }
   }
 
-  private void validateLayouts(Consumer<FileLayout> validator) {
+  /** Calls {@code validator} for each layout of a part with rows, and locates its errors. */
+  void validateLayouts(Consumer<FileLayout> validator) {
     for (Part part : parts) {
       try {
         validator.accept(part.layout());
@@ -147,7 +136,7 @@ final class InputColumns {
 
   /** Throws unless the parts agree in their optional columns, their unit and their order. */
   void validateAgreement(ColumnResolver resolver) {
-    for (ColumnRole role : resolver.listUniformRoles()) {
+    for (ColumnRole role : resolver.getKind().optionalRoles()) {
       Optional<Part> with = findPart(part -> part.layout().hasColumn(role));
       Optional<Part> without = findPart(part -> !part.layout().hasColumn(role));
       if (with.isPresent() && without.isPresent()) {

@@ -51,7 +51,7 @@ final class InputPlan {
   InputPlan(
       List<FileContent> files, List<Inspection> inspections, int[] nodeIdOfRank, long budgetBytes) {
     this.files = files;
-    this.inspections = inspections;
+    this.inspections = new ArrayList<>(inspections);
     firstChunkIndexes = new int[files.size() + 1];
     long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
     long chunkBytes = chooseChunkSize(totalBytes, nodeIdOfRank.length, budgetBytes);
@@ -76,6 +76,13 @@ final class InputPlan {
 
   FileLayout getLayout(int fileIndex) {
     return inspections.get(fileIndex).layout();
+  }
+
+  void markDecimalComma(int fileIndex) {
+    Inspection old = inspections.get(fileIndex);
+    inspections.set(
+        fileIndex,
+        new Inspection(fileIndex, old.layout().withDecimalComma(), old.slices(), old.blocks()));
   }
 
   List<Chunk> getChunks() {

@@ -16,21 +16,17 @@ import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.LayoutDetector;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
@@ -66,11 +62,7 @@ public final class InputReader {
     Exchange exchange = worker.getExchange();
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     InputScanner.requireFinalNewlines(exchange, request, context);
-    ColumnResolver resolver =
-        ColumnResolver.createForLoad(
-            request.columns(),
-            options.defaultWeight() != null,
-            Boolean.FALSE.equals(request.directed()));
+    ColumnResolver resolver = new ColumnResolver(request.columns(), options);
     ParsedInput input = parseFiles(worker, request, resolver, options, context, memory);
     input.validateRows(request.expectedEdgeCount());
     input.requireRows();
@@ -100,13 +92,14 @@ public final class InputReader {
     NameDictionary names =
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
+    if (names == null) {
+      new TotalRowValidator(exchange, input).refuseTotalRows();
+    }
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
     BaseColumns baseColumns =
-        columns.describeBase(
-            Objects.requireNonNullElse(request.columns(), List.of()),
-            ignoredNames -> selectTextColumns(exchange, input, ignoredNames));
+        columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of()));
     WeightSpan span = new WeightSpan();
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
@@ -145,37 +138,6 @@ public final class InputReader {
             exchange, input.getOwnChunks().values().stream().anyMatch(ParsedChunk::hasVertexRow));
   }
 
-  /** Collective: returns those of {@code ignoredNames} that no file has a number for. */
-  private static List<String> selectTextColumns(
-      Exchange exchange, ParsedInput input, List<String> ignoredNames) {
-    Set<String> numericNames = new HashSet<>();
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) -> {
-              FileLayout layout = input.getLayout(chunk);
-              List<String> header = layout.header();
-              IntStream.range(0, layout.roles().size())
-                  .filter(parsed::mayHaveNumbers)
-                  .forEach(
-                      index -> numericNames.add(index < header.size() ? header.get(index) : ""));
-            });
-    // A column without a name may continue any other, unless all files have a header.
-    boolean isUnknown =
-        numericNames.contains("")
-            && input.getColumns().hasLayout(layout -> layout.header().isEmpty());
-    long[] flags =
-        exchange.allReduce(
-            ignoredNames.stream()
-                .mapToLong(name -> isUnknown || numericNames.contains(name) ? 1 : 0)
-                .toArray(),
-            Exchange.Reducer.MAX);
-    return IntStream.range(0, flags.length)
-        .filter(index -> flags[index] == 0)
-        .mapToObj(ignoredNames::get)
-        .toList();
-  }
-
   /** Collective: returns whether the input is an export with an empty reverse_weight column. */
   static boolean isOneWayExport(Exchange exchange, ParsedInput input) {
     Collection<ParsedChunk> chunks = input.getOwnChunks().values();
@@ -199,13 +161,19 @@ public final class InputReader {
         new FileInspector(
             worker,
             context.uploadStore(),
-            new LayoutDetector(
-                resolver, Boolean.TRUE.equals(request.ignoreFirstThruNode()), null))) {
+            LoadRequestValidator.createSchemaResolver(request, resolver))) {
       InputPlan plan =
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
       try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
         ParsedInput input = new ParallelParser(worker, plan, reader, memory).parseInput();
+        // The first weight with a decimal comma may lie beyond the head of its file.
+        List<Integer> commaFileIndexes = input.findFilesWithLateDecimalCommas();
+        if (!commaFileIndexes.isEmpty()) {
+          commaFileIndexes.forEach(plan::markDecimalComma);
+          input.getOwnChunks().values().forEach(ParsedChunk::discardRows);
+          input = new ParallelParser(worker, plan, reader, memory).parseInput();
+        }
         // A part that changed after it was read shows that the others may be of either version.
         var _ = listFiles(worker.getExchange(), request, context);
         InputScanner.requireDecodedNewlines(request, input);

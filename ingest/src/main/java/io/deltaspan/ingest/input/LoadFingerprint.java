@@ -48,6 +48,7 @@ public record LoadFingerprint(
           "allow_missing_newline",
           "allow_uncommitted_files",
           "all_partitions",
+          "keep_totals",
           "priority");
 
   private static final int MAX_VALUE_LENGTH = 200;
@@ -159,6 +160,7 @@ public record LoadFingerprint(
       String value = NEUTRAL_FIELDS.contains(name) ? "" : formatValue(field.getValue());
       if (!value.isEmpty()
           && !value.equals("auto")
+          && !(value.equals("0") && name.equals("skip_lines"))
           && (!value.equals("false") || name.equals("directed"))) {
         options.put(
             name,

@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.edges.SchemaResolver;
 import io.deltaspan.tables.edges.ValueOptions;
 import io.deltaspan.tables.edges.WeightOptions;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class LoadRequestValidator {
       requireInput(
           request.updateColumns() == null && request.removeColumns() == null,
           "update_columns and remove_columns need a base");
-      var _ = new ColumnResolver(request.columns(), request.defaultWeight() != null);
+      var _ = new ColumnResolver(request.columns(), parseValueOptions(request));
     } else {
       requireInput(
           request.directed() == null
@@ -63,6 +64,7 @@ public final class LoadRequestValidator {
     requireInput(
         request.expectedEdgeCount() == null || request.expectedEdgeCount() >= 0,
         "--expected-edge-count must not be negative");
+    var _ = createSchemaResolver(request, new ColumnResolver(null, ValueOptions.DEFAULT));
     var _ = IdType.parse(request.idType());
     return measureInputBytes(request, importDirectories);
   }
@@ -80,7 +82,16 @@ public final class LoadRequestValidator {
         request.decimalSeparator(),
         request.defaultWeight(),
         Boolean.TRUE.equals(request.skipMissingWeights()),
-        request.directionValues());
+        request.directionValues(),
+        Boolean.TRUE.equals(request.keepTotals()));
+  }
+
+  static SchemaResolver createSchemaResolver(LoadRequest request, ColumnResolver columns) {
+    return new SchemaResolver(
+        columns,
+        Objects.requireNonNullElse(request.skipLines(), 0),
+        Boolean.TRUE.equals(request.ignoreFirstThruNode()),
+        null);
   }
 
   private static void requireInput(boolean condition, String message) {

@@ -14,6 +14,7 @@ import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import io.deltaspan.tables.edges.InvalidRowException;
 import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.edges.WeightReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,10 +61,6 @@ final class ParsedInput {
 
   int getFileCount() {
     return plan.getFileCount();
-  }
-
-  List<String> listFileNames() {
-    return IntStream.range(0, getFileCount()).mapToObj(i -> plan.getFile(i).getName()).toList();
   }
 
   int getChunkCount() {
@@ -136,7 +133,10 @@ final class ParsedInput {
                 chunk.index(),
                 new DeltaspanException(
                     ErrorCode.INVALID_INPUT,
-                    describeLine(chunk, parsed.getLineCount()) + ": " + parsed.getError()));
+                    describeLine(chunk, parsed.getLineCount())
+                        + ": "
+                        + parsed.getError()
+                        + suggestSkipping(chunk, parsed)));
           }
         });
     failures.throwFirstFailure();
@@ -163,11 +163,34 @@ final class ParsedInput {
           "the input has %d data rows, but --expected-edge-count is %d"
               .formatted(getRowCount(), expectedRowCount));
     }
-    new TotalRowValidator(exchange, this).refuseTotalRows();
   }
 
-  int getFirstChunkIndex(int fileIndex) {
-    return plan.getFirstChunkIndex(fileIndex);
+  /** The first row of a file without a header may be a title that the resolver could not skip. */
+  private String suggestSkipping(Chunk chunk, ParsedChunk parsed) {
+    FileLayout layout = getLayout(chunk);
+    boolean isFirstRow =
+        chunk.indexInFile() == 0
+            && parsed.getRowCount() == 0
+            && layout.dialect() == Dialect.EDGE_LIST
+            && layout.header().isEmpty();
+    return isFirstRow
+        ? "; if the line is above the table, pass --skip-lines "
+            + (layout.preambleLineCount() + parsed.getLineCount() + 1)
+        : "";
+  }
+
+  /** Returns the text files in which a weight failed for its decimal comma. A collective call. */
+  List<Integer> findFilesWithLateDecimalCommas() {
+    long[] ownFlags = new long[getFileCount()];
+    ownChunks.forEach(
+        (chunk, parsed) -> {
+          if (getLayout(chunk).dialect() == Dialect.EDGE_LIST
+              && parsed.getWeightReaders().stream().anyMatch(WeightReader::needsDecimalComma)) {
+            ownFlags[chunk.fileIndex()] = 1;
+          }
+        });
+    long[] flags = exchange.allReduce(ownFlags, Exchange.Reducer.MAX);
+    return IntStream.range(0, flags.length).filter(index -> flags[index] > 0).boxed().toList();
   }
 
   boolean hasLastRowOfFile(Chunk chunk) {
@@ -231,7 +254,11 @@ final class ParsedInput {
   List<String> listLayoutNotes(int maxFileCount) {
     List<List<String>> notesByFile =
         IntStream.range(0, plan.getFileCount())
-            .mapToObj(fileIndex -> plan.getLayout(fileIndex).notes())
+            .mapToObj(
+                fileIndex ->
+                    plan.getLayout(fileIndex).notes().stream()
+                        .map(note -> note.format(plan.getFile(fileIndex).getName()))
+                        .toList())
             .filter(notes -> !notes.isEmpty())
             .toList();
     List<String> notes = new ArrayList<>();
@@ -252,13 +279,13 @@ final class ParsedInput {
         .findFirst();
   }
 
-  long countRowsOfChunks(int startIndex, int endIndex) {
-    return rowOffsets[endIndex] - rowOffsets[startIndex];
+  long countRowsOfFile(int fileIndex) {
+    return countRowsOfFiles(fileIndex, fileIndex + 1);
   }
 
-  long countRowsOfFile(int fileIndex) {
-    return rowOffsets[plan.getFirstChunkIndex(fileIndex + 1)]
-        - rowOffsets[plan.getFirstChunkIndex(fileIndex)];
+  long countRowsOfFiles(int startIndex, int endIndex) {
+    return rowOffsets[plan.getFirstChunkIndex(endIndex)]
+        - rowOffsets[plan.getFirstChunkIndex(startIndex)];
   }
 
   /** Returns the prefix sums of all chunks' row counts, followed by their line counts. */

@@ -15,17 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A file of a load with its size; {@code uploads} is null if the nodes import it.
- *
- * @param qualifiedName see {@link PartFiles#qualifyName}
- */
+/** A file of a load with its size; {@code uploads} is null if the nodes import it. */
 record SourceFile(
-    String name,
-    String qualifiedName,
-    long sizeBytes,
-    @Nullable List<UploadedChunk> uploads,
-    @Nullable Change change) {
+    String name, long sizeBytes, @Nullable List<UploadedChunk> uploads, @Nullable Change change) {
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
     return listFiles(request, importDirectories, new ImportVersions());
@@ -42,7 +34,7 @@ record SourceFile(
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
         long sizeBytes = uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum();
-        files.add(new SourceFile(file.name(), file.name(), sizeBytes, uploads, file.change()));
+        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change()));
         continue;
       }
       try {
@@ -52,8 +44,8 @@ record SourceFile(
           Path path = importDirectories.resolveFile(part);
           // Not the real path, since a link may give a partition its name.
           Path namedPath = importDirectories.resolveName(part);
-          String qualifiedName = PartFiles.qualifyName(part, namedPath);
-          files.add(new SourceFile(part, qualifiedName, Files.size(path), null, file.change()));
+
+          files.add(new SourceFile(part, Files.size(path), null, file.change()));
           pathsByChange
               .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
               .add(namedPath);

@@ -3,114 +3,59 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
-import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.edges.EndpointColumns.IdSums;
 import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.TotalRow;
-import java.util.Arrays;
-import java.util.List;
+import io.deltaspan.tables.edges.SummaryLabels;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.concurrent.atomic.DoubleAdder;
-import java.util.stream.IntStream;
 
-/** Refuses a file whose last or heaviest row is a total that sums the other ids. */
+/** Refuses a file's last row if both its ids are the sums of those of the rows before it. */
 record TotalRowValidator(Exchange exchange, ParsedInput input) {
+  /** The sums of fewer ids are often ids by chance. */
+  private static final int MIN_SUMMED_ROW_COUNT = 5;
 
-  /** A collective call. */
+  /** Requires integer ids. A collective call. */
   void refuseTotalRows() {
-    int fileCount = input.getFileCount();
-    // The weight sums of the chunks follow the files' counts in one reduction.
-    long[] ownCandidates = new long[fileCount + input.getChunkCount()];
-    InnerTotalValidator innerTotals = new InnerTotalValidator(exchange, input);
-    innerTotals.writeWeightSums(ownCandidates, fileCount);
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) ->
-                ownCandidates[chunk.fileIndex()] +=
-                    mayEndWithTotal(chunk, parsed) || findHeaviestRow(chunk, parsed).isPresent()
-                        ? 1
-                        : 0);
-    long[] candidates = exchange.allReduce(ownCandidates, Exchange.Reducer.SUM);
-    for (int fileIndex = 0; fileIndex < fileCount; fileIndex++) {
-      if (candidates[fileIndex] > 0) {
-        refuseTotalRow(fileIndex, fileIndex);
-        // The last part of a file that was split has the total of all parts.
-        if (fileIndex > 0 && isLastWithRows(fileIndex)) {
-          refuseTotalRow(0, fileIndex);
-        }
-      }
-    }
-    innerTotals.refuseTotalRows(
-        Arrays.stream(candidates).skip(fileCount).mapToDouble(Double::longBitsToDouble).toArray());
-  }
-
-  private void refuseTotalRow(int firstFileIndex, int fileIndex) {
-    long[] ownSums = new long[TotalRow.SUM_COUNT];
-    DoubleAdder ownWeights = new DoubleAdder();
+    // The sums of the sources and of the targets of the files before each index.
+    long[] ownSums = new long[2 * (input.getFileCount() + 1)];
     input
         .getOwnChunks()
         .forEach(
             (chunk, parsed) -> {
-              if (chunk.fileIndex() >= firstFileIndex && chunk.fileIndex() <= fileIndex) {
-                TotalRow row = getLastRow(chunk, parsed);
-                row.addIds(ownSums);
-                ownWeights.add(row.sumWeights());
-              }
+              IdSums ids = parsed.getEndpoints().getIdSums();
+              ownSums[2 * chunk.fileIndex() + 2] += ids.sourceSum();
+              ownSums[2 * chunk.fileIndex() + 3] += ids.targetSum();
             });
     long[] sums = exchange.allReduce(ownSums, Exchange.Reducer.SUM);
-    double weightSum =
-        Collectives.gatherAll(
-                exchange,
-                List.of(new Collectives.Proposal<>(exchange.getRank(), ownWeights.sum())),
-                Double.class)
-            .stream()
-            .mapToDouble(Double::doubleValue)
-            .sum();
+    for (int index = 2; index < sums.length; index++) {
+      sums[index] += sums[index - 2];
+    }
+    // The last part of a file that was split has the total of all parts.
     Optional<String> row =
         input.locateFirstRow(
             (chunk, parsed) ->
-                chunk.fileIndex() == fileIndex
-                    ? findTotal(chunk, parsed, sums, weightSum)
+                endsWithTotal(chunk, parsed, sums, chunk.fileIndex())
+                        || endsWithTotal(chunk, parsed, sums, 0)
+                    ? OptionalInt.of(parsed.getRowCount() - 1)
                     : OptionalInt.empty());
     if (row.isPresent()) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, row.get() + ": " + TotalRow.MESSAGE);
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          row.get()
+              + ": the row is a total, whose ids are the sums of the others; "
+              + SummaryLabels.REMEDY);
     }
   }
 
-  private boolean isLastWithRows(int fileIndex) {
-    return IntStream.range(fileIndex + 1, input.getFileCount())
-        .allMatch(index -> input.countRowsOfFile(index) == 0);
-  }
-
-  private OptionalInt findTotal(Chunk chunk, ParsedChunk parsed, long[] sums, double weightSum) {
-    TotalRow last = getLastRow(chunk, parsed);
-    if (mayEndWithTotal(chunk, parsed) && last.matchesSums(sums, weightSum)) {
-      return OptionalInt.of(last.row());
-    }
-    return findHeaviestRow(chunk, parsed).stream()
-        .filter(row -> row.matchesAllSums(sums, weightSum))
-        .mapToInt(TotalRow::row)
-        .findFirst();
-  }
-
-  private boolean mayEndWithTotal(Chunk chunk, ParsedChunk parsed) {
-    return input.hasLastRowOfFile(chunk) && getLastRow(chunk, parsed).mayBeTotal(countRows(chunk));
-  }
-
-  private TotalRow getLastRow(Chunk chunk, ParsedChunk parsed) {
-    return new TotalRow(parsed, input.getLayout(chunk), parsed.getRowCount() - 1);
-  }
-
-  private Optional<TotalRow> findHeaviestRow(Chunk chunk, ParsedChunk parsed) {
-    return TotalRow.findHeaviestRow(parsed, input.getLayout(chunk), countRows(chunk));
-  }
-
-  /** Counts the rows that a total in {@code chunk} may sum. */
-  private long countRows(Chunk chunk) {
-    return isLastWithRows(chunk.fileIndex())
-        ? input.getRowCount()
-        : input.countRowsOfFile(chunk.fileIndex());
+  private boolean endsWithTotal(Chunk chunk, ParsedChunk parsed, long[] sums, int firstFileIndex) {
+    IdSums ids = parsed.getEndpoints().getIdSums();
+    int endFileIndex = chunk.fileIndex() + 1;
+    return parsed.refusesTotals()
+        && input.hasLastRowOfFile(chunk)
+        && input.countRowsOfFiles(firstFileIndex, endFileIndex) > MIN_SUMMED_ROW_COUNT
+        && (ids.lastSource() != 0 || ids.lastTarget() != 0)
+        && sums[2 * endFileIndex] - sums[2 * firstFileIndex] == 2 * ids.lastSource()
+        && sums[2 * endFileIndex + 1] - sums[2 * firstFileIndex + 1] == 2 * ids.lastTarget();
   }
 }

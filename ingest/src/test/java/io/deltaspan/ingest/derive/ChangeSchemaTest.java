@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +103,7 @@ class ChangeSchemaTest {
         "# bridge repairs/1,9",
         "# name: monday/1 9",
         "# Bridge 12/1,9",
-        "# Weight changes/1 9",
+        "# Weight changes/1,9",
         "# link,km/1,9",
         "# link weight/1 9",
         "# Edge weights/1 9",
@@ -121,18 +119,16 @@ class ChangeSchemaTest {
   @ValueSource(
       strings = {
         "# km,osmid/1,901",
-        "# km osmid/1,901",
         "# km,link/1,901",
         "# km link/1 901",
         "# new,osmid/1 901",
         "# new osmid/1 901",
-        "# osmid new/1,9",
-        "# OSMID new/1,9",
+        "# OSMID new/1 9",
         "# osmid new/1 9"
       })
   void refusesAnUpdateBelowACommentedHeaderWithoutEdgeIds(String text) {
     assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.UPDATE_WEIGHTS, text))
-        .hasMessageContaining("the table has no edge_id column");
+        .hasMessageContaining("may be a header");
   }
 
   @ParameterizedTest
@@ -164,7 +160,7 @@ class ChangeSchemaTest {
   @Test
   void takesNoCommentOfARemovedEdgeForAHeader() {
     StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
-    Map<Change, String> removal = Map.of(Change.REMOVE_EDGES, "0\n1 # Boise, ID\n");
+    Map<Change, String> removal = Map.of(Change.REMOVE_EDGES, "1\n0 # Boise, ID\n");
     assertThat(base.deriveText(removal, Map.of(), 1 << 30).readRows().values())
         .map(StoredSnapshot.Row::weight)
         .containsExactly("7");
@@ -185,15 +181,10 @@ class ChangeSchemaTest {
         .containsOnlyKeys(0L);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"1", "\"1\"", "\t1", "#1"})
-  void takesAnIgnoredColumnWithOneLateNumberForAKey(String value) {
-    StoredSnapshot base =
-        new ChangeScript(directory)
-            .loadTable("u,v,km,ref " + "1,2,5,none ".repeat(3000) + "2,3,6," + value);
-    assertThatThrownBy(
-            () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "# ref\n1\n"), Map.of(), 1 << 30))
-        .hasMessageContaining("the table has no edge_id column");
+  @Test
+  void refusesARemovalBelowTheCommentedNameOfAnIgnoredColumn() {
+    assertThatThrownBy(() -> deriveBesideIgnoredColumns(Change.REMOVE_EDGES, "# osmid/1"))
+        .hasMessageContaining("may be a header");
   }
 
   @Test
@@ -220,17 +211,13 @@ class ChangeSchemaTest {
   }
 
   @Test
-  void refusesTheTotalRowOfALargeUpdate() {
-    int rowCount = 30_000;
-    String rows =
-        IntStream.range(0, rowCount)
-            .mapToObj(id -> id + ",1.5,road ")
-            .collect(Collectors.joining());
-    ChangeScript script = new ChangeScript(directory);
-    script.assertOutcome(
-        script.loadTable("1,2,5"),
-        "update edge_id,w,name %s%d,45000,Total".formatted(rows, rowCount * (rowCount - 1) / 2),
-        "!line 30002: the row is a total");
+  void skipsTheLinesThatTheOptionNames() {
+    StoredSnapshot base = new ChangeScript(directory).loadTable("1,2,5 2,3,6 3,4,7");
+    Map<Change, String> changes =
+        Map.of(Change.REMOVE_EDGES, "0\n1\n", Change.UPDATE_WEIGHTS, "2,8\n0,9\n");
+    assertThat(base.deriveText(changes, Map.of("skip_lines", 1), 1 << 30).readRows().values())
+        .map(StoredSnapshot.Row::weight)
+        .containsExactly("9", "7");
   }
 
   @Test

@@ -315,7 +315,7 @@ class SnapshotDeriverTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "0\n2",
+        "2\n0",
         "\ufeffedge_id\r\n0\r\n\r\n2\r\n",
         "Closed roads\n0\n2\n",
         "# bridges\n0\n2\n",

@@ -11,8 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.ingest.input.InputSchema;
-import io.deltaspan.ingest.input.UnrecordedSchema;
-import io.deltaspan.testing.ExpectedFailure;
+import io.deltaspan.ingest.legacy.UnrecordedSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A snapshot that was stored without a schema derives as it did, or names the missing option. */
+/**
+ * A snapshot that was stored without a schema takes a change only if the options settle its
+ * columns.
+ */
 class UnrecordedSchemaTest {
   @TempDir Path directory;
 
@@ -31,15 +33,16 @@ class UnrecordedSchemaTest {
       quoteCharacter = '`',
       textBlock =
           """
-      update edge_id,weight 0,7                            | 0:1>2:7
+      update edge_id,weight 0,7                            | !--columns edge_id=edge_id,weight=weight
+      update edge_id,weight 0,7 --columns=edge_id,weight   | 0:1>2:7
       update 0,7                                           | 0:1>2:7
       update edge_id,weight,time 0,7,8                     | !could be the weight
-      update edge_id,time 0,7                              | !--columns weight=NAME
-      update edge_id,time 0,7 --columns=weight=time        | 0:1>2:7
-      add source,target,weight 2,3,1.250                   | !--decimal-separator
-      add source,target,weight 2,3,1.25                    | 0:1>2:5 1:2>3:1.25
-      add from,to,weight 2,3,1                             | !--columns source=NAME
-      add source,target,weight,oneway 2,3,1,no             | !--direction-values
+      update edge_id,time 0,7                              | !--columns edge_id=edge_id,weight=time
+      update edge_id,time 0,7 --columns=edge_id,time       | 0:1>2:7
+      add u,v,w 2,3,1.250 --columns=u,v,w                  | !--decimal-separator
+      add u,v,w 2,3,1.25 --columns=u,v,w                   | 0:1>2:5 1:2>3:1.25
+      add from,to,weight 2,3,1                             | !--columns source=from,target=to,weight=weight
+      add u,v,w,oneway 2,3,1,no --columns=u,v,w,oneway     | !--direction-values
       add 2,3,1                                            | !--columns source,target,weight
       add 2,3,1 --columns=source,target,weight && add 3,4,1 | !--columns source,target,weight
       """)
@@ -86,49 +89,20 @@ class UnrecordedSchemaTest {
   }
 
   @Test
-  @ExpectedFailure("error of the removal")
   void refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored() {
     StoredSnapshot base =
         new ChangeScript(directory)
             .loadTable("edge_id,u,v,km 1,1,2,5 0,2,3,6 --columns=edge_id=-")
             .withSchema(
                 UnrecordedSchema.recoverFromDerivation(
-                    Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"), 1));
+                    Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km")));
     Throwable error =
         catchThrowable(
             () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "edge_id\n1\n"), Map.of(), 1 << 30));
-    assertThat(error).as("error of the removal").isNotNull();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-      remove edge_id 0                                      | !did not use 'edge_id'
-      update link,weight 0,7 --columns=edge_id=link         | !did not use 'weight'
-      update edge_id,km 0,7 --columns=edge_id=edge_id       | 0:1>2:7
-      add u,v,km 3,4,1                                      | 0:1>2:5 2:3>4:1
-      """)
-  void completesADerivedSnapshotFromItsLoad(String changes, String expected) {
-    InputSchema load =
-        UnrecordedSchema.recoverFromLoad(
-            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km"),
-            Map.of(),
-            List.of(
-                "skipped 1 row(s) that have no arc with a weight",
-                "columns: source='u', target='v', weight='km'; ignored: 'edge_id', 'weight'"),
-            1);
-    InputSchema derived =
-        UnrecordedSchema.recoverFromDerivation(
-            Map.of(SOURCE, "u", TARGET, "v", WEIGHT, "km", EDGE_ID, "edge_id"), 0);
-    assertOutcome(
-        "u,v,km 1,2,5", UnrecordedSchema.completeFromLoad(derived, load), changes, expected);
+    assertThat(error).hasMessageContaining("--columns edge_id=edge_id");
   }
 
   @Test
-  @ExpectedFailure("error below the comment")
   void skipsACommentThatResemblesAnIgnoredColumnOfUnknownContent() {
     StoredSnapshot base =
         new ChangeScript(directory)
@@ -142,7 +116,7 @@ class UnrecordedSchemaTest {
     Throwable error =
         catchThrowable(
             () -> base.deriveText(Map.of(Change.REMOVE_EDGES, "# Name\n1\n"), Map.of(), 1 << 30));
-    assertThat(error).as("error below the comment").isNull();
+    assertThat(error).isNull();
   }
 
   @Test
@@ -163,13 +137,14 @@ class UnrecordedSchemaTest {
       quoteCharacter = '`',
       textBlock =
           """
-      update edge_id,cost 0,7                             | !one direction or to both
-      update edge_id,cost,reverse_cost 0,7,8              | 0:1>2:7/8
-      add u,v,cost,oneway 2,3,1,1                         | !--direction-values
-      add u,v,cost,oneway 2,3,1,1 --direction_values=1=both | 0:1>2:5/5 7:2>3:1/1
-      remove id 0                                         | !--columns edge_id=NAME
-      add u,v,cost 2,3,1.250 --columns=direction=-        | !--decimal-separator
-      add u,v,cost 2,3,1.25 --columns=direction=-         | 0:1>2:5/5 7:2>3:1.25
+      update edge_id,cost 0,7 --columns=edge_id,cost                                   | !one direction or to both
+      update id,cost,reverse_cost 0,7,8 --columns=id,cost,reverse_cost                 | 0:1>2:7/8
+      add id,u,v,cost,oneway 7,2,3,1,1 --columns=id,u,v,cost,oneway                    | !--direction-values
+      add id,u,v,cost,oneway 7,2,3,1,1 --columns=id,u,v,cost,oneway --direction_values=1=both | 0:1>2:5/5 7:2>3:1/1
+      remove id 0                                                                      | !--columns edge_id=id
+      add id,u,v,cost 7,2,3,1.250 --columns=id,u,v,cost,direction=-                    | !--decimal-separator
+      add id,u,v,cost 7,2,3,1.25 --columns=id,u,v,cost,direction=-                     | 0:1>2:5/5 7:2>3:1.25
+      add u,v,cost 2,3,1.25 --columns=u,v,cost,direction=-                             | !give the added edges an edge_id column
       """)
   void derivesFromADerivedSnapshot(String changes, String expected) {
     InputSchema schema =
@@ -184,8 +159,7 @@ class UnrecordedSchemaTest {
                 REVERSE_WEIGHT,
                 "reverse_cost",
                 DIRECTION,
-                "oneway"),
-            6);
+                "oneway"));
     assertOutcome("u,v,cost,oneway 1,2,5,no", schema, changes, expected);
   }
 

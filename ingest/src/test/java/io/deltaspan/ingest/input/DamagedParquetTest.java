@@ -40,7 +40,7 @@ class DamagedParquetTest {
         byte[] bytes = readSample(name);
         ByteBuffer.wrap(bytes, offset, 5).putInt(-1).put(highBits);
         try (ParquetReader reader = new ParquetReader(new MemoryFile(name, bytes))) {
-          FileLayout layout = reader.detectLayout(new ColumnResolver(null));
+          FileLayout layout = reader.detectLayout(new ColumnResolver(null, ValueOptions.DEFAULT));
           for (ParquetReader.Slice slice : reader.listSlices(ParquetReader.MAX_SLICE_ROW_COUNT)) {
             var _ = reader.readSlice(slice, layout, ValueOptions.DEFAULT);
           }

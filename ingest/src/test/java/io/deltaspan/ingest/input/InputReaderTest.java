@@ -27,7 +27,7 @@ class InputReaderTest extends LoadFixture {
   @Test
   void readsTheSameEdgesWhereverAFileIsCut() {
     String text =
-        "\ufeffTitle\r\nsrc,dst,cost,note\r\n0,1,1,\"a\r\n8,8,8,b\r\n\"\"\"\r\n\r\n# \"\r\n1,2,1.25,c\r\n2,3,10";
+        "\ufeffTitle\r\nsrc,dst,cost,note\r\n0,1,1,\"a\r\n8,8,8,b\r\n\"\"\"\r\n\r\n# \"\r\n1,2,1.25,c\r\n2,3,10,";
     for (int offset = 0; offset <= text.length() + 2; offset++) {
       assertThat(load(upload("a.csv", text, offset)).edges())
           .as("cut at %d", offset)
@@ -210,7 +210,7 @@ class InputReaderTest extends LoadFixture {
 
   @Test
   void notesThatTextIdsCannotBeDeclared() {
-    assertThat(load(upload("a", "p sp 5 1\na 1 2 1"), upload("b", "u,v,w\nx,y,1")).notes())
+    assertThat(load(upload("a", "p sp 5 1\na 1 2 1"), upload("b", "u,v,w\nx,2,1")).notes())
         .anyMatch(note -> note.contains("declares 5 vertices, but the vertex ids are text"));
   }
 

@@ -96,7 +96,7 @@ class ParquetInputTest extends LoadFixture {
         new UploadedFile("a", upload("a", readSample(name)).chunks(), stores.get(7)::readFully);
     List<String> values = new ArrayList<>();
     try (ParquetReader reader = new ParquetReader(file)) {
-      FileLayout layout = reader.detectLayout(new ColumnResolver(null));
+      FileLayout layout = reader.detectLayout(new ColumnResolver(null, ValueOptions.DEFAULT));
       for (ParquetReader.Slice slice : reader.listSlices(maxRowCount)) {
         ParsedChunk chunk = reader.readSlice(slice, layout, ValueOptions.DEFAULT);
         if (chunk.getError() != null) {

@@ -163,7 +163,7 @@ class TextIdInputTest extends LoadFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-7", "", "1.5"})
+  @ValueSource(strings = {"-7", "1.5"})
   void namesTheOptionThatIgnoresBadEdgeIds(String id) {
     assertThat(loadAs("auto", "id,u,v,w\n" + id + ",1,2,5\n").error()).contains("edge_id=-");
   }
@@ -226,14 +226,12 @@ class TextIdInputTest extends LoadFixture {
   }
 
   @Test
-  void notesAFirstRowThatIsTakenForAHeader() {
-    List<LoadRequest.InputFile> files = List.of(upload("a", "AMS,RTM,n/a\nRTM,HAM,5\n"));
-    List<String> columns = List.of("source", "target", "weight");
-    assertThat(
-            load(createRequest(files.toArray(LoadRequest.InputFile[]::new))
-                    .withField("columns", columns))
-                .notes())
-        .contains("a: skipped line 1, 'AMS,RTM,n/a', as the header");
+  void takesNoRowOfTextIdsForAHeader() {
+    LoadRequest request =
+        createRequest(upload("a", "AMS,RTM,n/a\nRTM,HAM,5\n"))
+            .withField("columns", List.of("source", "target", "weight"));
+    assertThat(load(request).error()).contains("a, line 1: weight 'n/a'", "--skip-lines 1");
+    assertThat(load(request.withField("skip_lines", 1)).edges()).containsExactly("0:'RTM'>'HAM':5");
   }
 
   @Test

@@ -5,13 +5,11 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
-import io.deltaspan.ingest.input.UnrecordedSchema;
+import io.deltaspan.ingest.legacy.UnrecordedSchema;
 import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,31 +60,7 @@ public record LoadDetail(
             fingerprint == null ? null : fingerprint.options(),
             notes,
             layout.edgeCount())
-        : UnrecordedSchema.recoverFromDerivation(
-            Objects.requireNonNullElse(columnNames, Map.of()), derivation.maxEdgeId());
-  }
-
-  /**
-   * Returns a more complete schema than {@link #recoverSchema}, if {@code snapshot} was derived
-   * without one and {@code finder} still finds all its bases by name.
-   */
-  public static Optional<InputSchema> recoverFromChain(
-      SnapshotRecord snapshot, Function<String, Optional<SnapshotRecord>> finder) {
-    LoadDetail derived = decode(snapshot);
-    if (derived.schema != null || derived.derivation == null) {
-      return Optional.empty();
-    }
-    LoadDetail detail = derived;
-    for (SnapshotRecord current = snapshot; detail.derivation != null; detail = decode(current)) {
-      SnapshotRecord base = finder.apply(detail.derivation.base()).orElse(null);
-      // A later snapshot may have the name of a deleted base.
-      if (base == null || base.load().artifactId() >= current.load().artifactId()) {
-        return Optional.empty();
-      }
-      current = base;
-    }
-    return Optional.of(
-        UnrecordedSchema.completeFromLoad(derived.recoverSchema(), detail.recoverSchema()));
+        : UnrecordedSchema.recoverFromDerivation(Objects.requireNonNullElse(columnNames, Map.of()));
   }
 
   /** Returns whether every derivation from this snapshot merges the spellings of a vertex id. */

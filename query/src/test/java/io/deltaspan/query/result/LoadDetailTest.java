@@ -1,35 +1,41 @@
 package io.deltaspan.query.result;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.Json;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnRole;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class LoadDetailTest {
   @Test
-  void recoversTheIgnoredColumnsOnlyFromTheOriginalBases() {
-    SnapshotRecord middle = createSnapshot("middle", 2, "first");
-    assertThat(listIgnoredNames(middle, createSnapshot("first", 1, null)))
-        .contains(List.of("first"));
-    assertThat(listIgnoredNames(middle, createSnapshot("first", 4, null))).isEmpty();
-    assertThat(listIgnoredNames(middle)).isEmpty();
+  void trustsNoNameOfADerivedSnapshotWithoutASchema() {
+    InputSchema loaded = LoadDetail.decode(createSnapshot("first", 1, null)).recoverSchema();
+    assertThat(loaded.columns().recorded()).isTrue();
+    assertThat(loaded.columns().listNames(ColumnRole.IGNORED)).containsExactly("first");
+    InputSchema derived = LoadDetail.decode(createSnapshot("second", 2, "first")).recoverSchema();
+    assertThat(derived.columns().recorded()).isFalse();
+    assertThat(derived.maxEdgeId()).isNull();
   }
 
-  private static Optional<List<String>> listIgnoredNames(SnapshotRecord... others) {
-    return LoadDetail.recoverFromChain(
-            createSnapshot("last", 3, "middle"),
-            name -> Stream.of(others).filter(other -> other.name().equals(name)).findAny())
-        .map(schema -> schema.columns().listNames(ColumnRole.IGNORED));
+  @Test
+  void readsTheColumnsThatRelease020Stored() {
+    String stored =
+        "{'names_by_role':{'IGNORED':['name']},'option':[],'recorded':true,'text_names':['name']}";
+    assertThat(
+            Json.decodeStrictly(stored.replace('\'', '"').getBytes(UTF_8), BaseColumns.class)
+                .listNames(ColumnRole.IGNORED))
+        .containsExactly("name");
   }
 
   /** Creates a snapshot without a schema, whose input had an ignored column {@code name}. */

@@ -1,5 +1,6 @@
 package io.deltaspan.tables.edges;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param namesByRole the header names of each role that had a column, and of the ignored columns
  * @param order the role of each column of the first file, or null if that was not recorded
  * @param option the entries of the load's {@code --columns}
- * @param recorded false if the ignored columns are unknown, so that no synonym is trusted
- * @param textNames the ignored columns that had no number in any row; null if that is unknown
+ * @param recorded false if the ignored columns are unknown, so that no name is trusted
  */
+@JsonIgnoreProperties("text_names")
 public record BaseColumns(
     Map<ColumnRole, List<String>> namesByRole,
     @Nullable List<ColumnRole> order,
     List<String> option,
-    boolean recorded,
-    @Nullable List<String> textNames) {
+    boolean recorded) {
 
   /** The columns source, target and weight without a header. */
   public static final BaseColumns DEFAULT =
@@ -33,10 +33,12 @@ public record BaseColumns(
                   List.of(),
                   ColumnRole.WEIGHT,
                   List.of())),
-          ColumnResolver.DEFAULT_ROLES,
+          TableKind.EDGES.defaultRoles(),
           List.of(),
-          true,
-          null);
+          true);
+
+  /** The base of a load, which has none. */
+  static final BaseColumns NONE = new BaseColumns(Map.of(), List.of(), List.of(), true);
 
   public boolean hasColumn(ColumnRole role) {
     return namesByRole.containsKey(role);
@@ -61,13 +63,6 @@ public record BaseColumns(
         && namesByRole.keySet().stream().anyMatch(other -> other != role && hasName(other, name));
   }
 
-  /** Returns whether an ignored column of this name may have held integers that identify edges. */
-  boolean mayBeIgnoredKey(String name) {
-    return listNames(ColumnRole.IGNORED).stream()
-        .filter(each -> !ColumnNames.findColumns(List.of(name), each).isEmpty())
-        .anyMatch(each -> textNames == null || !textNames.contains(each));
-  }
-
   boolean hasHeader() {
     return !listNames(ColumnRole.SOURCE).isEmpty();
   }
@@ -83,8 +78,7 @@ public record BaseColumns(
         names,
         order == null ? null : order.stream().filter(each -> each != role).toList(),
         option,
-        recorded,
-        textNames);
+        recorded);
   }
 
   /** Gives a weight column without a name that of a change table, which then states the unit. */
@@ -98,6 +92,6 @@ public record BaseColumns(
     }
     Map<ColumnRole, List<String>> names = new EnumMap<>(namesByRole);
     names.put(ColumnRole.WEIGHT, List.of(name));
-    return new BaseColumns(names, order, option, true, textNames);
+    return new BaseColumns(names, order, option, true);
   }
 }

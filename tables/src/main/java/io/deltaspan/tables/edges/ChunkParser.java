@@ -2,8 +2,6 @@ package io.deltaspan.tables.edges;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.stream.IntStream;
 
 /**
  * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
@@ -25,6 +23,9 @@ public final class ChunkParser {
   private final ParsedChunk output;
   private final RecordParser recordParser;
 
+  /** Whether the file ends, without a newline, in a row with fewer fields than columns. */
+  private boolean lacksFields;
+
   /** Prepares to parse {@code bytes}, which lie after the layout's data offset. */
   public ChunkParser(byte[] bytes, boolean endsFile, FileLayout layout, ValueOptions options) {
     this.bytes = bytes;
@@ -33,7 +34,7 @@ public final class ChunkParser {
     int capacity =
         Math.min(FastRowScanner.countLineFeeds(bytes), bytes.length / MIN_ROW_SIZE_BYTES);
     output = new ParsedChunk(layout, options, capacity);
-    recordParser = new RecordParser(layout, output);
+    recordParser = new RecordParser(layout, options, output);
   }
 
   /** Parses up to the end of the chunk or its first bad line. */
@@ -44,71 +45,28 @@ public final class ChunkParser {
       while (offset < bytes.length) {
         offset = scanner.scanRows(parseRecord(offset));
       }
-      inspectLastRows();
+
       if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
-        output.markMissingNewline(lacksFilledColumn());
+        output.markMissingNewline(lacksFields);
       }
     } catch (InvalidRowException e) {
-      boolean hasEscape =
-          Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset)).contains("\\\"");
-      output.setError(e.getMessage() + (hasEscape ? BACKSLASH_HINT : ""));
+      String line = Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset));
+      output.setError(e.getMessage() + explainQuoting(line));
       guessRemainder();
     }
     return output.finishRows();
   }
 
-  /**
-   * Marks the labels of the last rows, which include all rows of a table too short for its sums.
-   */
-  private void inspectLastRows() {
-    int row = output.getRowCount();
-    for (int start : findLastRowStarts(TotalRow.MIN_UNLABELLED_ROW_COUNT)) {
-      row--;
-      String line = Lines.decodeText(bytes, start, Lines.findTerminator(bytes, start));
-      OptionalInt fieldIndex = TotalRow.findLabel(layout.separator(), line);
-      if (fieldIndex.isPresent()) {
-        output.markTotalLabel(row, fieldIndex.getAsInt());
-      }
+  /** Names a way to quote fields that {@code line} has, and that is not supported. */
+  private String explainQuoting(String line) {
+    if (line.contains("\\\"")) {
+      return BACKSLASH_HINT;
     }
-  }
-
-  /**
-   * Returns whether the bytes end in a row without a column that a sample of rows before it fills.
-   */
-  private boolean lacksFilledColumn() {
-    int[] starts = findLastRowStarts(1 + Table.SAMPLE_ROW_COUNT);
-    if (starts.length <= Table.SAMPLE_ROW_COUNT
-        || Lines.findRecordEnd(bytes, starts[0], layout.separator()) < bytes.length) {
-      return false;
-    }
-    List<List<String>> rows =
-        Arrays.stream(starts)
-            .mapToObj(
-                start ->
-                    Lines.decodeText(
-                        bytes, start, Lines.findRecordEnd(bytes, start, layout.separator())))
-            .map(layout.separator()::splitLeniently)
-            .toList();
-    return IntStream.range(rows.getFirst().size(), layout.roles().size())
-        .anyMatch(
-            index ->
-                rows.stream()
-                    .skip(1)
-                    .allMatch(row -> row.size() > index && !row.get(index).isEmpty()));
-  }
-
-  /** Returns the offsets of up to {@code rowCount} rows, from the last one backwards. */
-  private int[] findLastRowStarts(int rowCount) {
-    int[] starts = new int[Math.min(rowCount, output.getRowCount())];
-    int lineIndex = output.getLineCount();
-    int start = bytes.length - output.getRemainder().length;
-    for (int index = 0; index < starts.length; index++) {
-      for (; lineIndex > output.getLineIndex(output.getRowCount() - 1 - index); lineIndex--) {
-        start = Lines.findLineStart(bytes, start);
-      }
-      starts[index] = start;
-    }
-    return starts;
+    List<String> fields = layout.separator().splitLeniently(line);
+    return fields.size() > layout.roles().size()
+            && fields.stream().anyMatch(field -> field.startsWith("'") && !field.endsWith("'"))
+        ? "; the row has a field in single quotes, but only double quotes enclose a separator"
+        : "";
   }
 
   /**
@@ -149,6 +107,8 @@ public final class ChunkParser {
     }
     if (comment || !recordParser.parseRecord(record)) {
       output.skipLine();
+    } else if (end == bytes.length && !layout.isGraphFormat()) {
+      lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();
     }
     for (;
         lineEnd < end;

@@ -86,31 +86,16 @@ final class ColumnNames {
               + "|(road|street|drive|driving|car|vehicle)dir(ection)?"
               + "|(is)?(symmetric|reversible|directional)");
 
-  /** Names that say it only if the values do, as Gephi's Type with Directed and Undirected. */
-  static final Pattern CATEGORY =
-      Pattern.compile("(edge|link|road)?(type|kind)|flow|traffic|travel|access|orientation");
+  /** Names that prove no role in a comment: v is also a value, id a vertex, directed the graph. */
+  static final Pattern VAGUE = Pattern.compile(".|id|(un)?directed");
 
-  /** Names of columns with two values that say something else than a direction. */
-  static final Pattern OTHER_FLAG =
-      Pattern.compile(
-          ".*(toll|maut|bridge|tunnel|ferry|paved|ramp|roundabout|junction|urban|rural|highway|motorway"
-              + "|hazmat|hgv|truck|bike|bicycle|foot|wheelchair|electrified|codeshare|international|domestic"
-              + "|active|enabled|valid|verified|public|private|lane|stop|transfer|count|speed|capacity|power"
-              + "|layer|level|grade|slope|class|type|kind|category|mode|group|cluster|component|zone|region"
-              + "|part|label|name|note|comment|colou?r|index|rank|priority|score|sign|rating|version|fixedpoint|float64).*"
-              + "|.*(id|lat|lon)|(is|has)?(lit|key|row|[xyz][12]?)");
-
-  /** The names of a direction column that may also hold bearings. */
+  /** The names of a direction column that may also hold compass points. */
   static final Pattern BEARING = Pattern.compile("dir(ection)?");
 
   /** The values of a column named direction that describes a row without restricting travel. */
   static final Pattern COMPASS_DIRECTION =
       Pattern.compile(
           "([nsew]|[ns][ew])b?|(north|south|east|west){1,2}(bound)?|(in|out)bound|up|down");
-
-  /** Words that may name the key of an edge, beside a weight in a comment. */
-  static final Pattern EDGE_KEY =
-      Pattern.compile("(edge|link|arc|segment|way|road|route)(id|no|nr|number|key)?|osmid|key");
 
   /** In a list, the column that holds vertex ids whatever the other columns are. */
   static final Pattern VERTEX = Pattern.compile("(vertex|vertice|node)s?(ids?)?");
@@ -154,6 +139,24 @@ final class ColumnNames {
 
   static List<ColumnRole> findRoles(List<String> names) {
     return names.stream().map(ColumnNames::findRole).toList();
+  }
+
+  static boolean namesEndpoints(List<String> names) {
+    return names.size() > 1 && findRoles(names).containsAll(TableKind.EDGES.listKeyRoles());
+  }
+
+  /** SUMO's edge ids are strings, of which some have only digits: 18 beside 17#1. */
+  static boolean isSumoHeader(List<String> header) {
+    return header.containsAll(List.of("edge_id", "edge_from", "edge_to", "edge_priority"));
+  }
+
+  /** A header of numbers, such as 0,1,2, cannot be told from a row, so it is not repeated. */
+  static boolean repeatsHeader(List<String> fields, List<String> header) {
+    return fields.size() == header.size()
+        && IntStream.range(0, fields.size())
+            .allMatch(
+                index -> Separator.trimField(fields.get(index)).equalsIgnoreCase(header.get(index)))
+        && !fields.stream().allMatch(NumberParser::isNumeric);
   }
 
   static boolean matchesName(Pattern pattern, String name) {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of {@code --columns}: an ordered list of names or roles, and ROLE=NAME entries. */
-final class ColumnOption {
+public final class ColumnOption {
   static final String NAME_HINT =
       "; name the columns with --columns source=NAME,target=NAME,weight=NAME";
   private static final String SKIP = "-";
@@ -67,12 +67,12 @@ final class ColumnOption {
     }
   }
 
-  boolean isOrdered() {
+  public boolean isOrdered() {
     return !ordered.isEmpty();
   }
 
   /** Returns whether the option has a ROLE=NAME or ROLE=- entry for {@code role}. */
-  boolean isAssigned(ColumnRole role) {
+  public boolean isAssigned(ColumnRole role) {
     return namesByRole.containsKey(role) || disabledRoles.contains(role);
   }
 
@@ -147,8 +147,8 @@ final class ColumnOption {
   private List<ColumnRole> resolveByName(List<String> header) {
     List<ColumnRole> meanings = getOrderedRoles();
     List<ColumnRole> positional =
-        ordered.size() <= ColumnResolver.DEFAULT_ROLES.size()
-            ? ColumnResolver.DEFAULT_ROLES.subList(0, ordered.size())
+        ordered.size() <= TableKind.EDGES.defaultRoles().size()
+            ? TableKind.EDGES.defaultRoles().subList(0, ordered.size())
             : List.of(EDGE_ID, SOURCE, TARGET, WEIGHT);
     // With an optional weight, from,to,toll is complete by meaning, yet its last entry is a weight.
     if (isComplete(meanings) && (meanings.contains(WEIGHT) || !meanings.contains(IGNORED))) {

@@ -13,6 +13,8 @@ public enum ColumnRole {
   REVERSE_WEIGHT,
   /** Whether a row is an arc in both directions, forward or backward. */
   DIRECTION,
+  /** The ids of a list of depots or targets. */
+  VERTEX,
   /** A column that the load skips. */
   IGNORED;
 

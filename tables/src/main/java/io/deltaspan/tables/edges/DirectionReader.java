@@ -100,15 +100,6 @@ final class DirectionReader {
     return NullMarkers.isNull(value) ? "" : value.replaceFirst("^\\+?(-?[0-9]+)(\\.0+)?$", "$1");
   }
 
-  /** Returns whether {@code values} name several directions, in words that need no column name. */
-  static boolean areMixedDirections(List<String> values) {
-    return SPELLINGS.stream()
-            .filter(spelling -> spelling.columnName().pattern().isEmpty())
-            .filter(spelling -> values.stream().anyMatch(spelling.values().asMatchPredicate()))
-            .count()
-        > 1;
-  }
-
   Direction parseValue(String field) {
     byte[] bytes = field.getBytes(StandardCharsets.UTF_8);
     return parseValue(bytes, 0, bytes.length);

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -38,6 +39,9 @@ public final class EndpointColumns {
     }
   }
 
+  /** The integer ids of the last row, and the sums of those of all rows, which may overflow. */
+  public record IdSums(long lastSource, long lastTarget, long sourceSum, long targetSum) {}
+
   /** Receives the name in {@code bytes[start, end)}. */
   public interface NameConsumer {
     void acceptName(byte[] bytes, int start, int end);
@@ -55,12 +59,19 @@ public final class EndpointColumns {
   private final LongArrayList targets;
   private ByteWriter names = new ByteWriter();
   private @Nullable Stored stored;
+  private final boolean refusesLabels;
+
+  /** By the number of its text ids, 0 to 2, the first such row; -1 if there is none. */
+  private final int[] firstRowByTextCount = {-1, -1, -1};
+
+  private IdSums idSums = new IdSums(0, 0, 0, 0);
   private boolean hasMissingValue;
   private boolean hasQuotedText;
   private boolean hasUnquotedText;
   private @Nullable Name firstUnquotedNa;
 
-  EndpointColumns(int capacity) {
+  EndpointColumns(int capacity, boolean refusesLabels) {
+    this.refusesLabels = refusesLabels;
     sourceColumn = new LongColumn(capacity);
     targetColumn = new LongColumn(capacity);
     sources = sourceColumn.getValues();
@@ -96,7 +107,7 @@ public final class EndpointColumns {
     if (stored == null) {
       return this;
     }
-    EndpointColumns copy = new EndpointColumns(0);
+    EndpointColumns copy = new EndpointColumns(0, false);
     copy.sources.addAll(sourceColumn.getValues());
     copy.targets.addAll(targetColumn.getValues());
     byte[] bytes = stored.names().readBytes();
@@ -124,6 +135,9 @@ public final class EndpointColumns {
       return integer;
     }
     validateName(bytes, start, end, role);
+    if (refusesLabels) {
+      SummaryLabels.refuseLabel(bytes, start, end);
+    }
     boolean mayBeMissing = NullMarkers.mayBeMissing(bytes, start, end);
     hasMissingValue |= mayBeMissing;
     if (quoted) {
@@ -136,6 +150,72 @@ public final class EndpointColumns {
       firstUnquotedNa = new Name(sources.size(), role, "NA");
     }
     return appendName(bytes, start, end);
+  }
+
+  /** Classifies the rows and sums their ids after the last, while they are still in the cache. */
+  void summarizeRows() {
+    int rowCount = Math.min(sources.size(), targets.size());
+    if (!hasNames()) {
+      firstRowByTextCount[0] = rowCount > 0 ? 0 : -1;
+      sumIds();
+      return;
+    }
+    // One row with both kinds of id settles that they belong to one graph.
+    for (int row = 0; row < rowCount && firstRowByTextCount[1] < 0; row++) {
+      long source = sources.getLong(row);
+      long target = targets.getLong(row);
+      int textCount = (isText(source) ? 1 : 0) + (isText(target) ? 1 : 0);
+      if (firstRowByTextCount[textCount] < 0
+          && (textCount > 0 || (isInteger(source) && isInteger(target)))) {
+        firstRowByTextCount[textCount] = row;
+      }
+    }
+  }
+
+  private boolean isText(long value) {
+    return isName(value)
+        && !NumberParser.resemblesNumber(names.getArray(), getStart(value), getEnd(value));
+  }
+
+  /**
+   * Of the ids that resemble numbers, 12.0 is an integer, but a postal code such as 02134 is not.
+   */
+  private boolean isInteger(long value) {
+    return !isName(value)
+        || (getEnd(value) - getStart(value) > 2 && names.getArray()[getEnd(value) - 2] == '.');
+  }
+
+  private void sumIds() {
+    LongArrayList sourceIds = sourceColumn.getValues();
+    LongArrayList targetIds = targetColumn.getValues();
+    if (!sourceIds.isEmpty() && !targetIds.isEmpty()) {
+      idSums =
+          new IdSums(
+              sourceIds.topLong(), targetIds.topLong(), sumValues(sourceIds), sumValues(targetIds));
+    }
+  }
+
+  private static long sumValues(LongArrayList list) {
+    long[] values = list.elements();
+    long sum = 0;
+    for (int row = list.size() - 1; row >= 0; row--) {
+      sum += values[row];
+    }
+    return sum;
+  }
+
+  /** Requires {@link #convertToIntegers}. */
+  public IdSums getIdSums() {
+    return idSums;
+  }
+
+  /**
+   * Returns the first row in which {@code textCount} ids are no numbers. Rows after one with both
+   * kinds of id are not examined.
+   */
+  public OptionalInt findRowWithTextCount(int textCount) {
+    int row = firstRowByTextCount[textCount];
+    return row < 0 ? OptionalInt.empty() : OptionalInt.of(row);
   }
 
   public boolean hasQuotedText() {
@@ -180,6 +260,7 @@ public final class EndpointColumns {
           value ->
               isName(value) ? parseIntegerName(getName(value), anyNotation).orElseThrow() : value);
       clearNames();
+      sumIds();
     }
   }
 

@@ -6,7 +6,6 @@ import io.deltaspan.common.LittleEndian;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,7 @@ final class FastRowScanner {
   private final ScannedWeight reverseWeight;
   private Direction direction = Direction.FORWARD;
 
-  /** The names of the columns. A line that repeats one may be a header. */
+  /** The names of the columns. A line that repeats one, in any letter case, may be a header. */
   private final byte[][] header;
 
   /** A weight of the current row, which is added once the whole row is accepted. */
@@ -83,7 +82,7 @@ final class FastRowScanner {
     whitespace = layout.separator() == Separator.WHITESPACE;
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
     allowsNames = !layout.isGraphFormat();
-    plainLayout = !dimacs && layout.roles().equals(ColumnResolver.DEFAULT_ROLES);
+    plainLayout = !dimacs && layout.roles().equals(TableKind.EDGES.defaultRoles());
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
@@ -211,11 +210,7 @@ final class FastRowScanner {
     } else if (role == ColumnRole.DIRECTION) {
       offset = scanDirection(offset, quoted);
     } else if (role == ColumnRole.IGNORED) {
-      int end = skipText(offset, quoted);
-      if (end > offset) {
-        output.inspectIgnoredField(column, Byte.toUnsignedInt(bytes[offset]));
-      }
-      offset = end;
+      offset = scanIgnored(offset, column, quoted);
     } else {
       offset = scanId(offset, column, quoted);
     }
@@ -224,6 +219,18 @@ final class FastRowScanner {
       return closed || (whitespace && getByte(offset) == '"') ? offset + 1 : DECLINED;
     }
     return offset;
+  }
+
+  private int scanIgnored(int start, int column, boolean quoted) {
+    int end = skipText(start, quoted);
+    if (end == DECLINED
+        || (column == 0
+            && output.refusesTotals()
+            && SummaryLabels.endsWithLabel(bytes, start, end))) {
+      return DECLINED;
+    }
+    DeclinedColumn declined = output.getDeclinedColumn(column);
+    return declined == null || declined.acceptsValue(bytes, start, end) ? end : DECLINED;
   }
 
   private int scanId(int start, int column, boolean quoted) {
@@ -277,7 +284,10 @@ final class FastRowScanner {
   private boolean isColumnName(int start, int end, int column) {
     return column < header.length
         && header[column].length == end - start
-        && Arrays.equals(bytes, start, end, header[column], 0, end - start);
+        && (bytes[start] < 0
+            || Character.toLowerCase(bytes[start]) == Character.toLowerCase(header[column][0]))
+        && new String(bytes, start, end - start, StandardCharsets.UTF_8)
+            .equalsIgnoreCase(new String(header[column], StandardCharsets.UTF_8));
   }
 
   private int scanWeight(int start, boolean quoted, ScannedWeight result) {

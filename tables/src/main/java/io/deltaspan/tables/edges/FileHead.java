@@ -1,14 +1,15 @@
 package io.deltaspan.tables.edges;
 
 import io.deltaspan.common.DeltaspanException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The first lines of a text file, or all of them. */
+/** The first lines of a text file, or all of them. Those that the user skips appear as blank. */
 final class FileHead {
-  /** The non-empty lines within which a table must start. */
+  /** The non-empty records within which a table must start. */
   static final int MAX_PREAMBLE_LINE_COUNT = 100;
 
   private final String fileName;
@@ -16,12 +17,21 @@ final class FileHead {
   private final boolean wholeFile;
   private final List<HeadLine> lines;
   private final List<HeadLine> content;
+  private final int skippedLineCount;
+  private final List<InputNote> notes = new ArrayList<>();
 
-  FileHead(String fileName, byte[] bytes, boolean wholeFile) {
+  FileHead(String fileName, byte[] bytes, boolean wholeFile, int skipLineCount) {
     this.fileName = fileName;
     this.bytes = bytes;
     this.wholeFile = wholeFile;
     lines = HeadLine.splitLines(bytes, wholeFile);
+    skippedLineCount = Math.min(skipLineCount, lines.size());
+    if (skippedLineCount > 0) {
+      notes.add(
+          new InputNote(
+              InputNote.Kind.SKIPPED_BY_OPTION, 0, skippedLineCount, lines.getFirst().text()));
+    }
+    lines.subList(0, skippedLineCount).replaceAll(line -> line.withText(""));
     content = lines.stream().filter(HeadLine::hasContent).limit(MAX_PREAMBLE_LINE_COUNT).toList();
   }
 
@@ -33,6 +43,10 @@ final class FileHead {
     return wholeFile;
   }
 
+  int getSkippedLineCount() {
+    return skippedLineCount;
+  }
+
   List<HeadLine> getLines() {
     return lines;
   }
@@ -42,42 +56,60 @@ final class FileHead {
     return content;
   }
 
-  /** Returns the records from a line on, without comments. Each has the index of its first line. */
-  Stream<HeadLine> streamRecords(int firstLineIndex, Separator separator) {
-    return streamRecords(firstLineIndex, separator, Lines::isComment);
+  /** Returns the notes on this file, to which the caller may add. */
+  List<InputNote> getNotes() {
+    return notes;
   }
 
-  Stream<HeadLine> streamRecords(
+  /** Returns the byte offset of a line, or of the end of the last for the index after it. */
+  int getOffset(int lineIndex) {
+    return lineIndex == 0 ? 0 : lines.get(lineIndex - 1).endOffset();
+  }
+
+  /** Returns the index of the line after {@code record}. */
+  int findNextLineIndex(HeadLine record) {
+    int index = record.index();
+    while (index < lines.size() && lines.get(index).startOffset() < record.endOffset()) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Returns the records from a line on that are neither comments nor empty. */
+  Stream<HeadRecord> streamRecords(int firstLineIndex, Separator separator) {
+    return streamRecordLines(firstLineIndex, separator, Lines::isComment)
+        .map(line -> HeadRecord.split(line, separator))
+        .filter(record -> record.countValues() > 0);
+  }
+
+  /** Joins the lines of each record. A line with a quote that is not closed stays one record. */
+  Stream<HeadLine> streamRecordLines(
       int firstLineIndex, Separator separator, Predicate<String> isComment) {
     int[] endOffset = {0};
     return lines.subList(firstLineIndex, lines.size()).stream()
         .mapMulti(
             (line, output) -> {
-              if (line.startOffset() < endOffset[0] || isComment.test(line.text())) {
-                return;
+              if (line.startOffset() >= endOffset[0] && !isComment.test(line.text())) {
+                HeadLine record = line.text().contains("\"") ? extendLine(line, separator) : line;
+                endOffset[0] = record.endOffset();
+                output.accept(record);
               }
-              int start = line.startOffset();
-              endOffset[0] = Lines.findRecordEnd(bytes, start, separator);
-              output.accept(
-                  endOffset[0] <= line.endOffset()
-                      ? line
-                      : new HeadLine(
-                          line.index(),
-                          start,
-                          endOffset[0],
-                          Lines.decodeText(bytes, start, endOffset[0])));
             });
   }
 
-  /** Throws if a line above the {@code start} of a list of ids may be a row, and not a title. */
-  void refuseIdsAbove(HeadLine start) {
-    for (HeadLine line : content) {
-      if (line.index() < start.index() && Lines.startsWithId(line.text())) {
-        throw createError(
-            line,
-            "the line may be a title or a row with an id or a missing value; write only the id, below any header, or start the line with '# '");
-      }
+  private HeadLine extendLine(HeadLine line, Separator separator) {
+    int start = line.startOffset();
+    int end = Lines.findRecordEnd(bytes, start, separator);
+    if (end <= line.endOffset()) {
+      return line;
     }
+    String text = Lines.decodeText(bytes, start, end);
+    try {
+      var _ = separator.splitRecord(text);
+    } catch (InvalidRowException _) {
+      return line;
+    }
+    return new HeadLine(line.index(), start, Lines.skipTerminator(bytes, end), text);
   }
 
   /** Returns the result of {@code step}, whose errors concern {@code line}. */

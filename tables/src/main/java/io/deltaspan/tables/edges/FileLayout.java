@@ -1,11 +1,14 @@
 package io.deltaspan.tables.edges;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * Everything that a parser must know to read any chunk of one file.
  *
  * @param roles the role of each column
+ * @param declinedRoles by column index, the role that an ignored column has by its name but not by
+ *     its first value
  * @param header the column names, or an empty list
  * @param dataOffset the byte offset of the first line after the preamble and the header
  * @param preambleLineCount the lines before {@code dataOffset}
@@ -17,19 +20,30 @@ public record FileLayout(
     Dialect dialect,
     Separator separator,
     List<ColumnRole> roles,
+    Map<Integer, ColumnRole> declinedRoles,
     List<String> header,
     boolean decimalComma,
     int dataOffset,
     int preambleLineCount,
     long declaredVertexCount,
     long declaredEdgeCount,
-    List<String> notes) {
+    List<InputNote> notes) {
   public static final long UNDECLARED = -1;
 
-  /** The layout of an empty file. */
+  /** The layout of source, target and weight between commas. */
   static final FileLayout DEFAULT =
-      createEdgeList(
-          Separator.COMMA, ColumnResolver.DEFAULT_ROLES, List.of(), false, 0, 0, List.of());
+      new FileLayout(
+          Dialect.EDGE_LIST,
+          Separator.COMMA,
+          TableKind.EDGES.defaultRoles(),
+          Map.of(),
+          List.of(),
+          false,
+          0,
+          0,
+          UNDECLARED,
+          UNDECLARED,
+          List.of());
 
   /** The file format, which may state whether the graph is directed. */
   public enum Dialect {
@@ -46,24 +60,18 @@ public record FileLayout(
     PARQUET
   }
 
-  static FileLayout createEdgeList(
-      Separator separator,
-      List<ColumnRole> roles,
-      List<String> header,
-      boolean decimalComma,
-      int dataOffset,
-      int preambleLineCount,
-      List<String> notes) {
+  public FileLayout withDecimalComma() {
     return new FileLayout(
-        Dialect.EDGE_LIST,
+        dialect,
         separator,
         roles,
+        declinedRoles,
         header,
-        decimalComma,
+        true,
         dataOffset,
         preambleLineCount,
-        UNDECLARED,
-        UNDECLARED,
+        declaredVertexCount,
+        declaredEdgeCount,
         notes);
   }
 

@@ -7,7 +7,8 @@ package io.deltaspan.tables.edges;
  */
 public enum InputRules {
   /** Commit 13cda3d7. Earlier releases stored no version. */
-  VERSION_3;
+  VERSION_3,
+  VERSION_4;
 
-  public static final InputRules CURRENT = VERSION_3;
+  public static final InputRules CURRENT = VERSION_4;
 }

@@ -7,7 +7,7 @@ import io.deltaspan.common.ErrorCode;
 public final class InvalidRowException extends RuntimeException {
   private static final int MAX_QUOTED_LENGTH = 80;
 
-  InvalidRowException(String cause) {
+  public InvalidRowException(String cause) {
     super(cause);
   }
 

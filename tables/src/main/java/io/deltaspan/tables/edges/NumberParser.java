@@ -64,6 +64,30 @@ public final class NumberParser {
     return NUMERIC.matcher(field).matches();
   }
 
+  /** Returns whether {@code bytes[start, end)} has an ASCII character that no number has. */
+  static boolean hasWordCharacter(byte[] bytes, int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      if (bytes[offset] > '9' && bytes[offset] != 'e' && bytes[offset] != 'E') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether {@code bytes[start, end)} ends with a digit and has only a number's characters.
+   */
+  static boolean resemblesNumber(byte[] bytes, int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      int value = bytes[offset];
+      if ((value < '+' || value > '9' || value == '/')
+          && (offset == start || (value != 'e' && value != 'E'))) {
+        return false;
+      }
+    }
+    return end > start && bytes[end - 1] >= '0' && bytes[end - 1] <= '9';
+  }
+
   /** Returns whether {@code field} is a number only if its comma is a decimal mark. */
   static boolean requiresDecimalComma(String field) {
     return COMMA_DECIMAL.matcher(field).matches() && !isAmbiguous(field);
@@ -143,7 +167,7 @@ public final class NumberParser {
       cause =
           decimalComma
               ? "has a decimal point, but other rows have a decimal comma"
-              : "needs a decimal comma, but the first rows of the file have none; pass --decimal-separator ','";
+              : "needs a decimal comma, but the load reads decimal points; pass --decimal-separator ','";
     }
     return quoteText(field) + " " + cause;
   }

@@ -12,11 +12,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Converts one column of one row group. A value means what its text would mean in an edge list, so
@@ -84,36 +81,45 @@ final class ParquetColumnReader {
     return classifyType(schema) == Kind.FLOATING;
   }
 
-  static boolean isSupported(ColumnSchema schema) {
-    return classifyType(schema) != Kind.UNSUPPORTED;
+  /** Returns the text of the first value of a column of strings, UUIDs or other bytes. */
+  static String readFirstText(ColumnSchema schema, ColumnReader values) throws IOException {
+    if (!values.nextBatch() || values.getLeafValidity().isNull(0)) {
+      return "";
+    }
+    byte[] bytes = values.getBinaryValues().getBinary(0);
+    return classifyType(schema) == Kind.UUID
+        ? formatUuid(ByteBuffer.wrap(bytes))
+        : new String(bytes, StandardCharsets.UTF_8);
   }
 
-  /** Returns the text of each value, or an empty string for a null. */
-  static List<String> formatFirstBatch(ColumnSchema schema, ColumnReader values)
+  static boolean isText(ColumnSchema schema) {
+    return classifyType(schema) == Kind.TEXT || classifyType(schema) == Kind.UUID;
+  }
+
+  private static String formatUuid(ByteBuffer bits) {
+    return new UUID(bits.getLong(), bits.getLong()).toString();
+  }
+
+  /** Holds the values of a range of rows of a text column to the kind of its first. */
+  static void validateValues(
+      DeclinedColumn column, ColumnReader values, int firstRow, ParsedChunk output)
       throws IOException {
-    if (!values.nextBatch()) {
-      return List.of();
+    for (int row = -firstRow; row < output.getLineCount() && values.nextBatch(); ) {
+      BinaryValues batch = values.getBinaryValues();
+      Validity validity = values.getLeafValidity();
+      for (int index = 0;
+          index < values.getValueCount() && row < output.getLineCount();
+          index++, row++) {
+        try {
+          if (row >= 0 && !validity.isNull(index)) {
+            column.validateValue(batch.buffer(index), batch.start(index), batch.end(index));
+          }
+        } catch (InvalidRowException e) {
+          output.setLineCount(row);
+          output.setError(e.getMessage());
+        }
+      }
     }
-    int scale =
-        schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
-    IntFunction<Object> getValue =
-        row ->
-            switch (schema.type()) {
-              case BOOLEAN -> values.getBooleans()[row];
-              case INT32 -> BigDecimal.valueOf(values.getInts()[row], scale);
-              case INT64 -> BigDecimal.valueOf(values.getLongs()[row], scale);
-              case FLOAT -> values.getFloats()[row];
-              case DOUBLE -> values.getDoubles()[row];
-              default -> {
-                byte[] bytes = values.getBinaryValues().getBinary(row);
-                yield classifyType(schema) == Kind.SCALED
-                    ? new BigDecimal(new BigInteger(bytes), scale)
-                    : new String(bytes, StandardCharsets.UTF_8);
-              }
-            };
-    return IntStream.range(0, values.getValueCount())
-        .mapToObj(row -> values.getLeafValidity().isNull(row) ? "" : getValue.apply(row).toString())
-        .toList();
   }
 
   private static Kind classifyType(ColumnSchema schema) {
@@ -331,8 +337,7 @@ final class ParquetColumnReader {
         addDecimal(new BigDecimal(unscaled, scale));
       }
     } else if (kind == Kind.UUID) {
-      ByteBuffer bits = ByteBuffer.wrap(bytes, start, end - start);
-      addText(new UUID(bits.getLong(), bits.getLong()).toString());
+      addText(formatUuid(ByteBuffer.wrap(bytes, start, end - start)));
     } else if (role == ColumnRole.SOURCE || role == ColumnRole.TARGET) {
       ids.add(output.getEndpoints().encodeId(bytes, start, end, role, false));
     } else {

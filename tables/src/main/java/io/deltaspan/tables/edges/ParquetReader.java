@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -39,10 +40,8 @@ public final class ParquetReader implements AutoCloseable {
   private static final int MAX_GROUP_ROW_COUNT = 1 << 30;
   private static final int MAX_COLUMN_BYTES = 2_000_000_000;
 
-  /** A larger chunk holds geometries or long text, and is not read only to look at its values. */
-  private static final int SAMPLED_BYTES_PER_ROW = 16;
-
-  private static final int MAX_SAMPLED_BYTES = 64 << 20;
+  /** For so few first rows, only their pages are read, and not the whole column chunk. */
+  private static final int MAX_HEAD_ROW_COUNT = 100;
 
   /** Bounds a worker's memory. The rows before a slice are decoded again, so slices are large. */
   public static final int MAX_SLICE_ROW_COUNT = 1 << 22;
@@ -61,6 +60,10 @@ public final class ParquetReader implements AutoCloseable {
     LIBRARY_LOGGER.setLevel(Level.SEVERE);
   }
 
+  private interface ChunkAction<T> {
+    T apply(ColumnReader values) throws IOException;
+  }
+
   private interface Read<T> {
     T run() throws IOException;
   }
@@ -73,6 +76,7 @@ public final class ParquetReader implements AutoCloseable {
   private final ParquetInput input;
   private final ParquetFileReader reader;
   private final ParquetMetadata metadata;
+  private @Nullable BitSet annotatedColumns;
 
   /** Reads the footer of {@code file}. */
   public ParquetReader(FileContent file) {
@@ -99,8 +103,9 @@ public final class ParquetReader implements AutoCloseable {
     return translateFailures(
         () -> {
           List<ColumnSchema> schemas = reader.getFileSchema().getColumns();
-          Table table = openTable(columns::recognizesHeader);
-          List<ColumnRole> roles = new ArrayList<>(columns.resolveRoles(table));
+          Table table = openTable(columns::recognizesNames);
+          TableRoles resolved = columns.resolveRoles(table);
+          List<ColumnRole> roles = new ArrayList<>(resolved.roles());
           List<String> header = new ArrayList<>(table.getHeader());
           String marker = metadata.findFormatMarker();
           if (ExportHeader.acceptsMarker(
@@ -113,14 +118,14 @@ public final class ParquetReader implements AutoCloseable {
           }
           for (int column = 0; column < schemas.size(); column++) {
             if (roles.get(column) != ColumnRole.IGNORED && reader.getFileMetaData().numRows() > 0) {
-              ParquetColumnReader.validateType(schemas.get(column), roles.get(column));
-              validateChunks(column);
+              validateColumn(column, roles.get(column));
             }
           }
           return new FileLayout(
               FileLayout.Dialect.PARQUET,
               Separator.COMMA,
               roles,
+              resolved.declinedRoles(),
               header,
               false,
               0,
@@ -161,6 +166,13 @@ public final class ParquetReader implements AutoCloseable {
                 .toList());
   }
 
+  /** Returns up to {@code maxRowCount} of the first rows; nothing if the file has none. */
+  public Optional<Slice> findFirstSlice(int maxRowCount) {
+    return listSlices(MAX_SLICE_ROW_COUNT).stream()
+        .findFirst()
+        .map(all -> new Slice(all.groupIndex(), 0, 0, 0, Math.min(all.rowCount(), maxRowCount)));
+  }
+
   /** Reads {@code slice}, up to the first bad value of each column. */
   public ParsedChunk readSlice(Slice slice, FileLayout layout, ValueOptions options) {
     ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
@@ -171,6 +183,19 @@ public final class ParquetReader implements AutoCloseable {
       if (role != ColumnRole.IGNORED) {
         requireRowCount(
             translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
+      } else if (output.getDeclinedColumn(column) instanceof DeclinedColumn declined
+          && !(getSchema(column).logicalType() instanceof LogicalType.UuidType)) {
+        var _ =
+            translateFailures(
+                () ->
+                    readChunk(
+                        slice,
+                        columnIndex,
+                        values -> {
+                          ParquetColumnReader.validateValues(
+                              declined, values, slice.firstRow(), output);
+                          return 0;
+                        }));
       }
     }
     if (ExportHeader.isUpdate(layout) && !output.getMissingRows().isEmpty()) {
@@ -181,7 +206,7 @@ public final class ParquetReader implements AutoCloseable {
 
   /** Marks no row after an endpoint that is no vertex id. */
   private void markVertexRows(Slice slice, ParsedChunk output) {
-    ParsedChunk ids = new ParsedChunk(FileLayout.DEFAULT, ValueOptions.DEFAULT, 0);
+    ParsedChunk ids = createIdChunk();
     ids.setLineCount(slice.rowCount());
     var _ =
         translateFailures(
@@ -200,6 +225,13 @@ public final class ParquetReader implements AutoCloseable {
                     .formatId(sources.getLong(row))
                     .equals(endpoints.formatId(targets.getLong(row))))
         .forEach(output.getVertexRows()::set);
+  }
+
+  /** Returns a chunk for ids that are no edges, so that none of them is a total. */
+  private static ParsedChunk createIdChunk() {
+    ValueOptions options =
+        ValueOptions.parse(ValueOptions.DEFAULT.weights(), null, null, false, null, true);
+    return new ParsedChunk(FileLayout.DEFAULT, options, 0);
   }
 
   private void requireRowCount(int rowCount, Slice slice, ParsedChunk output) {
@@ -239,20 +271,47 @@ public final class ParquetReader implements AutoCloseable {
     if (column.metaData().numValues() != group.numRows()) {
       return 0;
     }
-    ColumnSchema schema = reader.getFileSchema().getColumns().get(columnIndex);
-    try (ParquetFileReader chunk = ParquetFileReader.open(readChunk(schema, column), context);
+    return readChunk(
+        slice,
+        columnIndex,
+        values ->
+            new ParquetColumnReader(role, output)
+                .readValues(
+                    getSchema(columnIndex), values, metadata, slice.firstRow(), slice.rowCount()));
+  }
+
+  private ColumnSchema getSchema(int columnIndex) {
+    return reader.getFileSchema().getColumns().get(columnIndex);
+  }
+
+  /** Applies {@code action} to the values of one column, up to the last row of {@code slice}. */
+  private <T> T readChunk(Slice slice, int columnIndex, ChunkAction<T> action) throws IOException {
+    ColumnChunk column =
+        reader.getFileMetaData().rowGroups().get(slice.groupIndex()).columns().get(columnIndex);
+    try (ParquetFileReader chunk =
+            ParquetFileReader.open(wrapChunk(getSchema(columnIndex), column, slice), context);
         ColumnReader values = chunk.buildColumnReader(0).build()) {
-      return new ParquetColumnReader(role, output)
-          .readValues(schema, values, metadata, slice.firstRow(), slice.rowCount());
+      return action.apply(values);
     }
   }
 
-  private InputFile readChunk(ColumnSchema schema, ColumnChunk column) throws IOException {
+  private InputFile wrapChunk(ColumnSchema schema, ColumnChunk column, Slice slice)
+      throws IOException {
     ColumnMetaData chunk = column.metaData();
-    byte[] pages =
-        input
-            .readRange(column.chunkStartOffset(), Math.toIntExact(chunk.totalCompressedSize()))
-            .array();
+    long sizeBytes = chunk.totalCompressedSize();
+    long valueCount = chunk.numValues();
+    if (slice.firstRow() == 0
+        && slice.rowCount() <= MAX_HEAD_ROW_COUNT
+        && slice.rowCount() < valueCount) {
+      sizeBytes = 0;
+      for (valueCount = 0; valueCount < slice.rowCount(); ) {
+        ParquetStructs.Page page =
+            ParquetStructs.readPageHeader(file, column.chunkStartOffset() + sizeBytes);
+        sizeBytes += page.sizeBytes();
+        valueCount += page.valueCount();
+      }
+    }
+    byte[] pages = input.readRange(column.chunkStartOffset(), Math.toIntExact(sizeBytes)).array();
     ParquetPageRewriter rewriter =
         new ParquetPageRewriter(
             context,
@@ -262,8 +321,8 @@ public final class ParquetReader implements AutoCloseable {
             schema.type() == PhysicalType.BOOLEAN);
     return rewriter.isRequired()
         ? ParquetChunkFile.wrapPages(
-            schema, CompressionCodec.UNCOMPRESSED, chunk.numValues(), rewriter.rewritePages(pages))
-        : ParquetChunkFile.wrapPages(schema, chunk.codec(), chunk.numValues(), pages);
+            schema, CompressionCodec.UNCOMPRESSED, valueCount, rewriter.rewritePages(pages))
+        : ParquetChunkFile.wrapPages(schema, chunk.codec(), valueCount, pages);
   }
 
   private Stream<Slice> cutGroup(int index, int maxRowCount) {
@@ -307,9 +366,31 @@ public final class ParquetReader implements AutoCloseable {
         .sum();
   }
 
-  private void validateChunks(int columnIndex) {
+  private boolean isAnnotated(int columnIndex) {
+    if (annotatedColumns == null) {
+      annotatedColumns = ParquetStructs.findAnnotatedColumns(file);
+    }
+    return annotatedColumns.get(columnIndex);
+  }
+
+  private void validateColumn(int columnIndex, ColumnRole role) {
+    ColumnSchema schema = getSchema(columnIndex);
+    ParquetColumnReader.validateType(schema, role);
+    // The library drops an annotation that it cannot read, and 1.25 would load as 125.
+    if (schema.logicalType() == null && isAnnotated(columnIndex)) {
+      throw new InvalidRowException(
+          "the %s column %s has an invalid or unknown type annotation, such as a DECIMAL with more digits than its physical type holds; cast it to a number or a string"
+              .formatted(
+                  role.getName(),
+                  InvalidRowException.quoteText(ParquetColumnReader.getName(schema))));
+    }
     for (RowGroup group : reader.getFileMetaData().rowGroups()) {
       ColumnChunk column = group.columns().get(columnIndex);
+      if (column.filePath() != null && !column.filePath().isEmpty()) {
+        throw new InvalidRowException(
+            "the file only summarizes others, such as %s; load their directory"
+                .formatted(InvalidRowException.quoteText(column.filePath())));
+      }
       if (column.metaData().totalCompressedSize() > MAX_COLUMN_BYTES) {
         throw new InvalidRowException(
             "a column of a row group has more than "
@@ -369,50 +450,19 @@ public final class ParquetReader implements AutoCloseable {
     }
 
     @Override
-    public List<String> sampleColumn(int index) {
-      List<String> values = new ArrayList<>();
-      if (findSchema(index).filter(ParquetTable::isText).isPresent()) {
-        listSlices(MAX_SLICE_ROW_COUNT).stream()
-            .findFirst()
-            .map(
-                all ->
-                    new Slice(
-                        all.groupIndex(), 0, 0, 0, Math.min(all.rowCount(), SAMPLE_ROW_COUNT)))
-            .ifPresent(slice -> appendIds(slice, index, values));
-      }
-      return values;
-    }
-
-    @Override
-    public List<String> sampleRows(int index) {
-      Optional<ColumnSchema> schema = findSchema(index);
-      return translateFailures(
-          () -> {
-            if (schema.isEmpty()) {
-              return findRangeIndex().map(range -> Long.toString(range.start())).stream().toList();
-            }
-            for (RowGroup group : reader.getFileMetaData().rowGroups()) {
-              if (group.numRows() > 0) {
-                return sampleChunk(schema.get(), group.columns().get(index));
-              }
-            }
-            return List.of();
-          });
-    }
-
-    private List<String> sampleChunk(ColumnSchema schema, ColumnChunk column) throws IOException {
-      ColumnMetaData size = column.metaData();
-      if (!ParquetColumnReader.isSupported(schema)
-          || size.totalCompressedSize()
-              > Math.min(
-                  MAX_SAMPLED_BYTES,
-                  SAMPLED_BYTES_PER_ROW * (size.numValues() + SAMPLE_ROW_COUNT))) {
-        return List.of();
-      }
-      try (ParquetFileReader chunk = ParquetFileReader.open(readChunk(schema, column), context);
-          ColumnReader values = chunk.buildColumnReader(0).batchSize(SAMPLE_ROW_COUNT).build()) {
-        return ParquetColumnReader.formatFirstBatch(schema, values);
-      }
+    public Optional<String> readFirstValue(int index) {
+      return findSchema(index)
+          .filter(ParquetColumnReader::isText)
+          .flatMap(_ -> findFirstSlice(1))
+          .map(
+              slice ->
+                  translateFailures(
+                      () ->
+                          readChunk(
+                              slice,
+                              index,
+                              values ->
+                                  ParquetColumnReader.readFirstText(getSchema(index), values))));
     }
 
     @Override
@@ -433,26 +483,18 @@ public final class ParquetReader implements AutoCloseable {
       return ids;
     }
 
-    private static boolean isText(ColumnSchema schema) {
-      return schema.maxRepetitionLevel() == 0
-          && (schema.logicalType() instanceof LogicalType.StringType
-              || schema.logicalType() instanceof LogicalType.UuidType);
-    }
-
     private Optional<ColumnSchema> findSchema(int index) {
       return reader.getFileSchema().getColumns().stream().skip(index).findFirst();
     }
 
     /** Appends the values of a column in {@code slice}, up to the first that is no vertex id. */
     private ParsedChunk appendIds(Slice slice, int index, List<String> ids) {
-      ParsedChunk output = new ParsedChunk(FileLayout.DEFAULT, ValueOptions.DEFAULT, 0);
+      ParsedChunk output = createIdChunk();
       output.setLineCount(slice.rowCount());
       int rowCount =
           translateFailures(
               () -> {
-                findSchema(index)
-                    .ifPresent(
-                        schema -> ParquetColumnReader.validateType(schema, ColumnRole.SOURCE));
+                findSchema(index).ifPresent(_ -> validateColumn(index, ColumnRole.SOURCE));
                 return readColumn(slice, index, ColumnRole.SOURCE, output);
               });
       requireRowCount(rowCount, slice, output);

@@ -7,9 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +34,11 @@ public final class ParsedChunk {
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
   private final BitSet vertexRows = new BitSet();
-  private final boolean[] mayHaveNumbers;
+  private final @Nullable DeclinedColumn[] declinedColumns;
+  private final boolean refusesTotals;
   private int lineCount;
   private int storedRowCount;
-  private final Map<Integer, Integer> totalLabelIndexByRow = new HashMap<>();
+
   private boolean lacksFinalNewline;
   private boolean endsInsideRow;
   private OptionalInt firstCommentedRow = OptionalInt.empty();
@@ -51,10 +50,16 @@ public final class ParsedChunk {
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
     hasEdgeIds = layout.hasEdgeIds();
-    mayHaveNumbers = new boolean[layout.roles().size()];
-    // The ignored columns of Parquet are not read.
-    Arrays.fill(mayHaveNumbers, layout.dialect() == FileLayout.Dialect.PARQUET);
-    endpoints = new EndpointColumns(capacity);
+    declinedColumns = new DeclinedColumn[layout.roles().size()];
+    layout
+        .declinedRoles()
+        .forEach(
+            (index, role) ->
+                declinedColumns[index] =
+                    new DeclinedColumn(role, layout.header().get(index), options));
+    refusesTotals =
+        !options.keepsTotals() && !layout.isGraphFormat() && !ExportHeader.isExport(layout);
+    endpoints = new EndpointColumns(capacity, refusesTotals);
     sources = endpoints.getColumn(ColumnRole.SOURCE);
     targets = endpoints.getColumn(ColumnRole.TARGET);
     edgeIds = new LongColumn(hasEdgeIds ? capacity : 0);
@@ -96,22 +101,12 @@ public final class ParsedChunk {
     return firstCommentedRow;
   }
 
-  /** Returns the index of a field that is a word such as Total; known only of the last rows. */
-  public OptionalInt findTotalLabel(int row) {
-    Integer index = totalLabelIndexByRow.get(row);
-    return index == null ? OptionalInt.empty() : OptionalInt.of(index);
-  }
-
-  void markTotalLabel(int row, int fieldIndex) {
-    totalLabelIndexByRow.put(row, fieldIndex);
-  }
-
   /** Returns whether the chunk ends its file with a row that has no line ending. */
   public boolean lacksFinalNewline() {
     return lacksFinalNewline;
   }
 
-  /** Returns whether that row also lacks fields that the rows before it have. */
+  /** Returns whether that row also has fewer fields than the table has columns. */
   public boolean endsInsideRow() {
     return endsInsideRow;
   }
@@ -166,14 +161,13 @@ public final class ParsedChunk {
     return vertexRows;
   }
 
-  /** Returns false if each field of an ignored column is empty or starts with an ASCII letter. */
-  public boolean mayHaveNumbers(int columnIndex) {
-    return mayHaveNumbers[columnIndex];
+  /** Returns whether a row that looks like a summary of others is an error. */
+  public boolean refusesTotals() {
+    return refusesTotals;
   }
 
-  /** Records the first character, or UTF-8 byte, of a non-empty field of an ignored column. */
-  void inspectIgnoredField(int columnIndex, int firstCharacter) {
-    mayHaveNumbers[columnIndex] |= firstCharacter > 'z' || !Character.isLetter(firstCharacter);
+  @Nullable DeclinedColumn getDeclinedColumn(int columnIndex) {
+    return declinedColumns[columnIndex];
   }
 
   WeightReader getWeightReader(ColumnRole role) {
@@ -256,6 +250,7 @@ public final class ParsedChunk {
       sources.size(edgeIds.getValues().size());
       targets.size(sources.size());
     }
+    endpoints.summarizeRows();
     if (!hasWeights) {
       weights.addDefaults(getRowCount());
     }

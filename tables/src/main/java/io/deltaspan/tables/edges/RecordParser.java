@@ -1,5 +1,6 @@
 package io.deltaspan.tables.edges;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 
@@ -10,14 +11,18 @@ final class RecordParser {
   private final boolean dimacs;
   private final boolean isExport;
   private final boolean marksVertexRows;
+  private final boolean refusesFirstLabel;
 
   /** Negative if the file has no weight column. */
   private final int weightIndex;
 
-  RecordParser(FileLayout layout, ParsedChunk output) {
+  RecordParser(FileLayout layout, ValueOptions options, ParsedChunk output) {
     this.layout = layout;
     this.output = output;
     isExport = ExportHeader.isExport(layout);
+    // No export has a label in place of its edge id.
+    refusesFirstLabel =
+        output.refusesTotals() || (isExport && layout.hasEdgeIds() && !options.keepsTotals());
     marksVertexRows = ExportHeader.isUpdate(layout);
     weightIndex = layout.roles().indexOf(ColumnRole.WEIGHT);
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
@@ -28,14 +33,14 @@ final class RecordParser {
    */
   boolean isComment(String line) {
     if (!Lines.isComment(line)) {
-      return dimacs && LayoutDetector.isDimacsComment(line);
+      return dimacs && SchemaResolver.isDimacsComment(line);
     }
     if (layout.roles().getFirst() != ColumnRole.IGNORED) {
       return true;
     }
     List<String> fields = layout.separator().splitLeniently(line);
     return (layout.hasColumn(ColumnRole.SOURCE)
-            ? ColumnResolver.DEFAULT_ROLES
+            ? TableKind.EDGES.defaultRoles()
             : List.of(ColumnRole.EDGE_ID))
         .stream()
             .map(layout.roles()::indexOf)
@@ -56,13 +61,17 @@ final class RecordParser {
   /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
   boolean parseRecord(String record) {
     List<String> fields = splitRecord(record);
-    if (fields.stream().allMatch(String::isEmpty) || isRepeatedHeader(fields)) {
+    if (fields.stream().allMatch(String::isEmpty)
+        || ColumnNames.repeatsHeader(fields, layout.header())) {
       return false;
     }
     if (dimacs && !fields.removeFirst().equalsIgnoreCase("a")) {
       throw new InvalidRowException(
           "expected a DIMACS arc, 'a SOURCE TARGET WEIGHT', but found "
               + InvalidRowException.quoteText(record));
+    }
+    if (refusesFirstLabel) {
+      SummaryLabels.refuseLabel(fields.getFirst());
     }
     checkFieldCount(fields, record);
     long source = parseId(record, fields, ColumnRole.SOURCE);
@@ -74,10 +83,10 @@ final class RecordParser {
         output.getWeightReader(role).addText(fields.get(column));
       } else if (role == ColumnRole.DIRECTION) {
         output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
-      } else if (role == ColumnRole.IGNORED
-          && column < fields.size()
-          && !fields.get(column).isEmpty()) {
-        output.inspectIgnoredField(column, fields.get(column).charAt(0));
+      } else if (output.getDeclinedColumn(column) instanceof DeclinedColumn declined
+          && column < fields.size()) {
+        byte[] value = fields.get(column).getBytes(StandardCharsets.UTF_8);
+        declined.validateValue(value, 0, value.length);
       }
     }
     if (marksVertexRows
@@ -96,16 +105,11 @@ final class RecordParser {
     }
     List<String> fields = layout.separator().splitVerbatim(record);
     for (int column = 0; column < Math.min(fields.size(), layout.roles().size()); column++) {
-      if (!ColumnResolver.ENDPOINT_ROLES.contains(layout.roles().get(column))) {
+      if (!TableKind.EDGES.listKeyRoles().contains(layout.roles().get(column))) {
         fields.set(column, Separator.trimField(fields.get(column)));
       }
     }
     return fields;
-  }
-
-  /** A header of numbers, such as 0,1,2, cannot be told from a row, so it is not repeated. */
-  private boolean isRepeatedHeader(List<String> fields) {
-    return fields.equals(layout.header()) && !fields.stream().allMatch(NumberParser::isNumeric);
   }
 
   private void checkFieldCount(List<String> fields, String record) {

@@ -5,7 +5,6 @@ import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
 import static io.deltaspan.tables.edges.ColumnRole.TARGET;
 import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 
-import io.deltaspan.tables.edges.TextTable.Row;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,7 +16,7 @@ import java.util.stream.Stream;
  * name. Rows that end with a separator have one field more than their header too.
  */
 final class RowNames {
-  enum Finding {
+  private enum Finding {
     ABSENT,
     PRESENT,
     AMBIGUOUS
@@ -33,15 +32,15 @@ final class RowNames {
    * Returns whether every row starts with a unique value, and has one field more than the header.
    * An empty first name already stands for row names.
    */
-  static boolean arePossible(TextTable table) {
-    List<Row> rows = table.getSample();
+  private static boolean arePossible(TextTable table) {
+    List<HeadRecord> rows = table.getFirstRows();
     return !rows.isEmpty()
         && !table.getHeader().stream().limit(1).anyMatch(String::isEmpty)
         && rows.stream().allMatch(row -> row.fields().size() == table.getHeader().size() + 1)
-        && table.sampleColumn(0).stream().distinct().count() == rows.size();
+        && table.listFirstValues(0).stream().distinct().count() == rows.size();
   }
 
-  /** Returns whether an edge list has row names. Throws if both readings are possible. */
+  /** Returns whether {@code table} has row names. Throws if both readings are possible. */
   static boolean arePresent(TextTable table, ColumnResolver columns) {
     ColumnOption option = columns.getOption();
     if (option.getRowNames().isPresent()) {
@@ -51,12 +50,23 @@ final class RowNames {
       throw new InvalidRowException(
           "each row may start with its name and end with an empty field, as R writes it; write the table with write.csv, or pass --columns row_names=false if the header names the first field");
     }
+    boolean isList = columns.getKind().equals(TableKind.VERTEX_IDS);
     Finding finding =
-        arePossible(table) ? inspectTable(table, guessRoles(table, columns)) : Finding.ABSENT;
-    if (finding == Finding.AMBIGUOUS) {
+        arePossible(table) && (table.getHeader().size() > 1 || !table.listFirstValues(1).isEmpty())
+            ? inspectTable(table, isList ? List.of() : guessRoles(table, columns))
+            : Finding.ABSENT;
+    // A list has no option for row names, so only the numbers 1, 2, 3 are taken for them.
+    if (finding == Finding.AMBIGUOUS
+        && (!isList || table.listFirstValues(0).getFirst().equals("1"))) {
+      int nameCount = table.getHeader().size();
       throw new InvalidRowException(
-          describeMismatch(table)
-              + "; pass --columns row_names=true if each row starts with its name, as R writes it, or else row_names=false");
+          "the header has %d names, but the rows have %d fields; %s"
+              .formatted(
+                  nameCount,
+                  nameCount + 1,
+                  isList
+                      ? "write a name for every field in the header"
+                      : "pass --columns row_names=true if each row starts with its name, as R writes it, or else row_names=false"));
     }
     return finding == Finding.PRESENT;
   }
@@ -64,39 +74,32 @@ final class RowNames {
   /** Returns the roles of the header's names; none if they do not resolve without row names. */
   private static List<ColumnRole> guessRoles(TextTable table, ColumnResolver columns) {
     try {
-      return columns.resolveRoles(table);
+      return columns.resolveRoles(table).roles();
     } catch (InvalidRowException _) {
       return List.of();
     }
   }
 
-  static String describeMismatch(TextTable table) {
-    int nameCount = table.getHeader().size();
-    return "the header has %d names, but the rows have %d fields"
-        .formatted(nameCount, nameCount + 1);
-  }
-
   /** {@code roles} are those of the names in the header, where they are known. */
-  static Finding inspectTable(TextTable table, List<ColumnRole> roles) {
-    if (!arePossible(table)) {
-      return Finding.ABSENT;
-    }
-    List<Row> rows = table.getSample();
+  private static Finding inspectTable(TextTable table, List<ColumnRole> roles) {
+
+    List<HeadRecord> rows = table.getFirstRows();
     boolean quoted = rows.stream().allMatch(row -> row.line().startsWithQuote());
-    boolean numbered = table.sampleColumn(0).stream().allMatch(name -> name.matches("[1-9][0-9]*"));
-    if (!table.sampleColumn(table.getHeader().size()).isEmpty()) {
+    boolean numbered =
+        table.listFirstValues(0).stream().allMatch(name -> name.matches("[1-9][0-9]*"));
+    if (!table.listFirstValues(table.getHeader().size()).isEmpty()) {
       return quoted ? Finding.PRESENT : Finding.AMBIGUOUS;
     }
     // With row names the last column would be empty, and each role one field further right.
     boolean needsLastColumn =
-        !roles.isEmpty() && ColumnResolver.DEFAULT_ROLES.contains(roles.getLast());
+        !roles.isEmpty() && TableKind.EDGES.defaultRoles().contains(roles.getLast());
     boolean shiftsWeightToText =
         roles.contains(WEIGHT)
             && sampleShifted(table, roles, WEIGHT).stream().noneMatch(NumberParser::isNumeric);
     if (needsLastColumn || shiftsWeightToText || !(quoted || numbered)) {
       return Finding.ABSENT;
     }
-    if (quoted && numbered && rows.stream().anyMatch(Row::hasUnquotedValue)) {
+    if (quoted && numbered && rows.stream().anyMatch(HeadRecord::hasUnquotedValue)) {
       boolean quotesEndpointsAlike =
           isQuoted(table, roles.indexOf(SOURCE) + 1) == isQuoted(table, roles.indexOf(TARGET) + 1);
       return quotesEndpointsAlike ? Finding.PRESENT : Finding.AMBIGUOUS;
@@ -114,19 +117,19 @@ final class RowNames {
     if (roles.isEmpty()) {
       return false;
     }
-    List<String> sources = table.sampleColumn(roles.indexOf(SOURCE) + shift);
-    List<String> targets = table.sampleColumn(roles.indexOf(TARGET) + shift);
+    List<String> sources = table.listFirstValues(roles.indexOf(SOURCE) + shift);
+    List<String> targets = table.listFirstValues(roles.indexOf(TARGET) + shift);
     return Stream.<Predicate<String>>of(NumberParser::isNumeric, FRACTION.asMatchPredicate())
         .allMatch(kind -> sources.stream().anyMatch(kind) == targets.stream().anyMatch(kind));
   }
 
   private static List<String> sampleShifted(
       TextTable table, List<ColumnRole> roles, ColumnRole role) {
-    return roles.contains(role) ? table.sampleColumn(roles.indexOf(role) + 1) : List.of();
+    return roles.contains(role) ? table.listFirstValues(roles.indexOf(role) + 1) : List.of();
   }
 
   private static boolean isQuoted(TextTable table, int index) {
-    return table.getSample().stream().allMatch(row -> row.isQuoted(index));
+    return table.getFirstRows().stream().allMatch(row -> row.isQuoted(index));
   }
 
   /**
@@ -134,8 +137,8 @@ final class RowNames {
    */
   private static boolean hidesEmptyLastField(TextTable table) {
     return table.getSeparator() == Separator.WHITESPACE
-        && !table.getSample().isEmpty()
-        && table.getSample().stream()
+        && !table.getFirstRows().isEmpty()
+        && table.getFirstRows().stream()
             .allMatch(
                 row ->
                     row.fields().size() == table.getHeader().size()

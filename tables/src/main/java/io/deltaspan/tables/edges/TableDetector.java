@@ -2,447 +2,515 @@ package io.deltaspan.tables.edges;
 
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
-import io.deltaspan.tables.edges.FileLayout.Dialect;
+import io.deltaspan.common.DeltaspanException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the separator, the header and the first row of an edge list.
- *
- * <p>A line of recognized column names is the header, and whatever precedes it is a title. Without
- * such a line, the first row of numbers, or else of text ids, gives the separator, and each line
- * above it is classified: one that resembles a row is data, so that a damaged first row is reported
- * and never skipped; one with a name for every column is a header; any other is a title. Titles are
- * reported in a note. A part that starts with a row of the first part's table continues that table.
+ * Finds the separator, the header and the first row of a table, by the rules of docs/input.md. It
+ * skips no record that could be a row: such a record is left to the parser, or is an error.
  */
 final class TableDetector {
-  /** A line as one separator splits it. */
-  private record Row(HeadLine line, Separator separator, List<String> fields) {
-    static Row split(HeadLine line, Separator separator) {
-      return new Row(line, separator, separator.splitLeniently(line.text()));
-    }
+  /** What psql and sqlite3 print below the header of a list. */
+  private static final Pattern UNDERLINE = Pattern.compile("\\s*[-=]{3,}\\s*");
 
-    /**
-     * Splits {@code line} with the separator that yields a row, then the most numbers and fields.
-     */
-    static Row splitBest(HeadLine line) {
-      return Separator.DETECTABLE.stream()
-          .map(separator -> split(line, separator))
-          .max(
-              Comparator.comparing(Row::isData)
-                  .thenComparing(Row::isDelimitedTextRow)
-                  .thenComparingLong(Row::countNumbers)
-                  .thenComparingLong(Row::countValues))
-          .orElseThrow();
-    }
-
-    long countNumbers() {
-      return fields.stream().filter(NumberParser::isNumeric).count();
-    }
-
-    long countValues() {
-      return fields.stream().filter(field -> !field.isEmpty()).count();
-    }
-
-    /** Text ids may contain spaces and numbers, so any other separator takes precedence. */
-    boolean isDelimitedTextRow() {
-      return separator != Separator.WHITESPACE && countValues() >= 3 && countNumbers() > 0;
-    }
-
-    boolean isData() {
-      return countNumbers() >= 3
-          && (separator != Separator.WHITESPACE || 2 * countNumbers() > countValues());
-    }
-  }
-
-  /** The header of a table, or its first row if it has none. */
-  private record Start(Row row, boolean isHeader) {}
+  record ResolvedTable(TextTable table, TableRoles columns) {}
 
   private final FileHead head;
-  private final List<HeadLine> lines;
-  private final List<HeadLine> content;
   private final ColumnResolver columns;
+  private final TableKind kind;
+  private final ColumnOption option;
 
-  /** Requires a {@code head} with content. */
   TableDetector(FileHead head, ColumnResolver columns) {
     this.head = head;
     this.columns = columns;
-    lines = head.getLines();
-    content = head.getContent();
-  }
-
-  FileLayout detectLayout(@Nullable FileLayout firstPart) {
-    Start start = adoptSingleName(findStart());
-    if (firstPart != null && continuesTable(firstPart, start)) {
-      return FileLayout.createEdgeList(
-          firstPart.separator(),
-          firstPart.roles(),
-          firstPart.header(),
-          firstPart.decimalComma() || hasDecimalComma(firstPart.separator(), 0, firstPart.roles()),
-          0,
-          0,
-          List.of(head.getFileName() + ": has no header, so it takes that of the first file"));
-    }
-    if (!start.isHeader()) {
-      UnsupportedFormats.refuseMetis(head, columns.getOption().isOrdered());
-      refuseSkippedHeader(start);
-    }
-    FileLayout layout = head.locateErrors(start.row().line(), () -> createLayout(start));
-    if (start.isHeader()) {
-      refuseRowAbove(start.row(), layout.roles());
-    }
-    if (columns.listUniformRoles().equals(List.of(ColumnRole.EDGE_ID))) {
-      head.refuseIdsAbove(start.row().line());
-    }
-    return layout;
-  }
-
-  /** Directly above a single column, what seems a title may be the column's name. */
-  private Start adoptSingleName(Start start) {
-    if (start.isHeader() || createTable(start).getUsedColumnCount() != 1) {
-      return start;
-    }
-    return content.stream()
-        .filter(line -> line.index() == start.row().line().index() - 1)
-        .map(line -> new Start(Row.split(line, start.row().separator()), true))
-        .filter(
-            header ->
-                columns.mayNameSingleColumn(
-                    Row.split(header.row().line(), Separator.COMMA).fields().getFirst()))
-        .findFirst()
-        .orElse(start);
-  }
-
-  /** Rows above a header, as after joining two files, must not be skipped as titles. */
-  private void refuseRowAbove(Row header, List<ColumnRole> roles) {
-    for (HeadLine line : content) {
-      if (line.index() >= header.line().index()) {
-        return;
-      }
-      List<String> fields = header.separator().splitLeniently(line.text());
-      IntPredicate fitsRole =
-          index ->
-              switch (roles.get(index)) {
-                case SOURCE, TARGET -> !fields.get(index).isEmpty();
-                case EDGE_ID, WEIGHT -> NumberParser.isNumeric(fields.get(index));
-                default -> true;
-              };
-      if (fields.size() == roles.size()
-          && fields.stream().anyMatch(NumberParser::isNumeric)
-          && IntStream.range(0, roles.size()).allMatch(fitsRole)
-          && !hasWordsAboveIds(header, roles, fields)) {
-        throw head.createError(
-            line,
-            "the line may be a title or a row; move the header of line %d above it, or start it with '# '"
-                .formatted(header.line().index() + 1));
-      }
-    }
-  }
-
-  /** Returns whether {@code fields} has words for both endpoints, whose columns are numbers. */
-  private boolean hasWordsAboveIds(Row header, List<ColumnRole> roles, List<String> fields) {
-    TextTable table = createTable(new Start(header, true));
-    return header.separator() == Separator.WHITESPACE
-        && Stream.of(ColumnRole.SOURCE, ColumnRole.TARGET)
-            .map(roles::indexOf)
-            .allMatch(
-                index ->
-                    index >= 0
-                        && !NumberParser.isNumeric(fields.get(index))
-                        && !table.sampleColumn(index).isEmpty()
-                        && table.sampleColumn(index).stream().allMatch(NumberParser::isNumeric));
-  }
-
-  /** Only a list of roles in {@code --columns} settles that such a table has no header. */
-  private void refuseSkippedHeader(Start start) {
-    Row row = start.row();
-    SkippedHeaders headers = new SkippedHeaders(head, row.line(), row.fields());
-    if (!columns.getOption().isOrdered()) {
-      headers.refuseDefaultHeader();
-      if (SkippedHeaders.mayHaveSeriesHeader(head, () -> createTable(start).sampleColumn(0))) {
-        throw head.createError(
-            row.line(),
-            "'0' may be an edge id or the default header of pandas; if it is the header, replace it with 'edge_id', or else add that header above it");
-      }
-      List<ColumnRole> roles =
-          head.locateErrors(row.line(), () -> columns.assignListedRoles(createTable(start)));
-      headers.refuseContradiction(roles, columns);
-      if (columns.isWeightOptional() && roles.contains(ColumnRole.WEIGHT)) {
-        refuseUnknownWeightName(row);
-      }
-    } else if (row.fields().getFirst().isEmpty() && !createTable(start).sampleColumn(0).isEmpty()) {
-      headers.refuseDefaultHeader();
-    }
-  }
-
-  /** Under a header, a column of an unknown name is ignored. Without one, it is the weight. */
-  private void refuseUnknownWeightName(Row firstRow) {
-    Optional<NameList> names =
-        findNamesAbove(firstRow, list -> ColumnResolver.recognizesEndpoints(list.names()));
-    if (names.isPresent()) {
-      HeadLine line = names.get().line();
-      throw head.createError(
-          line,
-          quoteText(line.text())
-              + " may be a header without a weight; name the weight with --columns weight=NAME, or give every edge the default weight with weight=-");
-    }
-  }
-
-  private boolean continuesTable(FileLayout firstPart, Start start) {
-    Row row = Row.split(content.getFirst(), firstPart.separator());
-    int columnCount = firstPart.header().size();
-    if (firstPart.dialect() != Dialect.EDGE_LIST
-        || columnCount == 0
-        || columns.getOption().listsRoles()
-        || row.fields().size() < columnCount
-        || row.fields().stream().skip(columnCount).anyMatch(field -> !field.isEmpty())) {
-      return false;
-    }
-    if (!start.isHeader()) {
-      return start.row().line().equals(row.line());
-    }
-    // Text in a first row can resemble a header, but not one with known names.
-    List<String> names = start.row().fields();
-    int weightIndex = firstPart.roles().indexOf(ColumnRole.WEIGHT);
-    return !columns.recognizesHeader(names)
-        && !ColumnResolver.recognizesEndpoints(names)
-        && !names.equals(firstPart.header())
-        && (weightIndex < 0
-            ? !hasNumbers()
-            : NumberParser.isNumeric(row.fields().get(weightIndex)));
-  }
-
-  private Start findStart() {
-    for (int i = 0; i < content.size(); i++) {
-      Optional<Row> header = recognizeHeader(i, columns::recognizesHeader);
-      if (header.isPresent()) {
-        return new Start(header.get(), true);
-      }
-      Row row = Row.splitBest(content.get(i));
-      if (row.isData()) {
-        return detectFromRow(row);
-      }
-    }
-    return IntStream.range(0, content.size())
-        .mapToObj(i -> recognizeHeader(i, ColumnResolver::recognizesEndpoints))
-        .flatMap(Optional::stream)
-        .findFirst()
-        .filter(row -> row.separator() != Separator.WHITESPACE && columns.isWeightOptional())
-        .map(row -> new Start(row, true))
-        .orElseGet(this::detectFromText);
-  }
-
-  /** Finds the start of a table without a row of three numbers. */
-  private Start detectFromText() {
-    if (!hasNumbers()) {
-      Row first =
-          Separator.DETECTABLE.stream()
-              .map(separator -> Row.split(content.getFirst(), separator))
-              .filter(row -> row.countValues() > 1)
-              .findFirst()
-              .orElseGet(() -> Row.splitBest(content.getFirst()));
-      // Only an option can tell that a first line of unknown words is a row.
-      boolean isRow =
-          columns.isWeightOptional()
-              && columns.getOption().listsRoles()
-              && !ColumnResolver.recognizesEndpoints(first.fields());
-      return findCommentedHeader(first)
-          .map(row -> new Start(row, true))
-          .orElse(new Start(first, !isRow));
-    }
-    return detectFromRow(
-        IntStream.range(0, content.size())
-            .filter(this::isTextRow)
-            .mapToObj(i -> Row.splitBest(content.get(i)))
-            .findFirst()
-            .orElseGet(() -> Row.splitBest(content.getLast())));
-  }
-
-  private boolean hasNumbers() {
-    return content.stream().anyMatch(line -> Row.splitBest(line).countNumbers() > 0);
-  }
-
-  /** Returns whether a line has two ids and a number, and the next line the same field count. */
-  private boolean isTextRow(int contentIndex) {
-    Row row = Row.splitBest(content.get(contentIndex));
-    HeadLine next = content.get(Math.min(contentIndex + 1, content.size() - 1));
-    return row.countValues() >= 3
-        && row.countNumbers() > 0
-        && Row.split(next, row.separator()).fields().size() == row.fields().size();
-  }
-
-  private Optional<Row> recognizeHeader(int contentIndex, Predicate<List<String>> isHeader) {
-    return Separator.DETECTABLE.stream()
-        .map(separator -> Row.split(content.get(contentIndex), separator))
-        .filter(row -> isHeader.test(row.fields()))
-        // A sentence can contain "from", "to" and "distance", so the next line must match its
-        // shape.
-        .filter(
-            row ->
-                row.separator() != Separator.WHITESPACE
-                    || contentIndex + 1 == content.size()
-                    || row.fields().size() == ColumnResolver.DEFAULT_ROLES.size()
-                    || Row.split(content.get(contentIndex + 1), row.separator()).fields().size()
-                        == row.fields().size())
-        .findFirst();
-  }
-
-  private Start detectFromRow(Row sample) {
-    Row header = null;
-    Row firstRow = sample;
-    for (HeadLine line : content.subList(0, content.indexOf(sample.line()) + 1)) {
-      Row row = Row.split(line, sample.separator());
-      if (resemblesData(row, sample)) {
-        firstRow = row;
-        break;
-      }
-      if (row.countValues() >= 2
-          && row.fields().size() >= sample.countValues()
-          && (row.separator() != Separator.WHITESPACE
-              || row.fields().size() == sample.fields().size())) {
-        header = row;
-      }
-    }
-    Row tableStart = firstRow;
-    return Optional.ofNullable(header)
-        .or(() -> findHeaderWithoutRowName(tableStart))
-        .or(() -> findCommentedHeader(tableStart))
-        .map(row -> new Start(row, true))
-        .orElseGet(() -> new Start(tableStart, false));
-  }
-
-  /** Finds a line directly above {@code firstRow} that could name all its fields but the first. */
-  private Optional<Row> findHeaderWithoutRowName(Row firstRow) {
-    return content.subList(0, content.indexOf(firstRow.line())).reversed().stream()
-        .findFirst()
-        .map(line -> Row.split(line, firstRow.separator()))
-        .filter(row -> RowNames.arePossible(createTable(new Start(row, true))))
-        .filter(
-            row ->
-                columns
-                    .getOption()
-                    .getRowNames()
-                    .orElse(
-                        ColumnResolver.recognizesEndpoints(row.fields())
-                            || (row.line().startsWithQuote()
-                                && firstRow.line().startsWithQuote())));
-  }
-
-  private static boolean resemblesData(Row row, Row sample) {
-    Row best = Row.splitBest(row.line());
-    boolean sameShape =
-        row.separator() == Separator.WHITESPACE
-            ? row.fields().size() == sample.fields().size()
-            : row.countValues() >= 2;
-    // A remark may follow the numbers of a row, as in "17 (bridge)".
-    long leadingNumberCount =
-        Row.split(row.line(), Separator.WHITESPACE).fields().stream()
-            .takeWhile(NumberParser::isNumeric)
-            .count();
-    return (sameShape && row.countNumbers() > 0)
-        || 2 * best.countNumbers() > best.countValues()
-        || leadingNumberCount >= sample.countValues();
+    kind = columns.getKind();
+    option = columns.getOption();
   }
 
   /**
-   * Finds column names in a comment above {@code firstRow}, as NumPy and SNAP write them. Names
-   * after a label may describe something else.
+   * @param firstPart the layout of the input's first file, whose header this one may lack
    */
-  private Optional<Row> findCommentedHeader(Row firstRow) {
-    return findNamesAbove(
-            firstRow,
-            list ->
-                list.label().isEmpty()
-                    && columns.recognizesComment(
-                        list.names(), list.separator(), firstRow.separator()))
-        .map(list -> new Row(list.line(), firstRow.separator(), list.names()));
-  }
-
-  /**
-   * Finds the last line above {@code firstRow} with its field count that meets {@code condition}.
-   */
-  private Optional<NameList> findNamesAbove(Row firstRow, Predicate<NameList> condition) {
-    return lines.subList(0, firstRow.line().index()).reversed().stream()
-        .flatMap(line -> NameList.splitLine(line, firstRow.fields().size()).stream())
-        .filter(condition)
-        .findFirst();
-  }
-
-  private TextTable createTable(Start start) {
-    Row row = start.row();
-    return start.isHeader()
-        ? new TextTable(head, row.separator(), row.fields(), row.line().index() + 1)
-        : new TextTable(head, row.separator(), List.of(), row.line().index());
-  }
-
-  private FileLayout createLayout(Start start) {
-    TextTable table = createTable(start);
-    if (start.isHeader() && RowNames.arePresent(table, columns)) {
-      table = table.addRowNames();
+  ResolvedTable detectTable(@Nullable FileLayout firstPart) {
+    Optional<HeadRecord> header = findKnownHeader(0);
+    if (header.isPresent()) {
+      return startBelowKnownHeader(header.get());
     }
-    List<ColumnRole> roles = columns.resolveRoles(table);
-    HeadLine first = start.row().line();
-    HeadLine boundary = start.isHeader() ? first : findFirstCommentAbove(first);
-    return FileLayout.createEdgeList(
-        table.getSeparator(),
-        roles,
-        table.getHeader(),
-        hasDecimalComma(table.getSeparator(), first.index(), roles),
-        start.isHeader() ? boundary.endOffset() : boundary.startOffset(),
-        boundary.index() + (start.isHeader() ? 1 : 0),
-        createNotes(start));
+    Separator separator = selectSeparator(0);
+    List<HeadRecord> records = listRecords(0, separator);
+    if (records.isEmpty()) {
+      return new ResolvedTable(
+          new TextTable(head, separator, List.of(), head.getSkippedLineCount()),
+          new TableRoles(kind.defaultRoles(), Collections.emptyMap()));
+    }
+    return Optional.ofNullable(firstPart)
+        .flatMap(this::continueTable)
+        .orElseGet(() -> startWithoutKnownHeader(records));
   }
 
-  /** A comment above the first row may itself be a row, such as #12,#13,5; the parser decides. */
-  private HeadLine findFirstCommentAbove(HeadLine firstRow) {
-    return lines.subList(0, firstRow.index()).reversed().stream()
-        .takeWhile(line -> line.text().isBlank() || Lines.isComment(line.text()))
-        .reduce(firstRow, (_, above) -> above);
+  private List<HeadRecord> listRecords(int firstLineIndex, Separator separator) {
+    return head.streamRecords(firstLineIndex, separator)
+        .limit(FileHead.MAX_PREAMBLE_LINE_COUNT)
+        .toList();
   }
 
-  private boolean hasDecimalComma(Separator separator, int firstLineIndex, List<ColumnRole> roles) {
-    String marker = separator == Separator.COMMA ? "\"" : ",";
-    return lines.subList(firstLineIndex, lines.size()).stream()
-        .filter(line -> line.text().contains(marker) && line.hasContent())
-        .map(line -> separator.splitLeniently(line.text()))
+  /** Returns the separator of the first row of numbers, or else of most lines. */
+  private Separator selectSeparator(int firstLineIndex) {
+    List<Separator> votes = new ArrayList<>();
+    for (HeadLine line : head.getContent()) {
+      if (line.index() >= firstLineIndex) {
+        HeadRecord record = HeadRecord.splitBest(line);
+        if (record.isNumericRow() && columns.splitsRecord(record)) {
+          return record.separator();
+        }
+        // A sentence above a list does not show its separator, but a remark after an id does.
+        boolean isProse =
+            kind.isList()
+                && record.separator() == Separator.WHITESPACE
+                && record.countNumbers() == 0;
+        if (!isProse
+            && columns.splitsRecord(record)
+            && !record.fields().equals(List.of(line.text().strip()))) {
+          votes.addFirst(record.separator());
+        }
+      }
+    }
+    return votes.stream()
+        .max(Comparator.comparingInt(separator -> Collections.frequency(votes, separator)))
+        .orElse(Separator.COMMA);
+  }
+
+  /** Finds the first record that names all required columns, or else the endpoints. */
+  private Optional<HeadRecord> findKnownHeader(int firstLineIndex) {
+    Optional<HeadRecord> header =
+        findRecord(firstLineIndex, record -> columns.recognizesHeader(record, isFirst(record)))
+            .or(
+                () ->
+                    findRecord(
+                        firstLineIndex,
+                        record ->
+                            kind.hasRole(ColumnRole.SOURCE)
+                                && record.countNumbers() == 0
+                                && ColumnNames.namesEndpoints(record.fields())));
+    // A title such as Depots is also a name, so a header directly below it takes precedence.
+    return header
+        .filter(record -> record.countValues() == 1)
+        .map(record -> head.findNextLineIndex(record.line()))
         .flatMap(
-            fields ->
-                Stream.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)
-                    .map(roles::indexOf)
-                    .filter(index -> index >= 0 && index < fields.size())
-                    .map(fields::get))
-        .anyMatch(NumberParser::requiresDecimalComma);
+            index ->
+                findKnownHeader(index)
+                    .filter(next -> isFirstFrom(index, next))
+                    .filter(next -> next.countValues() > 1 || !columns.hasTextIds()))
+        .or(() -> header);
   }
 
-  private List<String> createNotes(Start start) {
-    HeadLine first = start.row().line();
-    List<String> fields = start.row().fields();
-    String line = "line %d, %s,".formatted(first.index() + 1, quoteText(first.text()));
-    List<String> notes = new ArrayList<>();
-    long titleCount = content.stream().filter(title -> title.index() < first.index()).count();
-    if (titleCount > 0) {
-      notes.add(
-          "skipped %d title line(s) above line %d, starting with %s"
-              .formatted(titleCount, first.index() + 1, quoteText(content.getFirst().text())));
-    }
-    if (start.isHeader()) {
-      if (columns.getOption().isOrdered() && !columns.recognizesHeader(fields)) {
-        notes.add("skipped " + line + " as the header");
+  private boolean isFirst(HeadRecord record) {
+    return isFirstFrom(0, record);
+  }
+
+  private boolean isFirstFrom(int firstLineIndex, HeadRecord record) {
+    return head.getLines().subList(firstLineIndex, record.line().index()).stream()
+        .noneMatch(HeadLine::hasContent);
+  }
+
+  /** Of the separators that make the same record a header, that with the most names wins. */
+  private Optional<HeadRecord> findRecord(int firstLineIndex, Predicate<HeadRecord> isHeader) {
+    HeadRecord first = null;
+    for (Separator separator : Separator.DETECTABLE) {
+      int lastIndex = first == null ? Integer.MAX_VALUE : first.line().index();
+      HeadRecord found =
+          head.streamRecords(firstLineIndex, separator)
+              .limit(FileHead.MAX_PREAMBLE_LINE_COUNT)
+              .takeWhile(record -> record.line().index() <= lastIndex)
+              .filter(record -> isHeader.test(record) && hasHeaderShape(record))
+              .findFirst()
+              .orElse(null);
+      if (found != null
+          && (first == null
+              || found.line().index() < lastIndex
+              || (first.fields().size() == 1 && found.fields().size() > 1))) {
+        first = found;
       }
-    } else if (start.row().countNumbers() == 0) {
-      notes.add(
-          "read "
-              + line
-              + " as an edge; if it is a header"
-              + ColumnOption.NAME_HINT.replace(';', ','));
     }
-    return notes.stream().map(note -> head.getFileName() + ": " + note).toList();
+    return Optional.ofNullable(first);
+  }
+
+  /** A sentence can contain "from" and "to", so between spaces the rows must match the names. */
+  private boolean hasHeaderShape(HeadRecord header) {
+    int nameCount = header.fields().size();
+    if (nameCount == 1) {
+      return HeadRecord.splitBest(header.line()).separator() == Separator.WHITESPACE
+          || HeadRecord.splitBest(header.line()).countValues() == 1;
+    }
+    return header.separator() != Separator.WHITESPACE
+        || head.streamRecords(head.findNextLineIndex(header.line()), Separator.WHITESPACE)
+            .limit(1)
+            .allMatch(
+                row ->
+                    columns.splitsRecord(header)
+                        && (row.fields().size() == nameCount
+                            || (row.fields().size() == nameCount + 1
+                                && header.line().startsWithQuote())
+                            || (!kind.isList()
+                                && nameCount <= kind.defaultRoles().size()
+                                && !ColumnNames.findRoles(header.fields())
+                                    .contains(ColumnRole.IGNORED))));
+  }
+
+  private ResolvedTable startBelowKnownHeader(HeadRecord header) {
+    Separator separator =
+        header.fields().size() > 1
+            ? header.separator()
+            : selectSeparator(head.findNextLineIndex(header.line()));
+    ResolvedTable resolved =
+        head.locateErrors(header.line(), () -> resolveHeader(header, separator));
+    List<HeadRecord> titles =
+        listRecords(0, separator).stream()
+            .takeWhile(record -> record.line().index() < header.line().index())
+            .toList();
+    List<ColumnRole> roles = resolved.columns().roles();
+    boolean hasIntegerIds =
+        resolved.table().getFirstRows().stream()
+            .limit(1)
+            .anyMatch(row -> countIntegerIds(row, roles) == kind.listKeyRoles().size());
+    for (HeadRecord title : titles) {
+      boolean isText = countIntegerIds(title, roles) == 0;
+      if ((kind.isList()
+              && (roles.size() == 1
+                  ? Lines.startsWithId(title.line().text())
+                  : resemblesRow(title, header) && title.countNumbers() > 0))
+          || (fitsRoles(title, roles)
+              && !(isText && (hasIntegerIds || title.countValues() == 1)))) {
+        throw createSkipError(
+            title,
+            "the line may be a title or a row; move the header of line %d above it"
+                .formatted(header.line().index() + 1),
+            header);
+      }
+    }
+    noteTitles(titles, header);
+    return resolved;
+  }
+
+  private ResolvedTable resolveHeader(HeadRecord header, Separator separator) {
+    int lineIndex = head.findNextLineIndex(header.line());
+    if (kind.isList()
+        && lineIndex < head.getLines().size()
+        && UNDERLINE.matcher(head.getLines().get(lineIndex).text()).matches()) {
+      lineIndex++;
+    }
+    TextTable table = new TextTable(head, separator, header.fields(), lineIndex);
+    table = RowNames.arePresent(table, columns) ? table.addRowNames() : table;
+    return new ResolvedTable(table, columns.resolveRoles(table));
+  }
+
+  /** Returns whether {@code record} has a value of the right type for each of {@code roles}. */
+  private boolean fitsRoles(HeadRecord record, List<ColumnRole> roles) {
+    return record.countColumns() <= roles.size()
+        && IntStream.range(0, roles.size())
+            .allMatch(
+                index -> {
+                  String value = record.getField(index);
+                  return switch (roles.get(index)) {
+                    case SOURCE, TARGET, VERTEX -> !value.isEmpty();
+                    case EDGE_ID -> NumberParser.isNumeric(value);
+                    case WEIGHT ->
+                        NumberParser.isNumeric(value)
+                            || (index < record.fields().size()
+                                && NullMarkers.isNull(value)
+                                && (columns.allowsMissingWeights()
+                                    || roles.contains(ColumnRole.REVERSE_WEIGHT)));
+                    default -> true;
+                  };
+                });
+  }
+
+  private long countIntegerIds(HeadRecord record, List<ColumnRole> roles) {
+    return kind.listKeyRoles().stream()
+        .map(roles::indexOf)
+        .filter(index -> index >= 0 && NumberParser.isNumeric(record.getField(index)))
+        .count();
+  }
+
+  /** Gives the header of the first file to a part that starts with a row of it, as after split. */
+  private Optional<ResolvedTable> continueTable(FileLayout firstPart) {
+    List<String> header = firstPart.header();
+    if (firstPart.dialect() != FileLayout.Dialect.EDGE_LIST
+        || header.isEmpty()
+        || option.listsRoles()) {
+      return Optional.empty();
+    }
+    TextTable table =
+        new TextTable(head, firstPart.separator(), header, head.getSkippedLineCount());
+    Optional<HeadRecord> firstRow =
+        table.getFirstRows().stream()
+            .findFirst()
+            .filter(
+                row -> row.fields().size() >= header.size() && row.countColumns() <= header.size())
+            .filter(row -> row.countNumbers() > 0 || fitsRoles(row, firstPart.roles()))
+            .filter(row -> new CommentedHeaders(head, columns, row).findHeader().isEmpty());
+    firstRow.ifPresent(row -> addNote(InputNote.Kind.INHERITED_HEADER, row));
+    return firstRow.map(
+        _ ->
+            new ResolvedTable(table, new TableRoles(firstPart.roles(), firstPart.declinedRoles())));
+  }
+
+  private ResolvedTable startWithoutKnownHeader(List<HeadRecord> records) {
+    int rowIndex = findFirstRow(records);
+    HeadRecord firstRow = records.get(rowIndex);
+    List<HeadRecord> titles = records.subList(0, rowIndex);
+    if (kind.isList() && firstRow.countValues() == 1 && rowIndex > 1) {
+      throw createSkipError(
+          titles.get(1),
+          "the line may be a title or a row; write a header with a known name above the ids",
+          firstRow);
+    }
+    for (int index = rowIndex - 1; index >= 0; index--) {
+      Optional<HeadRecord> header = splitNames(titles.get(index), firstRow);
+      if (header.isPresent()) {
+        noteTitles(titles.subList(0, index), header.get());
+        return startBelowUnknownHeader(header.get(), firstRow.separator());
+      }
+    }
+    noteTitles(titles, firstRow);
+    CommentedHeaders comments = new CommentedHeaders(head, columns, firstRow);
+    Optional<HeadRecord> comment = comments.findHeader();
+    if (comment.isPresent()) {
+      return head.locateErrors(
+          comment.get().line(), () -> resolveHeader(comment.get(), firstRow.separator()));
+    }
+    if (isUnknownHeader(records.subList(rowIndex, records.size()))) {
+      return startBelowUnknownHeader(firstRow, firstRow.separator());
+    }
+    int lineIndex =
+        titles.isEmpty()
+            ? head.getSkippedLineCount()
+            : head.findNextLineIndex(titles.getLast().line());
+    ResolvedTable resolved = startAtRow(records.subList(rowIndex, records.size()), lineIndex);
+    if (!option.isOrdered()) {
+      comments.refuseMisplacedNames(resolved.columns().roles());
+      titles.forEach(
+          title -> refuseNamesBetweenSpaces(title, firstRow, resolved.columns().roles()));
+    }
+    return resolved;
+  }
+
+  /** Returns the index of the first of {@code records} that is no title. */
+  private int findFirstRow(List<HeadRecord> records) {
+    int keyCount = kind.listKeyRoles().size();
+    List<Long> idCounts =
+        records.stream()
+            .map(record -> countIntegerIds(record, columns.guessRoles(record)))
+            .toList();
+    int integerIndex = idCounts.indexOf((long) keyCount);
+    if (integerIndex > 0
+        && !columns.hasTextIds()
+        && idCounts.stream().skip(integerIndex).allMatch(count -> count % keyCount == 0)
+        && areTitles(records.subList(0, integerIndex), records.get(integerIndex))) {
+      return integerIndex;
+    }
+    HeadRecord last = records.getLast();
+    return kind.isList() && last.countValues() == 1
+        ? 0
+        : (int)
+            records.stream()
+                .limit(records.size() - 1)
+                .takeWhile(record -> record.countValues() == 1 && !resemblesRow(record, last))
+                .count();
+  }
+
+  /** Returns whether none of {@code records} can be a row of the table of integer ids below. */
+  private boolean areTitles(List<HeadRecord> records, HeadRecord firstRow) {
+    List<ColumnRole> roles = columns.guessRoles(firstRow);
+    // Without a number in any role, a header fits the roles as well as a row of text ids does.
+    int maxFittingCount =
+        kind.isList() ? records.size() : roles.contains(ColumnRole.WEIGHT) ? 0 : 1;
+    return records.stream().filter(record -> fitsRoles(record, roles)).count() <= maxFittingCount
+        && records.stream()
+            .allMatch(
+                record ->
+                    !resemblesRow(record, firstRow)
+                        && !NumberParser.isNumeric(record.getField(0))
+                        && (record.countNumbers() == 0
+                            || record.fields().size() != firstRow.fields().size()));
+  }
+
+  /** Returns whether {@code record} is a row like {@code row}, but mistyped. */
+  private boolean resemblesRow(HeadRecord record, HeadRecord row) {
+    HeadRecord best = HeadRecord.splitBest(record.line());
+    String text = record.line().text();
+    return 2 * best.countNumbers() > best.countValues()
+        || (kind.isList() && (Lines.startsWithId(text) || text.matches("\\s*[0-9]\\S*\\s*")))
+        || (best.separator() != Separator.WHITESPACE
+            && best.separator() != record.separator()
+            && best.countNumbers() > 0
+            && best.countValues() == row.countValues());
+  }
+
+  /** Returns {@code title} as a header, if it has one name per column of {@code firstRow}. */
+  private Optional<HeadRecord> splitNames(HeadRecord title, HeadRecord firstRow) {
+    if (title.countNumbers() > 0 || !title.line().hasContent()) {
+      return Optional.empty();
+    }
+    if (kind.isList() && firstRow.countValues() == 1) {
+      String name =
+          title.fields().stream().filter(field -> !field.isEmpty()).findFirst().orElseThrow();
+      return Optional.of(title)
+          .filter(_ -> title.countValues() == 1 && columns.mayNameSingleColumn(name));
+    }
+    int nameCount = title.fields().size();
+    boolean omitsRowNames =
+        nameCount + 1 == firstRow.fields().size()
+            && option
+                .getRowNames()
+                .orElse(title.line().startsWithQuote() && firstRow.line().startsWithQuote());
+    boolean isDelimited =
+        title.separator() != Separator.WHITESPACE
+            && title.countValues() > 1
+            && nameCount >= firstRow.countColumns();
+    return omitsRowNames || isDelimited
+        ? Optional.of(title)
+        : CommentedHeaders.splitNames(title.line(), firstRow)
+            .filter(names -> CommentedHeaders.separatesNames(names, firstRow))
+            .findFirst();
+  }
+
+  /** Unless the option lists the roles, only a number shows that a record is a row. */
+  private boolean isUnknownHeader(List<HeadRecord> records) {
+    HeadRecord first = records.getFirst();
+    if (!kind.isList()) {
+      return first.countNumbers() == 0 && !option.listsRoles();
+    }
+    // pandas writes no name above its index, and 0 above an unnamed series.
+    boolean hasIndex =
+        first.getField(0).isEmpty()
+            && (records.size() == 1
+                ? first.fields().equals(List.of("", "0"))
+                : !records.get(1).getField(0).isEmpty());
+    return hasIndex || (first.countNumbers() == 0 && first.countValues() > 1);
+  }
+
+  private ResolvedTable startBelowUnknownHeader(HeadRecord header, Separator separator) {
+    try {
+      ResolvedTable resolved = resolveHeader(header, separator);
+      if (option.isOrdered()) {
+        addNote(InputNote.Kind.UNUSED_HEADER, header);
+      }
+      return resolved;
+    } catch (InvalidRowException e) {
+      throw head.createError(
+          header.line(),
+          e.getMessage()
+              + "; if the line is a title, pass --skip-lines "
+              + head.findNextLineIndex(header.line()));
+    }
+  }
+
+  private ResolvedTable startAtRow(List<HeadRecord> rows, int lineIndex) {
+    HeadRecord firstRow = rows.getFirst();
+    TextTable table = new TextTable(head, firstRow.separator(), List.of(), lineIndex);
+    if (kind.hasRole(ColumnRole.SOURCE)) {
+      UnsupportedFormats.refuseMetis(head, option.isOrdered());
+      if (firstRow.countNumbers() == 0) {
+        addNote(InputNote.Kind.TEXT_ROW, firstRow);
+      }
+    }
+    if (head.getSkippedLineCount() == 0
+        && head.getLines().stream()
+            .limit(firstRow.line().index())
+            .allMatch(line -> line.text().isBlank())) {
+      refuseDefaultHeader(firstRow, rows.size() > 1);
+    }
+    try {
+      return new ResolvedTable(table, columns.resolveRoles(table));
+    } catch (InvalidRowException e) {
+      int columnCount = firstRow.countColumns();
+      throw rows.stream()
+          .filter(row -> row.countColumns() != columnCount)
+          .findFirst()
+          .filter(row -> row.countColumns() == rows.getLast().countColumns())
+          .map(row -> createSkipError(firstRow, e.getMessage(), row))
+          .orElseGet(() -> head.createError(firstRow.line(), e.getMessage()));
+    }
+  }
+
+  /** pandas names unnamed columns 0, 1, 2 and so on, after the empty name of an index. */
+  private void refuseDefaultHeader(HeadRecord row, boolean hasRowsBelow) {
+    List<String> names = row.fields().stream().dropWhile(String::isEmpty).toList();
+    boolean hasIndex = row.getField(0).isEmpty();
+    if ((option.isOrdered() && !hasIndex)
+        || !IntStream.range(0, names.size())
+            .allMatch(i -> names.get(i).equals(Integer.toString(i)))) {
+      return;
+    }
+    if (kind.equals(TableKind.EDGE_IDS) && names.size() == 1) {
+      throw head.createError(
+          row.line(),
+          "'0' may be an edge id or the default header of pandas; if it is the header, pass --skip-lines 1, or else add the header 'edge_id' above it");
+    }
+    if (!kind.isList() && names.size() > 1 && hasRowsBelow) {
+      List<String> roles =
+          kind.defaultRoles().stream().limit(names.size()).map(ColumnRole::getName).toList();
+      throw head.createError(
+          row.line(),
+          "%s may be a row or the default header of pandas; if it is a header, pass --skip-lines 1 or name the columns, as in --columns %s%s"
+              .formatted(
+                  quoteText(row.line().text()),
+                  String.join(
+                      ",",
+                      IntStream.range(0, roles.size())
+                          .mapToObj(i -> roles.get(i) + "=" + i)
+                          .toList()),
+                  hasIndex
+                      ? ""
+                      : "; if it is a row, list the roles in order, as in --columns "
+                          + String.join(",", roles)));
+    }
+  }
+
+  /** Between spaces a name may have several words, so their count does not show a header. */
+  private void refuseNamesBetweenSpaces(
+      HeadRecord title, HeadRecord firstRow, List<ColumnRole> roles) {
+    List<ColumnRole> named = ColumnNames.findRoles(title.fields());
+    if (title.separator() == Separator.WHITESPACE
+        && roles.contains(ColumnRole.SOURCE)
+        && ColumnNames.namesEndpoints(title.fields())
+        && kind.listKeyRoles().stream()
+            .anyMatch(role -> named.indexOf(role) != roles.indexOf(role))) {
+      throw createSkipError(
+          title, CommentedHeaders.describeMismatch(title.line(), roles), firstRow);
+    }
+  }
+
+  private void noteTitles(List<HeadRecord> titles, HeadRecord next) {
+    if (!titles.isEmpty()) {
+      HeadLine first = titles.getFirst().line();
+      head.getNotes()
+          .add(
+              new InputNote(
+                  InputNote.Kind.TITLE,
+                  first.index(),
+                  next.line().index() - first.index(),
+                  first.text()));
+    }
+  }
+
+  private void addNote(InputNote.Kind noteKind, HeadRecord record) {
+    head.getNotes().add(InputNote.create(noteKind, record.line()));
+  }
+
+  private DeltaspanException createSkipError(HeadRecord record, String cause, HeadRecord start) {
+    int lineIndex = start.line().index();
+    return head.createError(
+        record.line(),
+        "%s; if the table starts at line %d, pass --skip-lines %d"
+            .formatted(cause, lineIndex + 1, lineIndex));
   }
 }

@@ -10,8 +10,10 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.io.Reader;
 import java.io.Writer;
 import java.nio.ByteBuffer;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -26,6 +28,8 @@ import org.apache.commons.compress.compressors.xz.XZCompressorInputStream;
 /** Turns compressed and UTF-16 files, which can only be read from their start, into plain text. */
 public final class TextDecoder {
   private static final int BUFFER_BYTES = 1 << 20;
+  private static final int TRANSCODED_CHAR_COUNT = 8192;
+  private static final char NONCHARACTER = '\uffff';
   private static final int SIGNATURE_BYTES = 10;
   private static final int MAX_INSPECTED_BYTES = 512;
   private static final Pattern GZIP = Pattern.compile("\\x1f\\x8b");
@@ -58,7 +62,7 @@ public final class TextDecoder {
 
   /** Returns the bit offset of the first block of a gzip file whose content is not UTF-16. */
   public static Optional<Long> findFirstGzipBlock(FileContent file) {
-    return GzipSegment.findFirstBlock(file.readRange(0, LayoutDetector.HEAD_SIZE_BYTES))
+    return GzipSegment.findFirstBlock(file.readRange(0, SchemaResolver.HEAD_SIZE_BYTES))
         .filter(
             _ -> {
               boolean[] isUtf8 = {false};
@@ -114,9 +118,7 @@ public final class TextDecoder {
         maxWindowBytes,
         (text, isUtf16) -> {
           if (isUtf16) {
-            Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
-            new InputStreamReader(text, StandardCharsets.UTF_16).transferTo(writer);
-            writer.flush();
+            transcodeText(file.getName(), text, output, Long.MAX_VALUE);
           } else {
             byte[] buffer = new byte[BUFFER_BYTES];
             for (int length; (length = text.read(buffer)) >= 0; ) {
@@ -132,13 +134,47 @@ public final class TextDecoder {
     readDecompressed(
         file,
         maxWindowBytes,
-        (text, isUtf16) ->
-            head.write(
-                isUtf16
-                    ? new String(text.readNBytes(2 * maxBytes + 2), StandardCharsets.UTF_16)
-                        .getBytes(StandardCharsets.UTF_8)
-                    : text.readNBytes(maxBytes)));
+        (text, isUtf16) -> {
+          if (isUtf16) {
+            transcodeText(file.getName(), text, head, maxBytes);
+          } else {
+            head.write(text.readNBytes(maxBytes));
+          }
+        });
     return Arrays.copyOf(head.toByteArray(), Math.min(head.size(), maxBytes));
+  }
+
+  /** Writes UTF-16 as UTF-8, until at least {@code minCharCount} characters are written. */
+  private static void transcodeText(
+      String fileName, InputStream text, OutputStream output, long minCharCount)
+      throws IOException {
+    // A decoder that reports malformed input does not return the text before it, nor its line.
+    Reader reader =
+        new InputStreamReader(
+            text,
+            StandardCharsets.UTF_16
+                .newDecoder()
+                .onMalformedInput(CodingErrorAction.REPLACE)
+                .replaceWith(String.valueOf(NONCHARACTER)));
+    Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
+    char[] buffer = new char[TRANSCODED_CHAR_COUNT];
+    long lineNumber = 1;
+    long charCount = 0;
+    for (int length;
+        charCount <= minCharCount && (length = reader.read(buffer)) >= 0;
+        charCount += length) {
+      for (int index = 0; index < length; index++) {
+        lineNumber += buffer[index] == '\n' ? 1 : 0;
+        if (buffer[index] == NONCHARACTER) {
+          throw InvalidRowException.createError(
+              fileName,
+              lineNumber,
+              "the UTF-16 text is malformed, as when a field or the file is cut inside a character; correct the line");
+        }
+      }
+      writer.write(buffer, 0, length);
+    }
+    writer.flush();
   }
 
   private static void readDecompressed(FileContent file, long maxWindowBytes, TextReader reader) {

@@ -1,6 +1,5 @@
 package io.deltaspan.tables.edges;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -28,10 +27,10 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
     if (linkCount.isEmpty() && firstThruNode.isEmpty()) {
       return Optional.empty();
     }
-    List<String> notes = new ArrayList<>();
+
     firstThruNode
         .filter(tag -> tag.value() > 1)
-        .ifPresent(tag -> notes.add(describeZones(tag, ignoresFirstThruNode)));
+        .ifPresent(tag -> head.getNotes().add(describeZones(tag, ignoresFirstThruNode)));
     HeadLine firstRow =
         head.getContent().stream()
             .filter(line -> line.text().matches("\\s*[0-9].*"))
@@ -40,22 +39,24 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
                 () -> head.createError(head.getContent().getLast(), "the TNTP file has no links"));
     List<String> header = head.locateErrors(firstRow, () -> findHeader(firstRow));
     TextTable table = new TextTable(head, Separator.TNTP, header, firstRow.index());
+    TableRoles roles = head.locateErrors(firstRow, () -> columns.resolveRoles(table));
     return Optional.of(
         new FileLayout(
             FileLayout.Dialect.TNTP,
             Separator.TNTP,
-            head.locateErrors(firstRow, () -> columns.resolveRoles(table)),
+            roles.roles(),
+            roles.declinedRoles(),
             header,
             false,
             firstRow.startOffset(),
             firstRow.index(),
             FileLayout.UNDECLARED,
             linkCount.map(Tag::value).orElse(FileLayout.UNDECLARED),
-            notes));
+            head.getNotes()));
   }
 
   /** Returns a note that the rule for zones was ignored, or throws unless the user allows that. */
-  private String describeZones(Tag firstThruNode, boolean isIgnored) {
+  private InputNote describeZones(Tag firstThruNode, boolean isIgnored) {
     String rule =
         "<FIRST THRU NODE> %d forbids paths through the zones 1 to %d"
             .formatted(firstThruNode.value(), firstThruNode.value() - 1);
@@ -65,7 +66,7 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
           rule
               + ", but a snapshot allows paths through every vertex; pass --ignore-first-thru-node to accept that, or give the links into each zone a separate target vertex");
     }
-    return head.getFileName() + ": ignored that " + rule;
+    return InputNote.create(InputNote.Kind.IGNORED_RULE, firstThruNode.line().withText(rule));
   }
 
   private Optional<Tag> findTag(String name) {
@@ -100,8 +101,7 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
                 text ->
                     Stream.of("\\s*\\t\\s*", "\\s{2,}|\\t", "\\s+")
                         .map(separator -> Arrays.asList(text.split(separator, -1))))
-            .filter(
-                fields -> fields.size() <= fieldCount && ColumnResolver.recognizesEndpoints(fields))
+            .filter(fields -> fields.size() <= fieldCount && ColumnNames.namesEndpoints(fields))
             .findFirst()
             .orElse(STANDARD_HEADER);
     return Stream.concat(

@@ -76,10 +76,16 @@ final class UnsupportedFormats {
         .formatted(name, readerSuffix);
   }
 
-  /** Throws INVALID_INPUT if {@code head} has the signature of an unsupported format. */
-  static void refuseSignature(String fileName, byte[] head) {
+  /**
+   * Throws INVALID_INPUT if {@code head} has an unsupported format's signature at {@code offset}.
+   */
+  static void refuseSignature(String fileName, byte[] head, int offset) {
     String start =
-        new String(head, 0, Math.min(head.length, SIGNATURE_BYTES), StandardCharsets.ISO_8859_1);
+        new String(
+            head,
+            offset,
+            Math.min(head.length - offset, SIGNATURE_BYTES),
+            StandardCharsets.ISO_8859_1);
     for (Format format : FORMATS) {
       if (format.signature().matcher(start).lookingAt()) {
         throw InvalidRowException.createError(fileName, 1, describeRefusal(format.description()));
@@ -89,6 +95,9 @@ final class UnsupportedFormats {
 
   /** METIS has no signature: a line with the vertex count, then each vertex's neighbors. */
   static void refuseMetis(FileHead head, boolean hasListedColumns) {
+    if (head.getContent().isEmpty()) {
+      return;
+    }
     HeadLine first = head.getContent().getFirst();
     var header = METIS_HEADER.matcher(first.text());
     if (!header.matches()) {
@@ -114,7 +123,8 @@ final class UnsupportedFormats {
       throw head.createError(
           first,
           describeRefusal(
-              "METIS adjacency lists; convert it to one line per edge: source, target, weight"));
+              "METIS adjacency lists; convert it to one line per edge: source, target, weight; if the line only has the counts of an edge list, pass --skip-lines "
+                  + (first.index() + 1)));
     }
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param skipsMissingWeights whether a row without a weight is skipped
  * @param directionValues the meanings that the user gave to lower-case values of a direction column
  * @param allowsAbsentArcs whether weights are read as if the file had a reverse_weight column
+ * @param keepsTotals whether a row that looks like a summary of others is data
  */
 public record ValueOptions(
     WeightOptions weights,
@@ -28,12 +29,13 @@ public record ValueOptions(
     @Nullable BigDecimal defaultWeight,
     boolean skipsMissingWeights,
     Map<String, Direction> directionValues,
-    boolean allowsAbsentArcs) {
+    boolean allowsAbsentArcs,
+    boolean keepsTotals) {
   private static final Pattern DIRECTION_ENTRY =
       Pattern.compile("(?i)(.*)=\\s*(forward|backward|both|none)\\s*");
 
   public static final ValueOptions DEFAULT =
-      parse(new WeightOptions(false, null), null, null, false, null);
+      parse(new WeightOptions(false, null), null, null, false, null, false);
 
   /** Validates the values of the options of the same names. */
   public static ValueOptions parse(
@@ -41,7 +43,8 @@ public record ValueOptions(
       @Nullable String decimalSeparator,
       @Nullable String defaultWeight,
       boolean skipMissingWeights,
-      @Nullable List<String> directionValues) {
+      @Nullable List<String> directionValues,
+      boolean keepTotals) {
     if (decimalSeparator != null && !decimalSeparator.matches("[.,]")) {
       throw createError(
           "--decimal-separator must be '.' or ',', but is " + quoteText(decimalSeparator));
@@ -55,12 +58,19 @@ public record ValueOptions(
         defaultWeight == null ? null : parseDefaultWeight(defaultWeight),
         skipMissingWeights,
         directionValues == null ? Map.of() : parseDirectionValues(directionValues),
-        false);
+        false,
+        keepTotals);
   }
 
   public ValueOptions allowAbsentArcs() {
     return new ValueOptions(
-        weights, decimalComma, defaultWeight, skipsMissingWeights, directionValues, true);
+        weights,
+        decimalComma,
+        defaultWeight,
+        skipsMissingWeights,
+        directionValues,
+        true,
+        keepsTotals);
   }
 
   private static Map<String, Direction> parseDirectionValues(List<String> entries) {

@@ -35,6 +35,7 @@ public final class WeightReader {
   private final WeightColumn column;
   private final EnumMap<Notation, Integer> firstRowOfNotation = new EnumMap<>(Notation.class);
   private boolean hasNegatives;
+  private boolean needsDecimalComma;
 
   WeightReader(ColumnRole role, FileLayout layout, ValueOptions options, int capacity) {
     this.role = role;
@@ -57,6 +58,11 @@ public final class WeightReader {
   public OptionalInt findFirstRow(Notation notation) {
     Integer row = firstRowOfNotation.get(notation);
     return row == null ? OptionalInt.empty() : OptionalInt.of(row);
+  }
+
+  /** Returns whether parsing stopped at the file's first weight with a decimal comma. */
+  public boolean needsDecimalComma() {
+    return needsDecimalComma;
   }
 
   boolean hasDecimalComma() {
@@ -116,6 +122,10 @@ public final class WeightReader {
           NumberParser.parseNumber(
               field, decimalComma && !isPrintedNumber, options.decimalComma() != null);
     } catch (InvalidRowException e) {
+      needsDecimalComma =
+          !decimalComma
+              && options.decimalComma() == null
+              && NumberParser.requiresDecimalComma(field);
       throw new InvalidRowException(role.getName() + " " + e.getMessage());
     }
     if (weight.signum() < 0) {

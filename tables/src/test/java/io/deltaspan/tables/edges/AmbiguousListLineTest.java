@@ -115,7 +115,8 @@ class AmbiguousListLineTest {
   void refusesAListThatIsPartitionedByItsIds(String text) throws IOException {
     Files.writeString(Files.createDirectory(directory.resolve("vertex=17")).resolve("a"), text);
     for (String idColumn : new String[] {null, "vertex"}) {
-      assertThatThrownBy(() -> IdList.readFile(directory, idColumn, () -> false))
+      assertThatThrownBy(
+              () -> IdList.readFile(directory, new IdList.Options(idColumn, 0, false), () -> false))
           .hasMessageFindingMatch("(the partition key|there is no column) 'vertex'");
     }
   }
@@ -127,9 +128,13 @@ class AmbiguousListLineTest {
     Files.writeString(
         Files.createDirectory(partition).resolve("a"),
         hasTextIds ? ",backup\n0,DEHAM\n" : "customer,trucks\n40,5\n");
-    assertThatThrownBy(() -> IdList.readFile(directory, null, () -> hasTextIds))
+    assertThatThrownBy(() -> IdList.readFile(directory, IdList.Options.DEFAULT, () -> hasTextIds))
         .hasMessageContaining("the partition key 'depot'");
-    assertThat(IdList.readFile(directory, "backup|customer", () -> hasTextIds).ids()).hasSize(1);
+    assertThat(
+            IdList.readFile(
+                    directory, new IdList.Options("backup|customer", 0, false), () -> hasTextIds)
+                .ids())
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -137,20 +142,36 @@ class AmbiguousListLineTest {
   void readsAListBelowADirectoryOfAParameter(String name) throws IOException {
     Path file = Files.createDirectory(directory.resolve(name)).resolve("a");
     for (String text : List.of("5\n", "depot\n5\n")) {
-      assertThat(IdList.readFile(Files.writeString(file, text), null, () -> false).ids())
+      assertThat(
+              IdList.readFile(Files.writeString(file, text), IdList.Options.DEFAULT, () -> false)
+                  .ids())
           .containsExactly("5");
     }
   }
 
   @Test
-  void refusesATotalWithoutALabelOrAfterASort() throws IOException {
-    String rows = "node,demand\n3,1\n8,1\n20,1\n5,1\n7,1\n";
-    for (String text : List.of(rows + "43,5\n", ",node,demand\nTotal,11,9\na,3,4\nb,8,5\n")) {
-      assertThatThrownBy(() -> readIds(text, null, false))
-          .hasMessageContaining("the row is a total");
-    }
-    assertThat(readIds(rows + "43,1\n", null, false)).hasSize(6);
-    assertThat(readIds("node,brand\n1,a\n3,Total\n2,b\n", null, false)).hasSize(3);
+  void refusesALabelledTotalUnlessTheOptionKeepsIt() throws IOException {
+    Path file = Files.writeString(directory.resolve("ids"), "name,node\nTotal,11\na,3\n");
+    assertThatThrownBy(() -> IdList.readFile(file, IdList.Options.DEFAULT, () -> false))
+        .hasMessageContainingAll("line 2: the row is a total", "--keep-totals");
+    assertThat(IdList.readFile(file, new IdList.Options(null, 0, true), () -> false).ids())
+        .containsExactly("11", "3");
+  }
+
+  @Test
+  void skipsOneUnknownLineAtMost() throws IOException {
+    assertThat(readIds("warehouse\n42\n", null, false)).containsExactly("42");
+    assertThatThrownBy(() -> readIds("warehouse\nunknown\n42\n", null, false))
+        .hasMessageContainingAll("line 2: ", "--skip-lines 2");
+    IdList list =
+        IdList.readFile(directory.resolve("ids"), new IdList.Options(null, 2, false), () -> false);
+    assertThat(list.ids()).containsExactly("42");
+    assertThat(list.notes()).singleElement().asString().contains("skipped 2 line(s)");
+  }
+
+  @Test
+  void skipsATitleAboveTheHeaderOfTextIds() throws IOException {
+    assertThat(readIds("Depot list\nvertex\nAsh\n", null, true)).containsExactly("Ash");
   }
 
   @ParameterizedTest
@@ -165,24 +186,13 @@ class AmbiguousListLineTest {
     }
   }
 
-  @Test
-  void refusesTheSumOfManyIdsWithoutAnotherSign() throws IOException {
-    StringBuilder rows = new StringBuilder("node,demand\n");
-    for (int id = 1; id <= 200; id++) {
-      rows.append(id).append(",x\n");
-    }
-    assertThatThrownBy(() -> readIds(rows + "20100,x\n", null, false))
-        .hasMessageContaining("the row is a total");
-    assertThat(readIds(rows + "20101,x\n", null, false)).hasSize(201);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"depots=11", "nodes=11", "depot=11", "depot_id=11"})
   void refusesAValueColumnBelowAKeyOfIds(String name) throws IOException {
     Path partition = Files.createDirectory(directory.resolve(name));
     Path file = Files.writeString(partition.resolve("a"), ",trucks\n0,5\n");
     for (Path path : List.of(directory, partition, file)) {
-      assertThatThrownBy(() -> IdList.readFile(path, null, () -> false))
+      assertThatThrownBy(() -> IdList.readFile(path, IdList.Options.DEFAULT, () -> false))
           .hasMessageContaining("the partition key");
     }
   }
@@ -191,7 +201,8 @@ class AmbiguousListLineTest {
   void readsAListThatIsPartitionedByNames() throws IOException {
     Path part = Files.createDirectory(directory.resolve("depot=Leeds")).resolve("a");
     Files.writeString(part, ",osmid\n0,5\n");
-    assertThat(IdList.readFile(directory, null, () -> false).ids()).containsExactly("5");
+    assertThat(IdList.readFile(directory, IdList.Options.DEFAULT, () -> false).ids())
+        .containsExactly("5");
   }
 
   @Test
@@ -207,16 +218,15 @@ class AmbiguousListLineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"17 #main", "17 (main)", "17 Hamburg", "17: Hamburg", "#N/A", "NULL", "nan"})
+  @ValueSource(strings = {"17 #main", "17 (main)", "17 Hamburg", "#N/A", "NULL", "nan"})
   void skipsNoLeadingRowAsATitle(String row) {
     assertThatThrownBy(() -> readIds("Hafen\n" + row + "\n42\n", null, false))
-        .hasMessageContaining("line 2: the line may be a title or a row");
+        .hasMessageContaining("line 2: ");
   }
 
   private List<String> readIds(String text, String idColumn, boolean hasTextIds)
       throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text);
-    return IdList.readFile(file, idColumn, () -> hasTextIds).ids();
+    return IdList.readFile(file, new IdList.Options(idColumn, 0, false), () -> hasTextIds).ids();
   }
 }

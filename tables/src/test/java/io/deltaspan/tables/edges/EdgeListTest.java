@@ -201,7 +201,7 @@ class EdgeListTest {
   private static String readEdges(String text, List<String> columns) {
     byte[] bytes = text.getBytes(UTF_8);
     FileLayout layout =
-        new LayoutDetector(new ColumnResolver(columns), false, null)
+        new SchemaResolver(new ColumnResolver(columns, ValueOptions.DEFAULT), 0, false, null)
             .detectLayout("edges.csv", bytes);
     ParsedChunk chunk =
         new ChunkParser(

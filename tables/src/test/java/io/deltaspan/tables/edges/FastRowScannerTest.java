@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,13 +40,16 @@ class FastRowScannerTest {
       "|",
       "\r",
       "99999999",
+      " Total",
+      "sum",
+      "NB",
       ":",
       "/"
     };
     int acceptedCount = 0;
     for (int trial = 0; trial < 40_000; trial++) {
       Separator separator = Separator.DETECTABLE.get(random.nextInt(Separator.DETECTABLE.size()));
-      List<ColumnRole> roles = new ArrayList<>(ColumnResolver.DEFAULT_ROLES);
+      List<ColumnRole> roles = new ArrayList<>(TableKind.EDGES.defaultRoles());
       if (random.nextBoolean()) {
         roles.add(
             random.nextInt(4), random.nextBoolean() ? ColumnRole.IGNORED : ColumnRole.EDGE_ID);
@@ -55,12 +59,19 @@ class FastRowScannerTest {
           roles.add(random.nextInt(roles.size() + 1), role);
         }
       }
+      int ignoredIndex = roles.indexOf(ColumnRole.IGNORED);
+      boolean isDeclined = ignoredIndex >= 0 && random.nextInt(4) == 0;
       FileLayout layout =
           new FileLayout(
               FileLayout.Dialect.EDGE_LIST,
               separator,
               roles,
-              List.of(),
+              isDeclined
+                  ? Map.of(
+                      ignoredIndex,
+                      random.nextBoolean() ? ColumnRole.EDGE_ID : ColumnRole.DIRECTION)
+                  : Map.of(),
+              isDeclined ? roles.stream().map(ColumnRole::getName).toList() : List.of(),
               random.nextBoolean(),
               0,
               0,
@@ -81,7 +92,8 @@ class FastRowScannerTest {
               null,
               null,
               random.nextBoolean(),
-              null);
+              null,
+              false);
       ParsedChunk fast =
           new ChunkParser(
                   (line + "\n".repeat(trial % 2 == 0 ? 1 : 40)).getBytes(UTF_8),
@@ -111,7 +123,8 @@ class FastRowScannerTest {
             .collect(Collectors.joining())
             .getBytes(UTF_8);
     FileLayout layout =
-        new LayoutDetector(new ColumnResolver(null), false, null).detectLayout("edges", bytes);
+        new SchemaResolver(new ColumnResolver(null, ValueOptions.DEFAULT), 0, false, null)
+            .detectLayout("edges", bytes);
     assertThat(
             new ChunkParser(bytes, true, layout, ValueOptions.DEFAULT)
                 .parseChunk()

@@ -36,7 +36,7 @@ class IdListTest {
         "name node\na 7\nb 007\nc 30\n",
         "vertex,address\n7,\"North yard\n8,Gate 2\"\n007,\n30,x\n",
         "depot_id,lat,lon,node_id\n1,5.1,6.1,7\n2,5.2,6.2,007\n3,5.3,6.3,30\n",
-        "Depots for 2024\nHafen\n7\n007\n30\n",
+        "Depots for 2024\nnode\n7\n007\n30\n",
         "name;depot_id\n\"a;b\";7\n;\nc;007\nd;30\n",
         "id\tvertex\n1\t7\n2\t007\n3\t30\n",
       })
@@ -149,7 +149,8 @@ class IdListTest {
       })
   void readsTheNamedColumn(String text, String idColumn) throws IOException {
     Path file = Files.writeString(directory.resolve("ids"), text.replace('~', '\n'));
-    assertThat(IdList.readFile(file, idColumn, () -> false).ids()).containsExactly("7", "8");
+    assertThat(IdList.readFile(file, new IdList.Options(idColumn, 0, false), () -> false).ids())
+        .containsExactly("7", "8");
   }
 
   @Test
@@ -158,12 +159,13 @@ class IdListTest {
     try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
       output.write("name,node\nNorth,7\n".getBytes(StandardCharsets.UTF_8));
     }
-    assertThat(IdList.readFile(file, null, () -> false))
+    assertThat(IdList.readFile(file, IdList.Options.DEFAULT, () -> false))
         .isEqualTo(
             new IdList(
                 List.of("7"),
-                file + ": read the vertex ids from the column 'node'; ignored 'name'"));
-    assertThatThrownBy(() -> IdList.readFile(file, "stop", () -> false))
+                List.of(file + ": read the vertex ids from the column 'node'; ignored 'name'")));
+    assertThatThrownBy(
+            () -> IdList.readFile(file, new IdList.Options("stop", 0, false), () -> false))
         .hasMessageContainingAll("no column 'stop'", "'name', 'node'");
   }
 
@@ -181,6 +183,6 @@ class IdListTest {
   }
 
   private static List<String> readIds(Path file, BooleanSupplier hasTextIds) {
-    return IdList.readFile(file, null, hasTextIds).ids();
+    return IdList.readFile(file, IdList.Options.DEFAULT, hasTextIds).ids();
   }
 }

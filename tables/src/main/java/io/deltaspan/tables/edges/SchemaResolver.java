@@ -1,20 +1,29 @@
 package io.deltaspan.tables.edges;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recognizes the format of a file from its head.
+ * Resolves the format and the columns of a text file from its head and the user's options. The
+ * parsers follow the result, and decide nothing.
  *
+ * @param skipLineCount the value of {@code --skip-lines}
  * @param ignoresFirstThruNode whether paths may pass through the zones of a TNTP network
  * @param firstPart the layout of the load's first file, whose header a later file may lack
  */
-public record LayoutDetector(
-    ColumnResolver columns, boolean ignoresFirstThruNode, @Nullable FileLayout firstPart) {
+public record SchemaResolver(
+    ColumnResolver columns,
+    int skipLineCount,
+    boolean ignoresFirstThruNode,
+    @Nullable FileLayout firstPart) {
   /** The bytes at the start of a file that must include its header and first row. */
   public static final int HEAD_SIZE_BYTES = 256 << 10;
 
@@ -34,16 +43,22 @@ public record LayoutDetector(
   private static final Pattern MATRIX_SIZE =
       Pattern.compile("\\s*([0-9]+)\\s+\\1\\s+([0-9]{1,18})\\s*");
 
-  public LayoutDetector withFirstPart(FileLayout layout) {
-    return new LayoutDetector(columns, ignoresFirstThruNode, layout);
+  public SchemaResolver {
+    if (skipLineCount < 0) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "--skip-lines must not be negative, but is " + skipLineCount);
+    }
+  }
+
+  public SchemaResolver withFirstPart(FileLayout layout) {
+    return new SchemaResolver(columns, skipLineCount, ignoresFirstThruNode, layout);
   }
 
   /**
    * Detects the layout from the first {@link #HEAD_SIZE_BYTES} bytes of a file, or all if fewer.
    */
   public FileLayout detectLayout(String fileName, byte[] bytes) {
-    UnsupportedFormats.refuseSignature(fileName, bytes);
-    FileHead head = new FileHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES);
+    FileHead head = readHead(fileName, bytes, bytes.length < HEAD_SIZE_BYTES);
     if (!head.isWholeFile() && head.getContent().isEmpty()) {
       throw InvalidRowException.createError(
           fileName,
@@ -63,14 +78,55 @@ public record LayoutDetector(
     if (banner.isPresent()) {
       return detectMatrix(head, banner.get(), first.orElse(banner.get()));
     }
-    if (head.getContent().isEmpty()) {
-      return FileLayout.DEFAULT;
-    }
+
     refuseMisplacedProblemLine(head);
     return first
-        .flatMap(line -> head.locateErrors(line, () -> detectDimacs(line)))
+        .flatMap(line -> head.locateErrors(line, () -> detectDimacs(head, line)))
         .or(() -> new TntpDetector(head, columns).detectLayout(ignoresFirstThruNode))
-        .orElseGet(() -> new TableDetector(head, columns).detectLayout(firstPart));
+        .orElseGet(() -> detectTable(head));
+  }
+
+  FileHead readHead(String fileName, byte[] bytes, boolean wholeFile) {
+    FileHead head = new FileHead(fileName, bytes, wholeFile, skipLineCount);
+    UnsupportedFormats.refuseSignature(fileName, bytes, head.getOffset(head.getSkippedLineCount()));
+    return head;
+  }
+
+  private FileLayout detectTable(FileHead head) {
+    TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(firstPart);
+    TextTable table = resolved.table();
+    List<ColumnRole> roles = resolved.columns().roles();
+    boolean inheritsComma =
+        firstPart != null
+            && firstPart.decimalComma()
+            && head.getNotes().stream()
+                .anyMatch(note -> note.kind() == InputNote.Kind.INHERITED_HEADER);
+    return new FileLayout(
+        Dialect.EDGE_LIST,
+        table.getSeparator(),
+        roles,
+        resolved.columns().declinedRoles(),
+        table.getHeader(),
+        inheritsComma || hasDecimalComma(head, table, roles),
+        head.getOffset(table.getFirstLineIndex()),
+        table.getFirstLineIndex(),
+        FileLayout.UNDECLARED,
+        FileLayout.UNDECLARED,
+        head.getNotes());
+  }
+
+  private static boolean hasDecimalComma(FileHead head, TextTable table, List<ColumnRole> roles) {
+    Separator separator = table.getSeparator();
+    String marker = separator == Separator.COMMA ? "\"" : ",";
+    return head.streamRecordLines(table.getFirstLineIndex(), separator, Lines::isComment)
+        .filter(line -> line.text().contains(marker))
+        .map(line -> HeadRecord.split(line, separator))
+        .flatMap(
+            row ->
+                Stream.of(ColumnRole.WEIGHT, ColumnRole.REVERSE_WEIGHT)
+                    .filter(roles::contains)
+                    .map(role -> row.getField(roles.indexOf(role))))
+        .anyMatch(NumberParser::requiresDecimalComma);
   }
 
   static boolean isDimacsComment(String text) {
@@ -90,20 +146,20 @@ public record LayoutDetector(
     }
   }
 
-  private Optional<FileLayout> detectDimacs(HeadLine first) {
+  private Optional<FileLayout> detectDimacs(FileHead head, HeadLine first) {
     Matcher problem = DIMACS_PROBLEM.matcher(first.text());
     if (problem.matches()) {
       return Optional.of(
           createSizedLayout(
-              Dialect.DIMACS, columns.resolveFixedRoles("DIMACS", 3), first, problem));
+              head, Dialect.DIMACS, columns.resolveFixedRoles("DIMACS", 3), first, problem));
     }
     // Without a problem line, ordered columns describe the rows as a table.
     return DIMACS_ARC.matcher(first.text()).matches() && !columns.getOption().isOrdered()
         ? Optional.of(
             createLayout(
+                head,
                 Dialect.DIMACS,
                 columns.resolveFixedRoles("DIMACS", 3),
-                first.startOffset(),
                 first.index(),
                 FileLayout.UNDECLARED,
                 FileLayout.UNDECLARED))
@@ -134,29 +190,30 @@ public record LayoutDetector(
         banner.group(2).equalsIgnoreCase("general")
             ? Dialect.GENERAL_MATRIX
             : Dialect.SYMMETRIC_MATRIX;
-    return head.locateErrors(sizeLine, () -> createSizedLayout(dialect, roles, sizeLine, size));
+    return head.locateErrors(
+        sizeLine, () -> createSizedLayout(head, dialect, roles, sizeLine, size));
   }
 
   /** The groups of {@code size}, a match of {@code sizeLine}, are the vertex and the edge count. */
   private static FileLayout createSizedLayout(
-      Dialect dialect, List<ColumnRole> roles, HeadLine sizeLine, Matcher size) {
+      FileHead head, Dialect dialect, List<ColumnRole> roles, HeadLine sizeLine, Matcher size) {
     if (size.group(1).length() > MAX_VERTEX_COUNT_DIGITS) {
       throw new InvalidRowException(
           "the vertex count has more than " + MAX_VERTEX_COUNT_DIGITS + " digits");
     }
     return createLayout(
+        head,
         dialect,
         roles,
-        sizeLine.endOffset(),
         sizeLine.index() + 1,
         Long.parseLong(size.group(1)),
         Long.parseLong(size.group(2)));
   }
 
   private static FileLayout createLayout(
+      FileHead head,
       Dialect dialect,
       List<ColumnRole> roles,
-      int dataOffset,
       int preambleLineCount,
       long declaredVertexCount,
       long declaredEdgeCount) {
@@ -164,12 +221,13 @@ public record LayoutDetector(
         dialect,
         Separator.WHITESPACE,
         roles,
+        Map.of(),
         List.of(),
         false,
-        dataOffset,
+        head.getOffset(preambleLineCount),
         preambleLineCount,
         declaredVertexCount,
         declaredEdgeCount,
-        List.of());
+        head.getNotes());
   }
 }

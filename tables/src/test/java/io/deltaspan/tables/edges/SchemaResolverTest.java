@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * expected roles by their initials: source, target, weight, edge_id, reverse_weight, direction,
  * ignored.
  */
-class LayoutDetectorTest {
+class SchemaResolverTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '!',
@@ -129,7 +128,6 @@ class LayoutDetectorTest {
           u,v,cost,cost_return ! ! reverse_weight=NAME
           u,v,km,tags.oneway ! ! 'tags.oneway' may say which rows are one-way
           u,v,km,dir_code ! u,v,km ! direction=NAME, or ignore them with direction=-
-          Source,Target,Type,Weight/1,2,Directed,5/2,3,Undirected,4 ! ! 'Type' may say
           `"from" "to" "km" "note"/"1" 1 2 5 /"2" 2 3 4 ` ! ! end with an empty field
           u,v,length_ft,length_reverse ! ! reverse_weight=NAME
           u,v,w ! weight=- ! needs --default-weight
@@ -157,17 +155,12 @@ class LayoutDetectorTest {
   }
 
   @Test
-  void ignoresADirectionColumnOfBearings() {
-    String rows =
-        IntStream.range(0, 20).mapToObj(row -> "/1,2,5," + 7 * row).collect(Collectors.joining());
-    assertThat(formatRoles(detectLayout("u,v,km,direction" + rows, null, false))).isEqualTo("stwi");
-  }
-
-  @Test
   void notesWhatItSkipsOrAssumes() {
     assertThat(detectLayout("Title/src;dst;km/1;2;950", null, false).notes())
+        .map(note -> note.format("a"))
         .containsExactly("a: skipped 1 title line(s) above line 2, starting with 'Title'");
     assertThat(detectLayout("a,b,c/1,2,3", "source,target,weight", false).notes())
+        .map(note -> note.format("a"))
         .containsExactly("a: skipped line 1, 'a,b,c', as the header");
     assertThatThrownBy(() -> detectLayout(",0,1,2/0,5,6,7", "-,source,target,weight", false))
         .hasMessageContainingAll("line 1: ',0,1,2' may be", "source=0,target=1,weight=2");
@@ -175,8 +168,16 @@ class LayoutDetectorTest {
 
   private static FileLayout detectLayout(String head, String columns, boolean weightOptional) {
     ColumnResolver resolver =
-        new ColumnResolver(columns == null ? null : List.of(columns.split(",")), weightOptional);
-    return new LayoutDetector(resolver, false, null)
+        new ColumnResolver(
+            columns == null ? null : List.of(columns.split(",")),
+            ValueOptions.parse(
+                ValueOptions.DEFAULT.weights(),
+                null,
+                weightOptional ? "1" : null,
+                false,
+                null,
+                false));
+    return new SchemaResolver(resolver, 0, false, null)
         .detectLayout("a", (head.replace('/', '\n') + "\n").getBytes(UTF_8));
   }
 

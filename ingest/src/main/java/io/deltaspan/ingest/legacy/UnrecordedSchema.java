@@ -1,5 +1,6 @@
-package io.deltaspan.ingest.input;
+package io.deltaspan.ingest.legacy;
 
+import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.IdType;
@@ -55,49 +56,24 @@ public final class UnrecordedSchema {
             .filter(entry -> entry.matches("\\w+=-"))
             .toList();
     return new InputSchema(
-        new BaseColumns(names, null, exclusions, columnNames != null, null),
+        new BaseColumns(names, null, exclusions, columnNames != null),
         parsed,
         notes.stream().anyMatch(note -> note.startsWith("the weights are durations")),
         true,
         maxEdgeId);
   }
 
-  /** Returns the schema of a derived snapshot, whose names include those of its change tables. */
-  public static InputSchema recoverFromDerivation(
-      Map<ColumnRole, String> columnNames, long maxEdgeId) {
+  /**
+   * Returns the schema of a derived snapshot. Its names include those of its change tables, and it
+   * records neither the ignored columns nor the skipped rows of the load at the start of its chain.
+   */
+  public static InputSchema recoverFromDerivation(Map<ColumnRole, String> columnNames) {
     return new InputSchema(
-        new BaseColumns(convertNames(columnNames), null, List.of(), false, null),
+        new BaseColumns(convertNames(columnNames), null, List.of(), false),
         null,
         false,
         true,
-        maxEdgeId);
-  }
-
-  /**
-   * Adds to the recovered schema of a {@code derived} snapshot the ignored columns and the skipped
-   * rows of the {@code load} at the start of its chain.
-   */
-  public static InputSchema completeFromLoad(InputSchema derived, InputSchema load) {
-    List<String> ignoredNames = load.columns().listNames(ColumnRole.IGNORED);
-    Map<ColumnRole, List<String>> names = new EnumMap<>(derived.columns().namesByRole());
-    names.replaceAll(
-        (role, list) ->
-            list.stream()
-                .filter(
-                    name ->
-                        !ignoredNames.contains(name)
-                            || load.columns().listNames(role).contains(name))
-                .toList());
-    names.put(ColumnRole.IGNORED, ignoredNames);
-    Long maxEdgeId = load.maxEdgeId();
-    return new InputSchema(
-        new BaseColumns(names, null, List.of(), false, null),
-        derived.options(),
-        derived.durations(),
-        derived.ambiguousPoints(),
-        maxEdgeId == null
-            ? null
-            : Long.valueOf(Math.max(maxEdgeId, Objects.requireNonNull(derived.maxEdgeId()))));
+        null);
   }
 
   private static Map<ColumnRole, List<String>> convertNames(Map<ColumnRole, String> columnNames) {
