@@ -20,7 +20,7 @@ from deltaspan.errors import (
     WaitTimeoutError,
 )
 from deltaspan.exports import ServerExport, UnfinishedExport
-from deltaspan.models import ClusterStatus, Job, PrunePlan, Snapshot
+from deltaspan.models import ClusterStatus, Job, LoadPreview, PrunePlan, Snapshot
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.tokens import DashboardToken, Identity, Token
@@ -44,6 +44,7 @@ __all__ = [
     "InvalidInputError",
     "Job",
     "JobCancelledError",
+    "LoadPreview",
     "MstResult",
     "NotFoundError",
     "PrunePlan",

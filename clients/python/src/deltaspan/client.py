@@ -26,7 +26,15 @@ from deltaspan.loading import (
     list_removals,
 )
 from deltaspan.messages import translate_options
-from deltaspan.models import ClusterStatus, Job, JobState, Priority, PrunePlan, Snapshot
+from deltaspan.models import (
+    ClusterStatus,
+    Job,
+    JobState,
+    LoadPreview,
+    Priority,
+    PrunePlan,
+    Snapshot,
+)
 from deltaspan.outputs import FileFormat
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.rows import Rows
@@ -82,6 +90,8 @@ class Client(ExportMethods, TokenMethods):
         *,
         directed: bool | None = None,
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        skip_lines: int = 0,
+        keep_totals: bool = False,
         id_type: Literal["auto", "integer", "text"] = "auto",
         weight_type: Literal["auto", "float64"] = "auto",
         weight_decimals: int | None = None,
@@ -111,6 +121,8 @@ class Client(ExportMethods, TokenMethods):
             columns: Column names by role, such as ``{"weight": "minutes"}``, or names or roles
                 in order, as for ``--columns``. Common names are recognized without it; a role
                 with the name ``None`` gets no column.
+            skip_lines: Skip this many lines at the start of each text file.
+            keep_totals: Read a row that looks like a total of others as data.
             id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
             weight_type: ``auto`` keeps weights exact where it can, and adds other floats like
                 ``math.fsum``. ``float64`` rounds after every addition.
@@ -139,6 +151,8 @@ class Client(ExportMethods, TokenMethods):
             "name": name,
             "directed": directed,
             "columns": format_columns(columns),
+            "skip_lines": skip_lines or None,
+            "keep_totals": keep_totals or None,
             "id_type": id_type,
             "weight_type": weight_type,
             "weight_decimals": weight_decimals,
@@ -160,6 +174,45 @@ class Client(ExportMethods, TokenMethods):
             {None: items}, body, server_side, if_absent, allow_missing_fingerprint, wait_for_index
         )
 
+    def preview_load(
+        self,
+        data: Input | Iterable[Input],
+        *,
+        columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        skip_lines: int = 0,
+        keep_totals: bool = False,
+        weight_decimals: int | None = None,
+        decimal_separator: Literal[".", ","] | None = None,
+        default_weight: Weight | str | None = None,
+        skip_missing_weights: bool = False,
+        direction_values: Mapping[Any, str] | None = None,
+        ignore_first_thru_node: bool = False,
+        allow_uncommitted_files: bool = False,
+        all_partitions: bool = False,
+        server_side: bool = False,
+    ) -> LoadPreview:
+        """Return how ``load_snapshot`` would read the start of ``data``, as ``--dry-run`` does."""
+        items = list_inputs(data)
+        body = {
+            "name": "",
+            "directed": None,
+            "columns": format_columns(columns),
+            "skip_lines": skip_lines or None,
+            "keep_totals": keep_totals or None,
+            "weight_decimals": weight_decimals,
+            "decimal_separator": decimal_separator,
+            "default_weight": format_weight(default_weight),
+            "skip_missing_weights": skip_missing_weights or None,
+            "direction_values": format_direction_values(direction_values),
+            "ignore_first_thru_node": ignore_first_thru_node or None,
+            "allow_uncommitted_files": allow_uncommitted_files or None,
+            "all_partitions": all_partitions or None,
+        }
+        body = add_graph_options(items, body)
+        with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
+            load = Load(self, self._session, {None: items}, body, server_side, Path(directory))
+            return load.preview_input()
+
     def derive_snapshot(
         self,
         base: Snapshot | str,
@@ -171,6 +224,8 @@ class Client(ExportMethods, TokenMethods):
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
         update_columns: Mapping[str, str | None] | Sequence[str] | None = None,
         remove_columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        skip_lines: int = 0,
+        keep_totals: bool = False,
         id_type: Literal["auto", "integer", "text"] = "auto",
         weight_decimals: int | None = None,
         decimal_separator: Literal[".", ","] | None = None,
@@ -202,7 +257,7 @@ class Client(ExportMethods, TokenMethods):
         if update_weights is not None:
             items_by_change["update_weights"] = list_inputs(update_weights)
         if remove_edges is not None:
-            items_by_change["remove_edges"] = list_removals(remove_edges)
+            items_by_change["remove_edges"] = list_removals(remove_edges, skip_lines)
         if add_edges is not None:
             items_by_change["add_edges"] = list_inputs(add_edges)
         if not items_by_change:
@@ -214,6 +269,8 @@ class Client(ExportMethods, TokenMethods):
             "columns": format_columns(columns),
             "update_columns": format_columns(update_columns),
             "remove_columns": format_columns(remove_columns),
+            "skip_lines": skip_lines or None,
+            "keep_totals": keep_totals or None,
             "id_type": id_type,
             "weight_decimals": weight_decimals,
             "decimal_separator": decimal_separator,

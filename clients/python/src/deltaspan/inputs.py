@@ -15,7 +15,7 @@ from typing import IO, TYPE_CHECKING, Any, Protocol, TypeAlias
 
 from deltaspan.errors import InvalidInputError
 from deltaspan.parallel import map_in_order
-from deltaspan.parts import PartFiles, parse_path, qualify_path, require_unchanged
+from deltaspan.parts import PartFiles, parse_path, require_unchanged
 from deltaspan.tables import is_table, write_parquet
 
 if TYPE_CHECKING:
@@ -129,11 +129,9 @@ def compute_digest(files: Sequence[InputFile]) -> str:
 def _prepare_path(path: Path, parts: PartFiles, temporary_directory: Path) -> list[InputFile]:
     status = path.stat()
     if stat.S_ISREG(status.st_mode):
-        return [InputFile(str(qualify_path(path)), path, status)]
+        return [InputFile(str(path), path, status)]
     if stat.S_ISDIR(status.st_mode):
-        return [
-            InputFile(str(qualify_path(part)), part, part.stat()) for part in parts.list_parts(path)
-        ]
+        return [InputFile(str(part), part, part.stat()) for part in parts.list_parts(path)]
     with path.open("rb") as pipe:
         return [_copy_stream(str(path), pipe, temporary_directory)]
 

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import base64
 import io
+import json
 import numbers
 import os
 import re
@@ -20,7 +22,7 @@ from deltaspan.inputs import (
     prepare_files,
     require_unchanged_files,
 )
-from deltaspan.models import Job, Snapshot
+from deltaspan.models import Job, LoadPreview, Snapshot
 from deltaspan.parts import PartFiles
 from deltaspan.session import Session
 from deltaspan.tables import RANGE_INDEX_CAUSE, is_graph
@@ -47,7 +49,7 @@ def format_direction_values(values: Mapping[Any, str] | None) -> list[str] | Non
     return [f"{key}={meaning}" for key, meaning in (values or {}).items()] or None
 
 
-def list_removals(data: Any) -> list[Any]:
+def list_removals(data: Any, skip_lines: int) -> list[Any]:
     """Return the inputs of ``remove_edges``, which may also be the edge ids themselves."""
     is_column = hasattr(data, "tolist") or hasattr(data, "to_list") or hasattr(data, "to_pylist")
     is_column = is_column and not hasattr(data, "columns")
@@ -60,7 +62,8 @@ def list_removals(data: Any) -> list[Any]:
     name = getattr(data, "name", None)
     # As a comment, a name counts only if it means an id or the base's load ignored it.
     header = f"# {' '.join(name.split())}" if isinstance(name, str) and name else "edge_id"
-    lines = io.BytesIO("".join(f"{item}\n" for item in [header, *items]).encode())
+    skipped = [""] * skip_lines
+    lines = io.BytesIO("".join(f"{item}\n" for item in [*skipped, header, *items]).encode())
     lines.name = "remove_edges"
     return [lines]
 
@@ -189,6 +192,29 @@ class Load:
         response = self.session.transport.send_request(create_post(path, comparison))
         logger.info("snapshot '%s' already exists; nothing was loaded", self.body["name"])
         return Snapshot.model_validate_json(response)
+
+    def preview_input(self) -> LoadPreview:
+        """Send the ranges of the files that the node asks for, until it has read their start."""
+        load = {name: value for name, value in self.body.items() if value is not None}
+        files = [] if self.server_side else self._files
+        excerpts: list[dict[str, Any]] = [
+            {"name": file.name, "size_bytes": file.status.st_size, "ranges": []} for file in files
+        ]
+        body: dict[str, Any] = {"load": {**load, "files": []}, "excerpts": excerpts}
+        if self.server_side:
+            body = {"load": {**load, "files": self._list_imports()}}
+        while True:
+            try:
+                request = create_post("/v1/load-preview", body)
+                response = json.loads(self.session.transport.send_request(request))
+            except InvalidInputError as error:
+                _explain_unusable_column(error, files)
+                raise
+            if (missing := response.get("missing_range")) is None:
+                return LoadPreview.model_validate(response)
+            index, offset = missing["excerpt_index"], missing["offset"]
+            content = base64.b64encode(files[index].read_range(offset, missing["size_bytes"]))
+            excerpts[index]["ranges"].append({"offset": offset, "content": content.decode()})
 
     @cached_property
     def _parts(self) -> PartFiles:

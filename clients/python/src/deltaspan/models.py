@@ -56,6 +56,44 @@ class Snapshot(Model):
     notes: list[str]
 
 
+class PreviewColumn(Model):
+    name: str | None = None
+    role: str
+
+
+class PreviewLine(Model):
+    line_number: int
+    reason: str
+    text: str
+
+
+class PreviewEdge(Model):
+    """The values are text. A weight is ``None`` if its arc does not exist."""
+
+    edge_id: str | None = None
+    source: str
+    target: str
+    weight: str | None = None
+    reverse_weight: str | None = None
+
+
+class PreviewFile(Model):
+    name: str
+    format: str
+    separator: str | None = None
+    columns: list[PreviewColumn]
+    skipped_lines: list[PreviewLine]
+    edges: list[PreviewEdge]
+    notes: list[str]
+
+
+class LoadPreview(Model):
+    """How a load would read the start of the first of its ``file_count`` files."""
+
+    file_count: int
+    files: list[PreviewFile]
+
+
 class JobProgress(Model):
     phase: str
     fraction: float

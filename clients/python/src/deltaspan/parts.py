@@ -8,7 +8,7 @@ import json
 import os
 import re
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from importlib import resources
 from itertools import groupby, islice
@@ -27,17 +27,6 @@ def parse_path(name: str | os.PathLike[str]) -> Path:
     return Path(name).expanduser()
 
 
-def qualify_path(file: Path) -> Path:
-    """Return the name of ``file`` for the nodes, as ``PartFiles.qualifyName`` does."""
-    name = file
-    for real in (file.parent.resolve() / file.name, file.resolve()):
-        if _list_partition_keys(real.parent) - _list_partition_keys(name.parent):
-            ends_with_name = real.parts[-len(name.parts) :] == name.parts
-            prefix = "" if name.is_absolute() else "./"
-            name = real if ends_with_name else Path(f"{real.parent}/ via {prefix}{name}")
-    return name
-
-
 def require_unchanged(name: str, before: os.stat_result, after: os.stat_result) -> None:
     """A copy can keep the size and the modification time, but not the inode and the ctime."""
     keys = ("st_size", "st_mtime_ns", "st_ctime_ns", "st_ino")
@@ -52,7 +41,6 @@ class PartFiles:
     _entries_by_directory: dict[Path, set[str]] = field(default_factory=dict)
     _parts_by_directory: dict[Path, list[Path]] = field(default_factory=dict)
     _partitions: set[str] = field(default_factory=set, init=False)
-    _names_by_level: dict[int, set[str]] = field(default_factory=dict, init=False)
 
     def list_parts(self, directory: Path) -> list[Path]:
         files = list(_walk_parts(directory))
@@ -85,33 +73,18 @@ class PartFiles:
             root = Path(os.path.commonpath([path.parent for path in paths]))
             self._validate_partitions(root, paths)
 
-    def record_partitions(self, values_by_file: Mapping[Path, Collection[str]]) -> None:
-        """Remember the directories of a dataset's files.
-
-        ``values_by_file`` has the lowercase names that the dataset has made values of a column.
-        """
-        for file, values in values_by_file.items():
-            directory = qualify_path(file).parent if file.is_file() else file.parent
-            self._partitions.update(_list_partitions(directory))
-            for level, name in enumerate(reversed(directory.parts)):
-                if "=" not in name and name.lower() not in values:
-                    self._names_by_level.setdefault(level, set()).add(name)
+    def record_partitions(self, files: Iterable[Path]) -> None:
+        """Remember the ``key=value`` directories of a dataset's files."""
+        for file in files:
+            self._partitions.update(_list_partitions(file.parent))
 
     def take_partitions(self) -> str:
-        """Return the recorded directories as one path, with the first values of each key.
-
-        Different directories without a key are listed in braces, as in ``{no,yes}/``.
-        """
+        """Return the recorded directories as one path, with the first values of each key."""
         groups = groupby(sorted(self._partitions), lambda name: name.partition("=")[0])
-        path = "".join(
+        self._partitions.clear()
+        return "".join(
             f"{name}/" for _, names in groups for name in islice(names, _MAX_LISTED_VALUE_COUNT)
         )
-        for _, names in sorted(self._names_by_level.items(), reverse=True):
-            if len(names) > 1:
-                path += "{" + ",".join(sorted(names)[:_MAX_LISTED_VALUE_COUNT]) + "}/"
-        self._partitions.clear()
-        self._names_by_level.clear()
-        return path
 
     def _validate_partitions(self, directory: Path, files: Sequence[Path]) -> None:
         if self.all_partitions:
@@ -165,10 +138,6 @@ class PartFiles:
 
 def _list_partitions(directory: Path) -> set[str]:
     return {name for name in directory.parts if "=" in name}
-
-
-def _list_partition_keys(directory: Path) -> set[str]:
-    return {name.partition("=")[0] for name in _list_partitions(directory)}
 
 
 def _walk_parts(directory: Path) -> Iterator[Path]:

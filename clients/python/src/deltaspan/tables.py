@@ -152,15 +152,12 @@ def _mask_range_index(reader: pa.RecordBatchReader, causes: dict[str, str]) -> p
 
 def _scan_files(dataset: Any, scanner: Any, parts: PartFiles) -> Iterator[pa.RecordBatch]:
     """Applies the rules for named files to those that have rows, since a filter may select one."""
-    import pyarrow.dataset as ds
-
     files = [Path(name) for name in getattr(dataset, "files", [])]
     versions = {file: file.stat() for file in files if file.is_file()}
-    scanned: dict[Path, set[str]] = {}
+    scanned: dict[Path, None] = {}
     for batch, fragment in scanner.scan_batches():
         if batch.num_rows > 0 and hasattr(fragment, "path"):
-            keys = ds.get_partition_keys(fragment.partition_expression)
-            scanned[Path(fragment.path)] = {str(value).lower() for value in keys.values()}
+            scanned[Path(fragment.path)] = None
         yield batch
     for file, status in versions.items():
         require_unchanged(str(file), status, file.stat())

@@ -4,6 +4,7 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.SnapshotLoad;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,10 +13,9 @@ import picocli.CommandLine.Option;
 final class InputOptions {
   @Option(
       names = "--name",
-      required = true,
       paramLabel = "NAME",
-      description = "A name not yet in use.")
-  String name;
+      description = "A name not yet in use. Required, except for a dry run.")
+  @Nullable String name;
 
   @Option(
       names = "--columns",
@@ -109,7 +109,7 @@ final class InputOptions {
   @Mixin PriorityOption priority;
 
   LoadOptions createOptions(@Nullable Boolean directed) {
-    return new LoadOptions(name, directed)
+    return new LoadOptions(Objects.requireNonNullElse(name, ""), directed)
         .withColumns(columns)
         .withSkipLines(skipLineCount)
         .withKeepTotals(keepTotals)
@@ -132,6 +132,7 @@ final class InputOptions {
       DeltaspanClient client,
       SnapshotLoad load,
       boolean allowMissingFingerprint) {
+    BaseCommand.requireUsage(name != null, "pass --name NAME, the name of the new snapshot");
     try (load) {
       if (!ifAbsent) {
         load.createSnapshot();

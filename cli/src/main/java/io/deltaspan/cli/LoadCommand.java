@@ -1,7 +1,9 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.LoadPreview;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
+import io.deltaspan.client.SnapshotLoad;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import picocli.CommandLine.Parameters;
     footer = {
       "%nExamples:",
       "  deltaspan load roads.csv --name roads --undirected",
+      "  deltaspan load report.csv --dry-run --skip-lines 2",
       "  deltaspan load parts/ --name lanes --directed --columns from,to,minutes",
       "  deltaspan load edges.parquet --name rail --directed --columns weight=km",
       "  deltaspan load edges.csv.xz --name ports --directed --expected-edge-count 52000"
@@ -61,6 +64,12 @@ final class LoadCommand extends BaseCommand implements Runnable {
       description = "With --if-absent, accept a snapshot whose input was not recorded.")
   boolean allowMissingFingerprint;
 
+  @Option(
+      names = "--dry-run",
+      description =
+          "Print each column's role, the skipped lines and the first edges, and store nothing.")
+  boolean dryRun;
+
   @Override
   public void run() {
     requireUsage(!(directed && undirected), "pass only one of --directed and --undirected");
@@ -71,11 +80,19 @@ final class LoadCommand extends BaseCommand implements Runnable {
             .withIgnoreFirstThruNode(ignoreFirstThruNode)
             .withExpectedEdgeCount(expectedEdgeCount);
     DeltaspanClient client = createClient();
-    input.runLoad(
-        this,
-        client,
+    SnapshotLoad load =
         client.prepareLoad(
-            files, input.serverSide, options, getConsole().createProgressListener("load")),
-        allowMissingFingerprint);
+            files, input.serverSide, options, getConsole().createProgressListener("load"));
+    if (!dryRun) {
+      input.runLoad(this, client, load, allowMissingFingerprint);
+      return;
+    }
+    try (load) {
+      LoadPreview preview = load.previewInput();
+      preview
+          .files()
+          .forEach(file -> file.notes().forEach(note -> getConsole().printNote("note: " + note)));
+      getConsole().printResult(preview, LoadPreviewFormat.formatPreview(preview));
+    }
   }
 }

@@ -12,6 +12,8 @@ import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.LoadComparison;
+import io.deltaspan.api.LoadPreview;
+import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.PrunePlan;
@@ -432,6 +434,11 @@ public final class DeltaspanClient {
         "/v1/snapshots/" + encode(comparison.load().name()) + "/compare",
         comparison,
         Snapshot.class);
+  }
+
+  /** Sends one request of {@link SnapshotLoad#previewInput}. */
+  public LoadPreview previewLoad(LoadPreviewRequest request) {
+    return post("/v1/load-preview", request, LoadPreview.class);
   }
 
   /** Lists old jobs and snapshots, and deletes nothing. */

@@ -5,6 +5,9 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
 import io.deltaspan.api.LoadComparison;
+import io.deltaspan.api.LoadPreview;
+import io.deltaspan.api.LoadPreviewRequest;
+import io.deltaspan.api.LoadPreviewRequest.Excerpt;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.DeltaspanException;
@@ -13,6 +16,7 @@ import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -115,6 +119,32 @@ public final class SnapshotLoad implements AutoCloseable {
             allowMissingFingerprint);
     snapshotId = client.compareLoad(comparison).snapshotId();
     return false;
+  }
+
+  /**
+   * Returns how the load would read the start of its files. Sends only that, and stores nothing.
+   */
+  public LoadPreview previewInput() {
+    if (isServerSide) {
+      return client.previewLoad(new LoadPreviewRequest(createRequest(listImports()), null));
+    }
+    List<Excerpt> excerpts =
+        openInputs().stream()
+            .map(input -> new Excerpt(input.getName(), input.getSizeBytes(), new ArrayList<>()))
+            .toList();
+    while (true) {
+      LoadPreview preview =
+          client.previewLoad(new LoadPreviewRequest(createRequest(List.of()), excerpts));
+      LoadPreview.MissingRange range = preview.missingRange();
+      if (range == null) {
+        return preview;
+      }
+      byte[] bytes = inputs.get(range.excerptIndex()).readRange(range.offset(), range.sizeBytes());
+      Objects.requireNonNull(excerpts.get(range.excerptIndex()).ranges())
+          .add(
+              new LoadPreviewRequest.Range(
+                  range.offset(), Base64.getEncoder().encodeToString(bytes)));
+    }
   }
 
   /** Returns the snapshot that this load has created or accepted, and never a later one. */

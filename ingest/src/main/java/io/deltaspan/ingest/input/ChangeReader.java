@@ -140,7 +140,7 @@ public record ChangeReader(
           input.getColumns().hasLayout(validator::hasUnconfirmedReverseWeight);
       collectRows(request, input, table);
     }
-    input.getColumns().describeColumns().ifPresent(columns -> notes.add(change + " " + columns));
+    notes.add(change + " " + input.getColumns().describeColumns());
     return Optional.of(table);
   }
 

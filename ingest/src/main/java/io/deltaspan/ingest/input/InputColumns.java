@@ -185,16 +185,13 @@ final class InputColumns {
             });
   }
 
-  /** Returns a note on the column of each role and on the ignored ones; none without a table. */
-  Optional<String> describeColumns() {
+  /** Returns a note on the column of each role and on the ignored ones. */
+  String describeColumns() {
     Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
     for (Part part : parts) {
       List<ColumnRole> roles = part.layout().roles();
       List<String> header = part.layout().header();
-      // DIMACS and Matrix Market have no columns to choose from.
-      if (part.layout().isGraphFormat() && header.isEmpty()) {
-        continue;
-      }
+
       // The last column of an export may state the weights' format, and is not ignored.
       boolean hasMarker =
           ExportHeader.marksDoubles(part.layout()) || ExportHeader.marksFixedPoint(part.layout());
@@ -211,10 +208,7 @@ final class InputColumns {
         namesByRole.entrySet().stream()
             .map(entry -> entry.getKey().getName() + "=" + joinNames(entry.getValue(), " or "))
             .collect(Collectors.joining(", "));
-    return used.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "columns: " + used + (ignored == null ? "" : "; ignored: " + joinNames(ignored, ", ")));
+    return "columns: " + used + (ignored == null ? "" : "; ignored: " + joinNames(ignored, ", "));
   }
 
   private static String joinNames(Set<String> names, String delimiter) {

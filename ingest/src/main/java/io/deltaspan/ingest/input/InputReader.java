@@ -108,7 +108,7 @@ public final class InputReader {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
-    columns.describeColumns().ifPresent(notes::add);
+    notes.add(columns.describeColumns());
     InputSchema schema =
         new InputSchema(
             marksOnlyVertices ? baseColumns.removeRole(ColumnRole.REVERSE_WEIGHT) : baseColumns,

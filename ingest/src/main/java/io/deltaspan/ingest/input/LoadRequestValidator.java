@@ -39,15 +39,20 @@ public final class LoadRequestValidator {
       }
     }
     requireInput(
+        request.files().stream()
+            .allMatch(file -> (file.change() == null) == (request.base() == null)),
+        "each file needs a change if the request has a base, and else must have none");
+    validateOptions(request);
+    return measureInputBytes(request, importDirectories);
+  }
+
+  static void validateOptions(LoadRequest request) {
+    requireInput(
         Stream.of(request.columns(), request.updateColumns(), request.removeColumns())
             .filter(Objects::nonNull)
             .flatMap(List::stream)
             .allMatch(Objects::nonNull),
         "columns must not contain null");
-    requireInput(
-        request.files().stream()
-            .allMatch(file -> (file.change() == null) == (request.base() == null)),
-        "each file needs a change if the request has a base, and else must have none");
     if (request.base() == null) {
       requireInput(
           request.updateColumns() == null && request.removeColumns() == null,
@@ -66,7 +71,6 @@ public final class LoadRequestValidator {
         "--expected-edge-count must not be negative");
     var _ = createSchemaResolver(request, new ColumnResolver(null, ValueOptions.DEFAULT));
     var _ = IdType.parse(request.idType());
-    return measureInputBytes(request, importDirectories);
   }
 
   /** Returns the size of the files of a validated {@code request}. */
@@ -94,7 +98,7 @@ public final class LoadRequestValidator {
         null);
   }
 
-  private static void requireInput(boolean condition, String message) {
+  static void requireInput(boolean condition, String message) {
     if (!condition) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
     }

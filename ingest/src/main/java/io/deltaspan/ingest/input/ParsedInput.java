@@ -110,17 +110,20 @@ final class ParsedInput {
 
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
   String describeLine(Chunk chunk, int lineIndex) {
-    FileLayout layout = getLayout(chunk);
-    String name = plan.getFile(chunk.fileIndex()).getName();
-    long number =
-        1
-            + layout.preambleLineCount()
-            + lineOffsets[chunk.index()]
-            - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())]
-            + lineIndex;
+    return describeLine(
+        getFile(chunk).getName(), getLayout(chunk), countLinesBefore(chunk) + lineIndex);
+  }
+
+  /** Counts the lines of a chunk's file between the preamble and the chunk. */
+  private long countLinesBefore(Chunk chunk) {
+    return lineOffsets[chunk.index()] - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())];
+  }
+
+  private static String describeLine(String fileName, FileLayout layout, long dataLineIndex) {
+    long number = 1 + layout.preambleLineCount() + dataLineIndex;
     return layout.dialect() == Dialect.PARQUET
-        ? name + ", row " + number
-        : InvalidRowException.describeLine(name, number);
+        ? fileName + ", row " + number
+        : InvalidRowException.describeLine(fileName, number);
   }
 
   /** Throws, on all workers, for the first bad row or truncated file. */
@@ -131,12 +134,8 @@ final class ParsedInput {
           if (parsed.getError() != null) {
             failures.addFailure(
                 chunk.index(),
-                new DeltaspanException(
-                    ErrorCode.INVALID_INPUT,
-                    describeLine(chunk, parsed.getLineCount())
-                        + ": "
-                        + parsed.getError()
-                        + suggestSkipping(chunk, parsed)));
+                createRowError(
+                    getFile(chunk).getName(), getLayout(chunk), countLinesBefore(chunk), parsed));
           }
         });
     failures.throwFirstFailure();
@@ -165,18 +164,24 @@ final class ParsedInput {
     }
   }
 
-  /** The first row of a file without a header may be a title that the resolver could not skip. */
-  private String suggestSkipping(Chunk chunk, ParsedChunk parsed) {
-    FileLayout layout = getLayout(chunk);
-    boolean isFirstRow =
-        chunk.indexInFile() == 0
-            && parsed.getRowCount() == 0
-            && layout.dialect() == Dialect.EDGE_LIST
-            && layout.header().isEmpty();
-    return isFirstRow
-        ? "; if the line is above the table, pass --skip-lines "
-            + (layout.preambleLineCount() + parsed.getLineCount() + 1)
-        : "";
+  /**
+   * Returns the error at which {@code parsed} stopped. It starts {@code lineOffset} lines after the
+   * preamble.
+   */
+  static DeltaspanException createRowError(
+      String fileName, FileLayout layout, long lineOffset, ParsedChunk parsed) {
+    long lineIndex = lineOffset + parsed.getLineCount();
+    String message = describeLine(fileName, layout, lineIndex) + ": " + parsed.getError();
+    // The first row of a file without a header may be a title that the resolver could not skip.
+    if (lineOffset == 0
+        && parsed.getRowCount() == 0
+        && layout.dialect() == Dialect.EDGE_LIST
+        && layout.header().isEmpty()) {
+      message +=
+          "; if the line is above the table, pass --skip-lines "
+              + (layout.preambleLineCount() + lineIndex + 1);
+    }
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 
   /** Returns the text files in which a weight failed for its decimal comma. A collective call. */

@@ -265,7 +265,7 @@ class SnapshotDeriverTest {
       edge_id,weight;1,1        | 2;1     |                              | remove_edges.csv, line 2: duplicate edge_id 1, first used at update_weights.csv, line 2
                                 | id;2;3  |                              | remove_edges.csv, line 3: edge_id 3 is not in the base
                                 | 1;x     |                              | remove_edges.csv, line 2: edge_id 'x'
-                                | 0;1;2   |                              | removes every edge
+                                | 1;0;2   |                              | removes every edge
       edge_id,weight;1,-4       |         |                              | update_weights.csv, line 2: weight '-4' is negative
       edge_id,weight;1,2;0,     |         |                              | update_weights.csv, line 3: weight is empty
       source,target,weight;1,2,3|         |                              | has no edge_id column

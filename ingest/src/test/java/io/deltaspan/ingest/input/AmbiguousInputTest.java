@@ -142,7 +142,7 @@ class AmbiguousInputTest extends LoadFixture {
         .containsExactly("0:1>2:9");
     assertThat(loadWithDefaultWeight("# source target edge_id/1 2 50").edges())
         .containsExactly("50:1>2:9");
-    assertThat(loadText("# source,target,oneway/1,2,0", null).error()).contains("no weight column");
+    assertThat(loadText("# source,target,oneway/1,2,0", null).error()).contains("may be a header");
   }
 
   @Test
@@ -278,7 +278,7 @@ class AmbiguousInputTest extends LoadFixture {
   void loadsAnExportWhoseLastVertexIsNamedTotal() {
     String export = "edge_id,source,target,weight,reverse_weight/0,A,B,5,/1,B,C,7,/2,Total,Total,,";
     assertThat(loadText(export, null).edges()).hasSize(2);
-    assertThat(loadText("edge_id,source,target,weight/1,1,2,5/2,2,3,4/3,Total,5,9", null).error())
+    assertThat(loadText("edge_id,source,target,weight/1,1,2,5/2,2,3,4/Total,3,5,9", null).error())
         .contains("the row is a total");
   }
 

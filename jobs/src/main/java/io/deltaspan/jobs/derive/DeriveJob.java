@@ -88,11 +88,7 @@ public final class DeriveJob extends LoadJob {
             .scaleDisk(changedShare)
             .addEstimate(IndexJob.estimateResources(addedBytes / ESTIMATED_ROW_BYTES)),
         LoadSpec.forFiles(
-            request.withField("base_id", base.load().artifactId()),
-            services.imports(),
-            LoadDetail.recoverFromChain(
-                    base, name -> control.findSnapshotId(name).map(_ -> control.getSnapshot(name)))
-                .orElse(null)));
+            request.withField("base_id", base.load().artifactId()), services.imports()));
   }
 
   /**
@@ -140,7 +136,7 @@ public final class DeriveJob extends LoadJob {
         new BaseSnapshot(
             detail.layout(),
             detail.textIds(),
-            Objects.requireNonNullElseGet(spec.baseSchema(), detail::recoverSchema),
+            detail.recoverSchema(),
             assigned.parts(),
             artifact.partCount(),
             assigned.rankOfCell());

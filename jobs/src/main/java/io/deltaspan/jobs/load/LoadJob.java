@@ -48,7 +48,7 @@ public class LoadJob extends SnapshotJob<LoadRequest> {
         submission,
         request.name(),
         inputBytes / ESTIMATED_ROW_BYTES,
-        LoadSpec.forFiles(request, imports, null));
+        LoadSpec.forFiles(request, imports));
   }
 
   @Override

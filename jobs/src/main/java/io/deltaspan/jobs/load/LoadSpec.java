@@ -1,5 +1,6 @@
 package io.deltaspan.jobs.load;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
@@ -7,7 +8,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.ingest.input.ImportDirectories;
-import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.tables.edges.InputRules;
 import java.util.List;
@@ -20,22 +20,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
  * @param inputRules those of the release that accepted the job; absent before version 3
- * @param baseSchema see {@link LoadDetail#recoverFromChain}; as of the submission
  */
+@JsonIgnoreProperties("base_schema")
 public record LoadSpec(
     @Nullable LoadRequest files,
     @Nullable GenerateRequest generator,
     @Nullable Map<String, String> importVersions,
-    @Nullable InputRules inputRules,
-    @Nullable InputSchema baseSchema) {
-  public static LoadSpec forFiles(
-      LoadRequest request, ImportDirectories imports, @Nullable InputSchema baseSchema) {
+    @Nullable InputRules inputRules) {
+  public static LoadSpec forFiles(LoadRequest request, ImportDirectories imports) {
     return new LoadSpec(
-        request,
-        null,
-        LoadFingerprint.digestVersions(request, imports),
-        InputRules.CURRENT,
-        baseSchema);
+        request, null, LoadFingerprint.digestVersions(request, imports), InputRules.CURRENT);
   }
 
   static LoadSpec decode(JobRequest request) {

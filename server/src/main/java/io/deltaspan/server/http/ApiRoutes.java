@@ -11,6 +11,8 @@ import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.LoadComparison;
+import io.deltaspan.api.LoadPreview;
+import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.PruneRequest;
@@ -22,6 +24,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.ingest.input.LoadPreviewer;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.JobTypes;
@@ -159,6 +162,17 @@ public record ApiRoutes(
                     "The snapshot, or CONFLICT unless the caller loaded it from the same content and options.")
                 .withResponse(Snapshot.class)
                 .serveJson(LoadComparison.class, BodyLimit.FILES, this::compareLoad),
+            declare(
+                    ANALYST,
+                    "POST /v1/load-preview",
+                    "previewLoad",
+                    "How a load would read the start of its files. It stores nothing. For files of the client, repeat it with each missing_range.")
+                .withResponse(LoadPreview.class)
+                .withConcurrencyLimit(2)
+                .serveJson(
+                    LoadPreviewRequest.class,
+                    BodyLimit.EXCERPTS,
+                    (_, body) -> LoadPreviewer.previewLoad(body, services.imports())),
             declare(
                     READER,
                     "POST /v1/prune-plan",

@@ -1,7 +1,6 @@
 package io.deltaspan.tables.edges;
 
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
@@ -59,14 +58,9 @@ public final class ChunkParser {
 
   /** Names a way to quote fields that {@code line} has, and that is not supported. */
   private String explainQuoting(String line) {
-    if (line.contains("\\\"")) {
-      return BACKSLASH_HINT;
-    }
-    List<String> fields = layout.separator().splitLeniently(line);
-    return fields.size() > layout.roles().size()
-            && fields.stream().anyMatch(field -> field.startsWith("'") && !field.endsWith("'"))
-        ? "; the row has a field in single quotes, but only double quotes enclose a separator"
-        : "";
+    return line.contains("\\\"")
+        ? BACKSLASH_HINT
+        : layout.separator().explainSingleQuotes(line).map(cause -> "; " + cause).orElse("");
   }
 
   /**
@@ -106,7 +100,7 @@ public final class ChunkParser {
       output.markCommentedRow();
     }
     if (comment || !recordParser.parseRecord(record)) {
-      output.skipLine();
+      output.skipRecord();
     } else if (end == bytes.length && !layout.isGraphFormat()) {
       lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();
     }

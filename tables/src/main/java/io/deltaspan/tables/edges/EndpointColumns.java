@@ -376,7 +376,7 @@ public final class EndpointColumns {
   }
 
   /** Returns the text of a value of these columns, which must not be in a store. */
-  String formatId(long value) {
+  public String formatId(long value) {
     return isName(value) ? getName(value) : Long.toString(value);
   }
 

@@ -79,6 +79,16 @@ public record FileLayout(
     return roles.contains(role);
   }
 
+  /** Returns whether a note of {@code kind} covers the line at {@code lineIndex}. */
+  public boolean hasNote(InputNote.Kind kind, int lineIndex) {
+    return notes.stream()
+        .anyMatch(
+            note ->
+                note.kind() == kind
+                    && lineIndex >= note.lineIndex()
+                    && lineIndex < note.lineIndex() + note.lineCount());
+  }
+
   public boolean hasEdgeIds() {
     return hasColumn(ColumnRole.EDGE_ID);
   }

@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** One line of the head of a file, with its byte range. */
-record HeadLine(int index, int startOffset, int endOffset, String text) {
+public record HeadLine(int index, int startOffset, int endOffset, String text) {
 
   /**
    * Splits {@code head}; unless it is the {@code wholeFile}, its last line may be cut and is
    * dropped.
    */
-  static List<HeadLine> splitLines(byte[] head, boolean wholeFile) {
+  public static List<HeadLine> splitLines(byte[] head, boolean wholeFile) {
     List<HeadLine> lines = new ArrayList<>();
     for (int start = 0; start < head.length; ) {
       int end = Lines.findTerminator(head, start);

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
 public final class ParsedChunk {
+  private static final int MAX_LISTED_LINE_COUNT = 100;
+
   private final EndpointColumns endpoints;
   private final LongArrayList sources;
   private final LongArrayList targets;
@@ -33,6 +35,7 @@ public final class ParsedChunk {
   private final IntArrayList gapRows = IntArrayList.of(0);
 
   private final IntArrayList gapTotals = IntArrayList.of(0);
+  private final IntArrayList firstSkippedLines = new IntArrayList();
   private final BitSet vertexRows = new BitSet();
   private final @Nullable DeclinedColumn[] declinedColumns;
   private final boolean refusesTotals;
@@ -255,6 +258,19 @@ public final class ParsedChunk {
       weights.addDefaults(getRowCount());
     }
     return this;
+  }
+
+  /** Returns the line indexes of the first comments, empty rows and repeated headers. */
+  public IntArrayList getFirstSkippedLines() {
+    return firstSkippedLines;
+  }
+
+  /** Counts the first line of a record that is no row. */
+  void skipRecord() {
+    if (firstSkippedLines.size() < MAX_LISTED_LINE_COUNT) {
+      firstSkippedLines.add(lineCount);
+    }
+    skipLine();
   }
 
   /** Counts a line that starts no row. */

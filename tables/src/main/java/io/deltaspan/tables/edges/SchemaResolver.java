@@ -129,7 +129,7 @@ public record SchemaResolver(
         .anyMatch(NumberParser::requiresDecimalComma);
   }
 
-  static boolean isDimacsComment(String text) {
+  public static boolean isDimacsComment(String text) {
     return DIMACS_COMMENT.matcher(text).matches();
   }
 

@@ -6,6 +6,7 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The field separators of text tables, in order of preference. */
@@ -78,6 +79,20 @@ public enum Separator {
     } catch (InvalidRowException _) {
       return splitRecord(line.replace("\"", ""));
     }
+  }
+
+  /** Returns the cause of an error in {@code line}, if single quotes enclose a separator in it. */
+  Optional<String> explainSingleQuotes(String line) {
+    List<String> fields = splitLeniently(line);
+    boolean isOpen = false;
+    for (String field : fields) {
+      if (isOpen && field.endsWith("'")) {
+        return Optional.of(
+            "a field is in single quotes, but only double quotes enclose a separator; write the file with them");
+      }
+      isOpen |= field.startsWith("'") && !field.endsWith("'");
+    }
+    return Optional.empty();
   }
 
   /** Removes surrounding white space, no-break spaces, byte order marks and control characters. */

@@ -146,8 +146,8 @@ final class TableDetector {
   private boolean hasHeaderShape(HeadRecord header) {
     int nameCount = header.fields().size();
     if (nameCount == 1) {
-      return HeadRecord.splitBest(header.line()).separator() == Separator.WHITESPACE
-          || HeadRecord.splitBest(header.line()).countValues() == 1;
+      HeadRecord best = HeadRecord.splitBest(header.line());
+      return best.separator() == Separator.WHITESPACE || best.fields().size() == 1;
     }
     return header.separator() != Separator.WHITESPACE
         || head.streamRecords(head.findNextLineIndex(header.line()), Separator.WHITESPACE)
@@ -431,6 +431,10 @@ final class TableDetector {
     try {
       return new ResolvedTable(table, columns.resolveRoles(table));
     } catch (InvalidRowException e) {
+      Optional<String> quoting = firstRow.separator().explainSingleQuotes(firstRow.line().text());
+      if (quoting.isPresent()) {
+        throw head.createError(firstRow.line(), quoting.get());
+      }
       int columnCount = firstRow.countColumns();
       throw rows.stream()
           .filter(row -> row.countColumns() != columnCount)

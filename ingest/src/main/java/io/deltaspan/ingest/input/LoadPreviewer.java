@@ -1,0 +1,232 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.LoadPreview;
+import io.deltaspan.api.LoadPreviewRequest;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.edges.ChunkParser;
+import io.deltaspan.tables.edges.ColumnResolver;
+import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.edges.FileLayout.Dialect;
+import io.deltaspan.tables.edges.HeadLine;
+import io.deltaspan.tables.edges.InputNote;
+import io.deltaspan.tables.edges.Lines;
+import io.deltaspan.tables.edges.ParquetReader;
+import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.edges.ParsedRows;
+import io.deltaspan.tables.edges.SchemaResolver;
+import io.deltaspan.tables.edges.TextDecoder;
+import io.deltaspan.tables.edges.ValueOptions;
+import io.deltaspan.tables.edges.WeightColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the start of a load's first files with the resolver and the parsers of the load. */
+public final class LoadPreviewer {
+  private static final int MAX_FILE_COUNT = 3;
+  private static final int MAX_EDGE_COUNT = 10;
+  private static final int MAX_SKIPPED_LINE_COUNT = 100;
+  private static final int MAX_TEXT_LENGTH = 200;
+  private static final long MAX_WINDOW_BYTES = 128 << 20;
+
+  /** In Base64, so many bytes fit a request. */
+  private static final long MAX_EXCERPT_BYTES = 10 << 20;
+
+  private final ValueOptions options;
+  private final List<LoadPreview.File> previews = new ArrayList<>();
+  private SchemaResolver resolver;
+
+  private LoadPreviewer(LoadRequest request) {
+    options = LoadRequestValidator.parseValueOptions(request);
+    resolver =
+        LoadRequestValidator.createSchemaResolver(
+            request, new ColumnResolver(request.columns(), options));
+  }
+
+  /** Throws the error that the load would report for the start of these files. */
+  public static LoadPreview previewLoad(LoadPreviewRequest request, ImportDirectories imports) {
+    List<? extends FileContent> files = openFiles(request, imports);
+    LoadPreviewer previewer = new LoadPreviewer(request.load());
+    long sentBytes = 0;
+    for (FileContent file :
+        files.stream().filter(each -> each.getSizeBytes() > 0).limit(MAX_FILE_COUNT).toList()) {
+      sentBytes += file instanceof ExcerptFile excerpt ? excerpt.countReceivedBytes() : 0;
+      try {
+        previewer.previewFile(file);
+      } catch (DeltaspanException failure) {
+        LoadPreview.MissingRange range =
+            file instanceof ExcerptFile excerpt ? excerpt.getMissingRange() : null;
+        if (range == null) {
+          throw failure;
+        } else if (sentBytes + range.sizeBytes() <= MAX_EXCERPT_BYTES) {
+          return new LoadPreview(files.size(), List.of(), range);
+        } else if (previewer.previews.isEmpty()) {
+          throw new DeltaspanException(
+              ErrorCode.TOO_LARGE,
+              "%s: a dry run would send more than %d MiB of it; use --server-side, or a smaller file with the same columns"
+                  .formatted(file.getName(), MAX_EXCERPT_BYTES >> 20));
+        }
+        break;
+      }
+    }
+    return new LoadPreview(files.size(), previewer.previews, null);
+  }
+
+  private static List<? extends FileContent> openFiles(
+      LoadPreviewRequest request, ImportDirectories imports) {
+    LoadRequest load = request.load();
+    List<LoadPreviewRequest.Excerpt> excerpts = request.excerpts();
+    LoadRequestValidator.requireInput(
+        load != null && load.base() == null, "a preview needs a load without a base");
+    if (excerpts != null) {
+      LoadRequestValidator.validateOptions(load);
+      return IntStream.range(0, excerpts.size())
+          .mapToObj(index -> new ExcerptFile(index, excerpts.get(index)))
+          .toList();
+    }
+    var _ = LoadRequestValidator.validateRequest(load, imports);
+    LoadRequestValidator.requireInput(
+        load.files().stream().allMatch(file -> file.chunks() == null),
+        "a preview takes excerpts instead of uploaded chunks");
+    return SourceFile.listFiles(load, imports).stream()
+        .map(file -> new ImportedFile(file, imports))
+        .toList();
+  }
+
+  private void previewFile(FileContent file) {
+    byte[] head = file.readRange(0, SchemaResolver.HEAD_SIZE_BYTES);
+    if (ParquetReader.isParquet(head)) {
+      previewParquet(file);
+      return;
+    }
+    byte[] text =
+        TextDecoder.isEncoded(head)
+            ? TextDecoder.decodeHead(file, SchemaResolver.HEAD_SIZE_BYTES, MAX_WINDOW_BYTES)
+            : head;
+    boolean isWhole = text.length < SchemaResolver.HEAD_SIZE_BYTES;
+    FileLayout layout = resolver.detectLayout(file.getName(), text);
+    resolver = previews.isEmpty() ? resolver.withFirstPart(layout) : resolver;
+    ParsedChunk rows =
+        new ChunkParser(
+                Arrays.copyOfRange(text, layout.dataOffset(), text.length),
+                isWhole,
+                layout,
+                options)
+            .parseChunk();
+    int firstRowLine = layout.preambleLineCount();
+    List<HeadLine> lines = HeadLine.splitLines(text, isWhole);
+    List<LoadPreview.SkippedLine> skippedLines =
+        IntStream.concat(
+                IntStream.range(0, firstRowLine),
+                rows.getFirstSkippedLines().intStream().map(index -> firstRowLine + index))
+            .limit(MAX_SKIPPED_LINE_COUNT)
+            .mapToObj(index -> describeLine(lines.get(index), layout))
+            .toList();
+    previews.add(describeFile(file, layout, skippedLines, listEdges(file, layout, rows)));
+  }
+
+  private void previewParquet(FileContent file) {
+    try (ParquetReader reader = new ParquetReader(file)) {
+      FileLayout layout = reader.detectLayout(resolver.columns());
+      // The columns are known even if the pages are too large.
+      previews.add(describeFile(file, layout, List.of(), List.of()));
+      reader
+          .findFirstSlice(MAX_EDGE_COUNT)
+          .map(slice -> listEdges(file, layout, reader.readSlice(slice, layout, options)))
+          .ifPresent(
+              edges ->
+                  previews.set(previews.size() - 1, describeFile(file, layout, List.of(), edges)));
+    }
+  }
+
+  private static LoadPreview.File describeFile(
+      FileContent file,
+      FileLayout layout,
+      List<LoadPreview.SkippedLine> skippedLines,
+      List<LoadPreview.Edge> edges) {
+    return new LoadPreview.File(
+        file.getName(),
+        layout.dialect().name().toLowerCase(Locale.ROOT),
+        layout.dialect() == Dialect.EDGE_LIST
+            ? layout.separator().name().toLowerCase(Locale.ROOT)
+            : null,
+        IntStream.range(0, layout.roles().size())
+            .mapToObj(
+                index ->
+                    new LoadPreview.Column(
+                        layout.header().isEmpty() ? null : layout.header().get(index),
+                        layout.roles().get(index).getName()))
+            .toList(),
+        skippedLines,
+        edges,
+        layout.notes().stream().map(note -> note.format(file.getName())).toList());
+  }
+
+  private static LoadPreview.SkippedLine describeLine(HeadLine line, FileLayout layout) {
+    String text = line.text();
+    String reason;
+    if (layout.hasNote(InputNote.Kind.SKIPPED_BY_OPTION, line.index())) {
+      reason = "skip_lines";
+    } else if (Lines.isComment(text)
+        || (layout.dialect() == Dialect.DIMACS && SchemaResolver.isDimacsComment(text))
+        || (layout.dialect() == Dialect.TNTP && text.stripLeading().startsWith("~"))) {
+      reason = "comment";
+    } else if (layout.separator().splitLeniently(text).stream().allMatch(String::isEmpty)) {
+      reason = "empty";
+    } else {
+      reason = layout.hasNote(InputNote.Kind.TITLE, line.index()) ? "title" : "header";
+    }
+    return new LoadPreview.SkippedLine(
+        line.index() + 1L, reason, text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)));
+  }
+
+  private static List<LoadPreview.Edge> listEdges(
+      FileContent file, FileLayout layout, ParsedChunk chunk) {
+    if (chunk.getError() != null) {
+      throw ParsedInput.createRowError(file.getName(), layout, 0, chunk);
+    }
+    WeightFormat format = selectExactFormat(chunk);
+    ParsedRows rows = chunk.takeBatch(format, 0);
+    long[] reverseWeights = rows.reverseWeights();
+    return IntStream.range(0, Math.min(MAX_EDGE_COUNT, rows.edgeIds().length))
+        .mapToObj(
+            row ->
+                new LoadPreview.Edge(
+                    layout.hasEdgeIds() ? Long.toString(rows.edgeIds()[row]) : null,
+                    chunk.getEndpoints().formatId(rows.sources()[row]),
+                    chunk.getEndpoints().formatId(rows.targets()[row]),
+                    formatWeight(rows.weights()[row], format),
+                    reverseWeights == null ? null : formatWeight(reverseWeights[row], format)))
+        .toList();
+  }
+
+  /** Returns fixed point with the decimals of the most precise weight, if all fit it. */
+  private static WeightFormat selectExactFormat(ParsedChunk chunk) {
+    int decimalCount = 0;
+    double maxWeight = 0;
+    for (var reader : chunk.getWeightReaders()) {
+      long[] mantissas = reader.getColumn().getMaxMantissas();
+      for (int count = 0; count < mantissas.length; count++) {
+        if (mantissas[count] != WeightColumn.ABSENT) {
+          decimalCount = Math.max(decimalCount, count);
+          maxWeight = Math.max(maxWeight, WeightColumn.convertToDouble(mantissas[count], count));
+        }
+      }
+    }
+    return decimalCount < WeightColumn.INEXACT && maxWeight * Math.pow(10, decimalCount) < 0x1p62
+        ? new WeightFormat(false, decimalCount)
+        : WeightFormat.FLOAT64;
+  }
+
+  private static @Nullable String formatWeight(long weight, WeightFormat format) {
+    return weight == EdgeBatch.NO_ARC ? null : format.format(weight);
+  }
+}
