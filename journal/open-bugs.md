@@ -3,34 +3,11 @@
 Each is a line of the README's [known issues](../README.md#known-issues). Its test is expected to fail, and must fail the same way on every host,
 so some show the cause instead of the symptom. The linked entry says what was tried.
 
-## Input
-
-In most of these, an ordinary file has the same form as the misread one.
-
-| Bug | Test |
-|---|---|
-| [A file that is cut inside its last field](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutInsideItsLastWeight` |
-| [A file that is cut before a sparse column](bug-nightly-cut-file.md) | `TruncatedInputTest.refusesFileThatIsCutBeforeASparseColumn` |
-| [Links to two dates](bug-partition-keys-behind-links.md) | `test_refuses_links_to_two_dates` |
-| [A pipe that is cut at a row's end](bug-cut-input.md) | `TruncatedInputTest.refusesPipeThatIsCutAtTheEndOfARow` |
-| [A short table's total without a label that is not the last row](bug-total-without-label.md) | `AmbiguousInputTest.refusesATotalThatIsNotTheLastRow` |
-| [A row of averages](bug-total-without-label.md) | `AmbiguousInputTest.refusesARowOfAverages` |
-| [`if_absent` and an equal table in other batches](bug-if-absent-table-batches.md) | `test_accepts_an_equal_table_in_other_batches` |
-| [An id column of mostly text](bug-loader-remainders.md) | `AmbiguousInputTest.givesNoEdgeTheIdOfAnotherRowOfATextColumn` |
-| [A reverse weight with an unrelated name](bug-loader-remainders.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameAndOtherValues` |
-| [A reverse weight with an unrelated name that equals the weight](bug-ordinary-files-refused.md) | `AmbiguousInputTest.refusesAReverseWeightWithAnUnrelatedNameThatEqualsTheWeight` |
-| [The `RangeIndex` in the Parquet file of a sorted Arrow table](bug-loader-remainders.md) | `test_keeps_the_edge_ids_of_a_sorted_arrow_table` |
-| [Prose that resembles a header](bug-comment-in-default-order.md) | `AmbiguousInputTest.skipsProseThatNamesTheEndpointsAfterAnotherWord` |
-| [A word as the first id below an unknown header](bug-list-skips-invalid-first-id.md) | `AmbiguousInputTest.keepsAnInvalidFirstIdBelowAnUnknownHeader` |
-| [pandas' header `0` in a list](bug-loader-remainders.md) | `AmbiguousInputTest.refusesTheHeaderOfPandasAboveDepots` |
-| [A comment that resembles an ignored column's name](bug-comment-as-ignored-key.md) | `UnrecordedSchemaTest.skipsACommentThatResemblesAnIgnoredColumnOfUnknownContent` |
-| [osm2po's mark under an export's header](bug-export-reload-semantics.md) | `AmbiguousInputTest.refusesTheMarkOfOsm2poUnderTheHeaderOfAnExport` |
-| [What a snapshot derived by fe5e171 does not record](bug-old-snapshot-changes.md) | `UnrecordedSchemaTest.refusesAnIdColumnThatTheLoadOfADerivedSnapshotIgnored` |
-
 ## Cluster and clients
 
 | Bug | Test | Note |
 |---|---|---|
+| [`if_absent` and an equal table in other batches](bug-if-absent-table-batches.md) | `test_accepts_an_equal_table_in_other_batches` | |
 | [Accepted, then no disk](bug-accepted-then-no-disk.md) | `AcceptedJobsTest.refusesOrCompletesAFirstSearchWithAnUnusuallyLargeResult` | |
 | [Former voters form a second cluster](bug-stale-voters.md) | `VoterDiskFaultTest.threeObsoleteVotersWithARolledBackVolumeFormNoSecondCluster` | |
 | [Backups of five former voters](bug-backups-of-former-voters.md) | `ObsoleteBackupsTest.backupsOfFiveFormerVotersFormNoSecondCluster` | The second cluster, not the worker. More than two disks are rolled back |

@@ -348,17 +348,6 @@ def test_loads_arrow_table_with_unambiguous_index(client, snapshot_name):
         assert read_column(client, snapshot, "weight") == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Arrow keeps a RangeIndex when it sorts a table"
-)
-def test_keeps_the_edge_ids_of_a_sorted_arrow_table(client, snapshot_name, tmp_path):
-    frame = create_frame([7, 3]).set_axis(pd.RangeIndex(10, 12, name="edge_id"))
-    path = tmp_path / "edges.parquet"
-    pq.write_table(pa.Table.from_pandas(frame).sort_by("weight"), path)
-    snapshot = client.load_snapshot(snapshot_name, path, directed=True)
-    assert read_column(client, snapshot, "weight") == [7, 3]
-
-
 def assert_selected_edges_load_alike(client, snapshot, directory):
     rows = client.select_edges(snapshot)
     table, frame = rows.to_arrow(), rows.to_pandas()

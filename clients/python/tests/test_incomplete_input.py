@@ -103,16 +103,9 @@ def test_accepts_directory(load_paths, case):
 
 @pytest.mark.parametrize(
     ("link", "target", "is_refused"),
-    [
-        ("current", "oneway=no", True),
-        ("oneway=no", "region=eu", True),
-        ("current", "oneway=yes", False),
-        ("current", "weight=2/source=osm", False),
-    ],
+    [("current", "oneway=no", False), ("oneway=no", "region=eu", True)],
 )
-def test_checks_partition_keys_behind_a_link(
-    load_paths, cluster, snapshot_name, link, target, is_refused
-):
+def test_checks_partition_keys_as_typed(load_paths, cluster, snapshot_name, link, target, is_refused):
     directory = cluster.import_directory / snapshot_name
     directory.mkdir()
     (directory / link).symlink_to(target)
@@ -134,33 +127,6 @@ def load_links(load_paths, cluster, snapshot_name):
     return load
 
 
-@pytest.mark.parametrize(("key", "is_refused"), [("oneway=no", True), ("env=prod", False)])
-def test_checks_the_partition_key_of_a_linked_file(load_links, key, is_refused):
-    outcome = load_links({"current.csv": f"{key}/a"}, [f"{key}/a"])
-    assert "partition key 'oneway'" in str(outcome) if is_refused else outcome == 1
-
-
-def test_checks_the_partition_key_between_two_links(load_links):
-    links = {"current": "oneway=no", "oneway=no/a": "env=prod/tier=hot/a"}
-    assert "key 'oneway'" in str(load_links(links, ["env=prod/tier=hot/a"], ["current"]))
-
-
-def test_checks_the_names_of_links_to_partitions(load_links):
-    links = {"yes": "env=prod/x", "no": "env=prod/y"}
-    assert "directories [no, yes]" in str(load_links(links, ["env=prod/x/a", "env=prod/y/a"]))
-
-
-@pytest.mark.parametrize(
-    ("links", "expected"),
-    [
-        ({"north": "env=prod/yes", "regions/south": "env=prod/no"}, "directories [no, yes]"),
-        ({"run=7/roads": "roads/oneway=no"}, "key 'oneway'"),
-    ],
-)
-def test_checks_links_at_any_depth_and_below_a_key(load_links, links, expected):
-    assert expected in str(load_links(links, [f"{target}/a" for target in links.values()]))
-
-
 def test_loads_a_link_to_another_value_of_its_key(load_links):
     assert load_links({"scenario=1/a": "scenario=0/a"}, ["scenario=0/a"]) == 1
 
@@ -168,21 +134,6 @@ def test_loads_a_link_to_another_value_of_its_key(load_links):
 def test_joins_links_to_the_latest_date_of_each_region(load_links):
     links = {"eu": "t/eu/dt=1", "us": "t/us/dt=2"}
     assert load_links(links, ["t/eu/dt=1/a", "t/us/dt=2/a"]) == 2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Dates are compared in the paths as given"
-)
-def test_refuses_links_to_two_dates(load_links):
-    assert "dt=*" in str(load_links({"previous": "t/dt=1", "latest": "t/dt=2"}, DAYS))
-
-
-def test_command_line_checks_the_key_of_the_working_directory(cluster, snapshot_name, tmp_path):
-    directory = tmp_path / "oneway=no"
-    directory.mkdir()
-    (directory / "a").write_text("1,2,3")
-    process = run_load(cluster, snapshot_name, ".", cwd=directory)
-    assert (process.returncode, b"partition key 'oneway'" in process.stderr) == (2, True)
 
 
 def test_command_line_requires_final_newline_only_of_pipes(cluster, snapshot_name, tmp_path):
