@@ -83,6 +83,17 @@ class InputCasesTest {
     assertThat(load.error() + job.error() + export.error()).as(line).contains(fragments);
   }
 
+  @Test
+  void printsTheSchemaInADryRun() {
+    CommandResult result =
+        runCommand("load title-with-commas/edges.csv --dry-run").requireSuccess();
+    assertThat(result.listLines())
+        .map(line -> line.replaceAll(" +", " "))
+        .containsSubsequence(
+            "3 km weight", "1 title Road network, March, 2026", "by row 1 2 5", "by row 3 4 6");
+    runCommand("load title-with-commas/edges.csv --directed").requireFailure(2, "--name");
+  }
+
   private CommandResult runCommand(String arguments) {
     return cluster.run(
         Stream.of(arguments.split(" +"))

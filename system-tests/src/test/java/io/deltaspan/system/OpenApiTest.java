@@ -168,6 +168,15 @@ class OpenApiTest {
         200,
         "POST /v1/snapshots/described/compare",
         comparison.formatted("b907e3d934aafe121c100e0090407a7b1a016f0d548114b356a8676c59c10dce"));
+    String preview =
+        "{'load': {'name': '', 'files': []}, 'excerpts': [{'name': 'a', 'size_bytes': 8, 'ranges': [%s]}]}";
+    callOperation(200, "POST /v1/load-preview", preview.formatted(""));
+    // The content is a comment and the row 1,2,3.
+    callOperation(
+        200,
+        "POST /v1/load-preview",
+        preview.formatted("{'offset': 0, 'content': 'IwoxLDIsMwo='}"));
+    callOperation(400, "POST /v1/load-preview", preview.formatted("{'offset': 0, 'content': '?'}"));
     callOperation(200, "POST /v1/prune-plan", "{'keep_latest': 1}");
     callOperation(200, "POST /v1/prune-plan", "{'created_before': '2026-01-31T00:00:00Z'}");
     callOperation(200, "POST /v1/snapshots/described/reindex" + createIdQuery("described"), "");

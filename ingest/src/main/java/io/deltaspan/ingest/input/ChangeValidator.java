@@ -11,6 +11,7 @@ import io.deltaspan.tables.edges.InvalidRowException;
 import io.deltaspan.tables.edges.WeightReader.Notation;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Refuses a change table whose values may have another meaning than those of the base's input.
@@ -27,6 +28,7 @@ record ChangeValidator(
   /** A collective call. */
   void validateTable(Change change) {
     Map<ColumnRole, String> names = input.getColumns().listNames();
+    requireConfirmedNames(names);
     if (change != Change.REMOVE_EDGES) {
       validateUnit(
           names.getOrDefault(ColumnRole.WEIGHT, names.getOrDefault(ColumnRole.REVERSE_WEIGHT, "")));
@@ -107,6 +109,22 @@ record ChangeValidator(
         && !option.isAssigned(ColumnRole.DIRECTION)) {
       throw new InvalidRowException(
           "the input of the base snapshot had a direction column, but this file has none; add it, or make every row one-way with --columns direction=-");
+    }
+  }
+
+  /** If a base was derived without a schema, any name may be that of a column its load ignored. */
+  private void requireConfirmedNames(Map<ColumnRole, String> names) {
+    InputSchema schema = base.schema();
+    if (!schema.columns().recorded()
+        && schema.maxEdgeId() == null
+        && !option.isOrdered()
+        && names.keySet().stream()
+            .anyMatch(role -> !names.get(role).isEmpty() && !option.isAssigned(role))) {
+      throw createError(
+          "the base snapshot does not record the columns of its input; confirm the roles with --columns "
+              + names.entrySet().stream()
+                  .map(entry -> entry.getKey().getName() + "=" + entry.getValue())
+                  .collect(Collectors.joining(",")));
     }
   }
 

@@ -33,16 +33,15 @@ class UnrecordedSchemaTest {
       quoteCharacter = '`',
       textBlock =
           """
-      update edge_id,weight 0,7                            | !--columns edge_id=edge_id,weight=weight
-      update edge_id,weight 0,7 --columns=edge_id,weight   | 0:1>2:7
+      update edge_id,weight 0,7                            | 0:1>2:7
       update 0,7                                           | 0:1>2:7
       update edge_id,weight,time 0,7,8                     | !could be the weight
-      update edge_id,time 0,7                              | !--columns edge_id=edge_id,weight=time
-      update edge_id,time 0,7 --columns=edge_id,time       | 0:1>2:7
-      add u,v,w 2,3,1.250 --columns=u,v,w                  | !--decimal-separator
-      add u,v,w 2,3,1.25 --columns=u,v,w                   | 0:1>2:5 1:2>3:1.25
-      add from,to,weight 2,3,1                             | !--columns source=from,target=to,weight=weight
-      add u,v,w,oneway 2,3,1,no --columns=u,v,w,oneway     | !--direction-values
+      update edge_id,time 0,7                              | !--columns weight=NAME
+      update edge_id,time 0,7 --columns=weight=time        | 0:1>2:7
+      add source,target,weight 2,3,1.250                   | !--decimal-separator
+      add source,target,weight 2,3,1.25                    | 0:1>2:5 1:2>3:1.25
+      add from,to,weight 2,3,1                             | !--columns source=NAME
+      add source,target,weight,oneway 2,3,1,no             | !--direction-values
       add 2,3,1                                            | !--columns source,target,weight
       add 2,3,1 --columns=source,target,weight && add 3,4,1 | !--columns source,target,weight
       """)
@@ -141,7 +140,8 @@ class UnrecordedSchemaTest {
       update id,cost,reverse_cost 0,7,8 --columns=id,cost,reverse_cost                 | 0:1>2:7/8
       add id,u,v,cost,oneway 7,2,3,1,1 --columns=id,u,v,cost,oneway                    | !--direction-values
       add id,u,v,cost,oneway 7,2,3,1,1 --columns=id,u,v,cost,oneway --direction_values=1=both | 0:1>2:5/5 7:2>3:1/1
-      remove id 0                                                                      | !--columns edge_id=id
+      remove id 0                                                                      | !--columns edge_id=NAME
+      update edge_id,cost,reverse_cost 0,7,8 | !--columns weight=cost,edge_id=edge_id,reverse_weight=reverse_cost
       add id,u,v,cost 7,2,3,1.250 --columns=id,u,v,cost,direction=-                    | !--decimal-separator
       add id,u,v,cost 7,2,3,1.25 --columns=id,u,v,cost,direction=-                     | 0:1>2:5/5 7:2>3:1.25
       add u,v,cost 2,3,1.25 --columns=u,v,cost,direction=-                             | !give the added edges an edge_id column

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.Json;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -225,6 +227,21 @@ class InputContractTest extends LoadFixture {
             load(upload("a", "u,v,km,name\nBochum,Husum,5,Total\nSum Street,Dean,4,Mean\n"))
                 .edges())
         .hasSize(2);
+  }
+
+  /** Idempotency keys store a digest of the first, and snapshots store the second. */
+  @Test
+  void keepsTheStoredFormsOfARequestWithoutTheNewOptions() {
+    LoadRequest request = createRequest();
+    assertThat(Json.toTree(request)).hasToString("{\"name\":\"g\",\"directed\":true,\"files\":[]}");
+    LoadFingerprint stored = new LoadFingerprint("", Map.of("directed", "true"), null);
+    assertThat(
+            List.of(
+                request,
+                request.withField("skip_lines", 0),
+                request.withField("keep_totals", true)))
+        .allMatch(each -> stored.listOptionDifferences(each, 1).isEmpty());
+    assertThat(stored.listOptionDifferences(request.withField("skip_lines", 1), 1)).hasSize(1);
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param namesByRole the header names of each role that had a column, and of the ignored columns
  * @param order the role of each column of the first file, or null if that was not recorded
  * @param option the entries of the load's {@code --columns}
- * @param recorded false if the ignored columns are unknown, so that no name is trusted
+ * @param recorded false if the ignored columns are unknown, so that no synonym is trusted
  */
 @JsonIgnoreProperties("text_names")
 public record BaseColumns(

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -68,7 +67,7 @@ final class RoleSelection {
         requireColumn(WEIGHT);
       }
     }
-    refuseUnconfirmedNames();
+
     return new TableRoles(roles, declinedRoles);
   }
 
@@ -91,10 +90,16 @@ final class RoleSelection {
   private void selectSynonym(ColumnRole role, List<Integer> candidates) {
     selectColumn(role, candidates);
     String name = findName(role);
+    if (candidates.isEmpty() || isOwnName(role, name)) {
+      return;
+    }
+    if (!base.recorded()) {
+      throw new InvalidRowException(
+          "the base snapshot does not record all columns of its input; if %s is its %s, pass --columns %2$s=NAME"
+              .formatted(quoteText(name), role.getName()));
+    }
     List<String> baseNames = base.listNames(WEIGHT);
     if (role == WEIGHT
-        && !candidates.isEmpty()
-        && !isOwnName(role, name)
         && !baseNames.isEmpty()
         && baseNames.stream().noneMatch(each -> resolver.isSameWeight(each, name))) {
       throw createUnitError(role, baseNames.getFirst());
@@ -201,18 +206,6 @@ final class RoleSelection {
             "the base snapshot was loaded with %s=-; use the column %s with --columns %1$s=NAME, or ignore it with %1$s=-"
                 .formatted(role.getName(), quoteText(findName(role))));
       }
-    }
-  }
-
-  /** Any name may be that of a column which a base without a recorded schema ignored. */
-  private void refuseUnconfirmedNames() {
-    if (!base.recorded() && !roles.equals(listedRoles)) {
-      throw new InvalidRowException(
-          "the base snapshot does not record the columns of its input; confirm the roles with --columns "
-              + roles.stream()
-                  .filter(role -> role != IGNORED)
-                  .map(role -> role.getName() + "=" + findName(role))
-                  .collect(Collectors.joining(",")));
     }
   }
 

@@ -146,8 +146,9 @@ final class TableDetector {
   private boolean hasHeaderShape(HeadRecord header) {
     int nameCount = header.fields().size();
     if (nameCount == 1) {
-      HeadRecord best = HeadRecord.splitBest(header.line());
-      return best.separator() == Separator.WHITESPACE || best.fields().size() == 1;
+      return Separator.DETECTABLE.stream()
+          .filter(other -> other != Separator.WHITESPACE)
+          .allMatch(other -> other.splitLeniently(header.line().text()).size() == 1);
     }
     return header.separator() != Separator.WHITESPACE
         || head.streamRecords(head.findNextLineIndex(header.line()), Separator.WHITESPACE)
