@@ -74,6 +74,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 
 - [Transport: barrier, flow control and failure detection](transport.md)
 - [The catalog: fencing, tombstones and placements](catalog.md)
+- [Ids that a forgotten commit cannot share](unique-ids.md)
 - [Scheduling steps](scheduling.md)
 - [Task stages](task-stages.md)
 - [Priorities, memory shares and the disk estimate](priorities-and-memory.md)

@@ -14,7 +14,6 @@ import io.deltaspan.client.LocalFiles;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.JobStatus;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,14 +107,18 @@ final class CatalogGrowthCommand implements Callable<Integer> {
       System.gc();
       for (int repeatIndex = 0; repeatIndex < repeatCount; repeatIndex++) {
         cluster.kill();
-        List<Job> latest =
+        var _ =
             measureCall(
                 "restart until a page of jobs s",
                 1,
                 () -> listPage(cluster.start().createClient(), null, null));
         client = cluster.createClient();
-        timeLists(client, JobStatus.parseId(latest.getLast().jobId()), random);
-        checkCopy(client, originals, random);
+        List<String> jobIds = timeLists(client, random);
+        int firstCopyIndex = jobIds.indexOf(originals.getLast().jobId()) + 1;
+        checkThat(
+            jobIds.size() == firstCopyIndex + copyCount + 2 * repeatIndex,
+            "the list has " + jobIds.size() + " jobs after " + repeatIndex + " restarts");
+        checkCopy(client, originals, jobIds.get(firstCopyIndex + random.nextInt(copyCount)));
         DeltaspanClient restarted = client;
         var _ = measureCall("depot run s", 1, () -> runDepots(restarted, random));
         measurements.addValue("largest live heap MiB", measureLargestHeap(cluster) / 0x1p20);
@@ -159,10 +162,16 @@ final class CatalogGrowthCommand implements Callable<Integer> {
         client.submitSssp(new SsspRequest(SNAPSHOT, depots.subList(0, DEPOT_COUNT), null, false)));
   }
 
-  private void timeLists(DeltaspanClient client, long lastNumber, Random random) {
+  /** Returns the ids of all jobs. */
+  private List<String> timeLists(DeltaspanClient client, Random random) {
+    List<String> jobIds =
+        measureCall(
+            "list of all jobs s",
+            1,
+            () -> client.streamJobs(JobQuery.ALL).map(Job::jobId).toList());
     long slowestNanos = 0;
     for (int index = 0; index < 20; index++) {
-      String before = JobStatus.formatId(random.nextLong(lastNumber / 2, lastNumber + 1));
+      String before = jobIds.get(random.nextInt(jobIds.size() / 2, jobIds.size()));
       long startNanos = System.nanoTime();
       checkThat(
           !listPage(client, null, before).isEmpty(), "the page before " + before + " is empty");
@@ -172,16 +181,11 @@ final class CatalogGrowthCommand implements Callable<Integer> {
     List<Job> failed =
         measureCall("page that scans all jobs ms", 1000, () -> listPage(client, "failed", null));
     checkThat(failed.isEmpty(), "jobs have failed: " + failed);
-    long jobCount =
-        measureCall("list of all jobs s", 1, () -> client.streamJobs(JobQuery.ALL).count());
-    checkThat(jobCount == lastNumber, "the list has " + jobCount + " of " + lastNumber + " jobs");
+    return jobIds;
   }
 
   /** A random copy must have an original's summary, and distances that pass the certificate. */
-  private void checkCopy(DeltaspanClient client, List<Job> originals, Random random) {
-    String jobId =
-        JobStatus.formatId(
-            JobStatus.parseId(originals.getLast().jobId()) + 1 + random.nextInt(copyCount));
+  private void checkCopy(DeltaspanClient client, List<Job> originals, String jobId) {
     Job copy = measureCall("job with its summary ms", 1000, () -> client.getJob(jobId));
     checkThat(
         originals.stream().anyMatch(job -> Objects.equals(job.summary(), copy.summary())),

@@ -83,6 +83,7 @@ final class JobCopier implements AutoCloseable {
               node.getMachine(),
               null,
               node.getHttpAddress(),
+              null,
               addresses,
               1,
               Runtime.getRuntime().availableProcessors(),

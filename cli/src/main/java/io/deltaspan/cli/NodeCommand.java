@@ -49,6 +49,13 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
   @Nullable String advertisedAddress;
 
   @Option(
+      names = "--moved-from",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address that this node had before it moved. Without it, DIR is refused at a new address as a copy.")
+  @Nullable String previousAddress;
+
+  @Option(
       names = "--machine",
       paramLabel = "LABEL",
       description = "The failure domain (default: the host name).")
@@ -160,6 +167,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         dataDirectory.toAbsolutePath(),
         listen.toString(),
         advertised.toString(),
+        previousAddress == null ? null : HostAndPort.parse(previousAddress).toString(),
         machine != null ? machine : HostAndPort.getLocalHostName(),
         zone,
         joinAddresses.stream().map(address -> HostAndPort.parse(address).toString()).toList(),

@@ -97,7 +97,9 @@ final class LogRebuilder {
         new Generation(history, List.of(Member.createAt(endpoint.getAddress()))),
         List.of(endpoint.getAddress()),
         source,
-        plan.complete() ? _ -> {} : ReplicatedState::recordPossibleLoss);
+        plan.complete()
+            ? ReplicatedState::recordLosslessRebuild
+            : ReplicatedState::recordPossibleLoss);
     return plan;
   }
 

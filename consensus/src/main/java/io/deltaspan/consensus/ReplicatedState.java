@@ -28,6 +28,9 @@ public interface ReplicatedState {
    */
   default void recordPossibleLoss() {}
 
+  /** Called instead of {@link #recordPossibleLoss} if the log has every commit. */
+  default void recordLosslessRebuild() {}
+
   /**
    * Called like {@link #recordPossibleLoss}, when a recovery without an operator has relied on
    * copies of logs. They may be current, or backups that lack commits.

@@ -1,5 +1,6 @@
 package io.deltaspan.control;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.consensus.RatisLog;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.agent.HealthAgent;
@@ -23,6 +24,7 @@ import io.deltaspan.storage.BlobStore;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class ControlNode implements AutoCloseable {
    * The settings of one node.
    *
    * @param zone the rack or availability zone
+   * @param previousAddress the address from which {@code dataDirectory} has moved
    * @param joinAddresses addresses of any other nodes
    * @param processorCount the processors of the machine, which other nodes may share
    * @param faultTolerance machines that may be lost; used when the cluster is first formed
@@ -44,6 +47,7 @@ public final class ControlNode implements AutoCloseable {
       String machine,
       @Nullable String zone,
       String httpAddress,
+      @Nullable String previousAddress,
       List<String> joinAddresses,
       int threadCount,
       int processorCount,
@@ -116,6 +120,7 @@ public final class ControlNode implements AutoCloseable {
             endpoint,
             identity,
             registration,
+            settings.previousAddress(),
             settings.faultTolerance(),
             leader,
             steps,
@@ -197,6 +202,11 @@ public final class ControlNode implements AutoCloseable {
   /** Runs {@code listener} once the leader reports that another disk has this node's address. */
   public void addReplacementListener(Runnable listener) {
     agent.addReplacementListener(listener);
+  }
+
+  /** Gives {@code listener} the leader's refusal of this node's data directory as a copy. */
+  public void addCopyListener(Consumer<DeltaspanException> listener) {
+    agent.addCopyListener(listener);
   }
 
   /** Returns the nodes as of the leader's last probe; a remote call only if they have changed. */

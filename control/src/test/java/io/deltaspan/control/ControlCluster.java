@@ -154,6 +154,7 @@ final class ControlCluster implements AutoCloseable {
             machines.getOrDefault(index, "machine" + index),
             zones.get(index),
             "http",
+            null,
             List.of("node0:" + port, "node1:" + port, "node2:" + port),
             1,
             1,

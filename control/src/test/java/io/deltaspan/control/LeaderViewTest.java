@@ -114,7 +114,7 @@ class LeaderViewTest {
   }
 
   @Test
-  void refusesACopiedDirectoryUntilANewLeaderHasProbedTheOriginal() throws IOException {
+  void refusesACopiedDirectoryBeforeANewLeaderHasProbedTheOriginal() throws IOException {
     // The probes of the original cannot time out during the test.
     cluster = ControlCluster.start(directory, 2, 0, TIMINGS.scaleBy(10));
     cluster.killNode(0);

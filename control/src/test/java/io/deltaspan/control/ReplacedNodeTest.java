@@ -115,11 +115,11 @@ class ReplacedNodeTest {
         owner = createCommand(process, "disk");
         nodeId = registerNode(process, owner);
         assertThatThrownBy(() -> registerNode(caller, command))
-            .hasMessageContaining("is the address of node " + nodeId);
+            .hasMessageContaining("does not reach the process");
       }
       assertThatThrownBy(() -> registerNode(caller, command))
           .as("while the owner does not respond")
-          .hasMessageContaining("is the address of node " + nodeId);
+          .hasMessageContaining("does not reach the process");
       assertThat(registerNode(caller, owner)).isEqualTo(nodeId);
     }
   }
@@ -136,16 +136,22 @@ class ReplacedNodeTest {
                   .findFirst()
                   .orElseThrow());
       Command.RegisterNode command = createCommand(getAddress(1), diskId, "resumed");
-      assertThatThrownBy(
-              () ->
-                  endpoint
-                      .call(
-                          getAddress(0),
-                          LeaderProtocol.REPEAT_REGISTRATION,
-                          command,
-                          ControlCluster.TIMEOUT)
-                      .join())
-          .hasMessageContaining("is a copy of that of the live node");
+      assertThatThrownBy(() -> registerNode(endpoint, command))
+          .hasMessageContaining(LeaderProtocol.COPY_REASON);
+    }
+  }
+
+  @Test
+  void copyOfAReplacedDiskIsRefusedAtAnotherAddress(@TempDir Path directory) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
+        RpcEndpoint copy = startProcess(cluster, 6)) {
+      for (String diskId : List.of("old-disk", "new-disk")) {
+        try (RpcEndpoint process = startProcess(cluster)) {
+          registerNode(process, createCommand(process, diskId));
+        }
+      }
+      assertThatThrownBy(() -> registerNode(copy, createCommand(copy, "old-disk")))
+          .hasMessageContaining(LeaderProtocol.COPY_REASON);
     }
   }
 
@@ -169,7 +175,11 @@ class ReplacedNodeTest {
 
   private static int registerNode(RpcEndpoint endpoint, Command.RegisterNode command) {
     return endpoint
-        .call(getAddress(0), LeaderProtocol.REGISTER_NODE, command, ControlCluster.TIMEOUT)
+        .call(
+            getAddress(0),
+            LeaderProtocol.REGISTER_NODE,
+            new LeaderProtocol.RegistrationRequest(command, null),
+            ControlCluster.TIMEOUT)
         .join()
         .nodeId();
   }

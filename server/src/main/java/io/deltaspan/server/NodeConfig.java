@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listenAddress {@code HOST:PORT} for other nodes; HTTP is served on the next port
  * @param advertisedAddress the address at which others reach {@code listenAddress}
+ * @param previousAddress the advertised address from which {@code dataDirectory} has moved
  * @param zone the rack or availability zone
  * @param joinAddresses addresses of any other nodes
  * @param credentialsFile the cluster's secret, client token and TLS key
@@ -23,6 +24,7 @@ public record NodeConfig(
     Path dataDirectory,
     String listenAddress,
     String advertisedAddress,
+    @Nullable String previousAddress,
     String machine,
     @Nullable String zone,
     List<String> joinAddresses,

@@ -3,6 +3,7 @@ package io.deltaspan.server;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
@@ -61,7 +62,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -86,7 +86,7 @@ public final class NodeServer implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
-  private final CountDownLatch termination = new CountDownLatch(1);
+  private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
 
   private NodeServer() {}
 
@@ -162,6 +162,7 @@ public final class NodeServer implements AutoCloseable {
             config.machine(),
             config.zone(),
             toHttpAddress(config.advertisedAddress()),
+            config.previousAddress(),
             config.joinAddresses(),
             config.threadCount(),
             config.processorCount(),
@@ -189,6 +190,11 @@ public final class NodeServer implements AutoCloseable {
         createRoutes(config, node, endpoint, blobs, cache, executor, inputs, types, metrics);
     startApiServer(config, credentials, routes, metrics);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
+    node.addCopyListener(
+        refusal -> {
+          closeResources();
+          termination.completeExceptionally(refusal);
+        });
     // After an exit, a supervisor would restart the node, which would take the address back.
     node.addReplacementListener(
         () -> {
@@ -307,14 +313,15 @@ public final class NodeServer implements AutoCloseable {
     return resource;
   }
 
-  public void awaitTermination() throws InterruptedException {
-    termination.await();
+  /** Returns after {@link #close}, or throws the leader's refusal of a copied data directory. */
+  public void awaitTermination() {
+    Futures.awaitResult(termination);
   }
 
   @Override
   public void close() {
     closeResources();
-    termination.countDown();
+    termination.complete(true);
   }
 
   private synchronized void closeResources() {

@@ -64,7 +64,7 @@ class NodeServerTest {
           NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
       for (String name : FORWARDED_METHODS) {
         RpcMethod<byte[], byte[]> method = RpcMethod.forBytes(name).allowAliases();
-        peer.registerAsync(method, request -> peer.call(address, method, request, TIMEOUT));
+        peer.registerAsync(method, message -> peer.call(address, method, message, TIMEOUT));
       }
       waitUntil(
           "all nodes and voters are known",
@@ -91,11 +91,13 @@ class NodeServerTest {
               0,
               1,
               "data");
-      Command.RegisterNode command = new Command.RegisterNode(replacement, null, 0);
+      LeaderProtocol.RegistrationRequest request =
+          new LeaderProtocol.RegistrationRequest(
+              new Command.RegisterNode(replacement, null, 0), null);
       waitUntil(
           "the replacement is registered",
           () ->
-              peer.call(leader, LeaderProtocol.REGISTER_NODE, command, TIMEOUT)
+              peer.call(leader, LeaderProtocol.REGISTER_NODE, request, TIMEOUT)
                   .handle((_, failure) -> failure == null)
                   .join());
 
@@ -141,6 +143,7 @@ class NodeServerTest {
             directory.resolve(name),
             address,
             advertisedAddress,
+            null,
             name,
             null,
             List.of(leader),

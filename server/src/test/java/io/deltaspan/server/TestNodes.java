@@ -26,6 +26,7 @@ final class TestNodes {
         directory.resolve(name),
         address,
         advertisedAddress,
+        null,
         name,
         null,
         List.of(leader),

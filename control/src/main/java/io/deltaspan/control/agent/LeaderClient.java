@@ -61,6 +61,9 @@ public final class LeaderClient {
   /** The lowest term to accept below the stored one, whose history was then discarded. */
   private long verifiedTerm = Long.MAX_VALUE;
 
+  /** Null once a leader has accepted this process, which until then serves nothing of a catalog. */
+  private volatile @Nullable String registrationFailure = "it is still trying";
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -166,6 +169,20 @@ public final class LeaderClient {
         refusalReason.isEmpty() ? null : refusalReason);
   }
 
+  LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
+    try {
+      LeaderProtocol.Enrollment enrollment = callLeader(LeaderProtocol.REGISTER_NODE, request);
+      registrationFailure = null;
+      leaderChanges.notifyChange();
+      return enrollment;
+    } catch (DeltaspanException failure) {
+      if (registrationFailure != null) {
+        registrationFailure = failure.getMessage();
+      }
+      throw failure;
+    }
+  }
+
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
   <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
     ControlTimings scaled = timings.scaleBy(endpoint.getTimeoutScale());
@@ -177,7 +194,11 @@ public final class LeaderClient {
     while (!tasks.isClosed() && deadlineNanos - System.nanoTime() > 0) {
       long seenVersion = leaderChanges.getVersion();
       String address = leaderAddress;
-      if (address != null) {
+      String failureReason =
+          method.equals(LeaderProtocol.REGISTER_NODE) ? null : registrationFailure;
+      if (address != null && failureReason != null) {
+        cause = endpoint.getAddress() + " has not registered: " + failureReason;
+      } else if (address != null) {
         try {
           return callWhileLeader(
               address,

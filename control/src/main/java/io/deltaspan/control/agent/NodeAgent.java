@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ public final class NodeAgent {
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
   private final NodeEntry.Registration registration;
+  private final @Nullable String previousAddress;
   private final int faultTolerance;
   private final LeaderClient leader;
   private final StageHost steps;
@@ -44,6 +46,7 @@ public final class NodeAgent {
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
   private final CompletableFuture<Boolean> replacement = new CompletableFuture<>();
+  private final CompletableFuture<DeltaspanException> copyRefusal = new CompletableFuture<>();
   private volatile int nodeId;
   private volatile int clusterFaultTolerance;
   private volatile boolean registrationNeeded = true;
@@ -66,6 +69,7 @@ public final class NodeAgent {
       RpcEndpoint endpoint,
       NodeIdentity identity,
       NodeEntry.Registration registration,
+      @Nullable String previousAddress,
       int faultTolerance,
       LeaderClient leader,
       StageHost steps,
@@ -75,6 +79,7 @@ public final class NodeAgent {
     this.endpoint = endpoint;
     this.identity = identity;
     this.registration = registration;
+    this.previousAddress = previousAddress;
     this.faultTolerance = faultTolerance;
     this.leader = leader;
     this.steps = steps;
@@ -127,6 +132,10 @@ public final class NodeAgent {
 
   public void addReplacementListener(Runnable listener) {
     var _ = replacement.thenRunAsync(listener, Thread.ofPlatform().name("replacement")::start);
+  }
+
+  public void addCopyListener(Consumer<DeltaspanException> listener) {
+    var _ = copyRefusal.thenAcceptAsync(listener, Thread.ofPlatform().name("refusal")::start);
   }
 
   public int getNodeId() {
@@ -266,13 +275,13 @@ public final class NodeAgent {
     LeaderProtocol.Enrollment enrollment;
     try {
       enrollment =
-          leader.callLeader(
-              nodeId == 0 ? LeaderProtocol.REGISTER_NODE : LeaderProtocol.REPEAT_REGISTRATION,
-              command);
+          leader.registerNode(new LeaderProtocol.RegistrationRequest(command, previousAddress));
     } catch (DeltaspanException failure) {
       LOG.warn("cannot register: {}", failure.getMessage());
       if (failure.getMessage().startsWith(LeaderProtocol.REPLACED_REASON)) {
         replacement.complete(true);
+      } else if (failure.getMessage().startsWith(LeaderProtocol.COPY_REASON)) {
+        copyRefusal.complete(failure);
       }
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
     }

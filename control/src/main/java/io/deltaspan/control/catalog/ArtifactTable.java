@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node trusts its own copy of a blob, so an id must never name two contents, even in another
  * history: that of an earlier cluster whose blobs were left in the directory, or that of a catalog
- * that lost its latest entries in a failure beyond the fault tolerance. Another history can repeat
- * a Raft term, so each leader's ids start at its clock's microseconds, which advance faster than
- * attempts start. The entries of earlier releases have no such base, and use a range for each term.
+ * that lost its latest entries in a failure beyond the fault tolerance. Each leader's ids therefore
+ * start at a random base ({@link IdRanges}). The entries of the first releases have no such base,
+ * and use a range for each term.
  *
  * <p>Tombstones are explicit and stored as ranges, of which there are at most as many as live
  * artifacts and terms. A placement table exists while it has an artifact.
@@ -70,10 +70,9 @@ final class ArtifactTable {
   private long trimCount;
   private @Nullable Placements placements;
 
-  /** Behind the ids, the clock still varies the gap, so that two histories continue differently. */
-  long chooseIdBase(long nowMillis) {
-    long nowMicros = nowMillis * 1000;
-    return nowMicros > lastId ? nowMicros : lastId + Math.floorMod(nowMillis, IDS_PER_TERM / 2);
+  /** Returns at least the start of the range of {@code term}, so that no clock enters its ids. */
+  long getLastId(long term) {
+    return term <= MAX_TERM_WITH_RANGE ? Math.max(lastId, term * IDS_PER_TERM) : lastId;
   }
 
   void skipIds(long idBase) {

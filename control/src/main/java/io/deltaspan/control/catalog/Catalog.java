@@ -42,6 +42,7 @@ public final class Catalog implements ReplicatedState {
    * A log entry. One from an earlier term than the latest applied is refused.
    *
    * @param artifactIdBase the number that all new artifact ids exceed; null from an earlier release
+   * @param jobNumberSuffix see {@link IdRanges}; null from a release with consecutive job numbers
    * @param timeErrorMillis only from release 0.2.0: by how much {@code timeMillis} may be too early
    * @param retentionMillis the time by which requests are forgotten; null from an earlier release
    */
@@ -49,6 +50,7 @@ public final class Catalog implements ReplicatedState {
       long term,
       long timeMillis,
       @Nullable Long artifactIdBase,
+      @Nullable Integer jobNumberSuffix,
       @Nullable Long timeErrorMillis,
       @Nullable Long retentionMillis,
       Command command) {}
@@ -115,13 +117,16 @@ public final class Catalog implements ReplicatedState {
   }
 
   public static byte[] encodeCommand(
-      long term,
-      long timeMillis,
-      @Nullable Long artifactIdBase,
-      long retentionMillis,
-      Command command) {
+      long term, long timeMillis, @Nullable IdRanges ids, long retentionMillis, Command command) {
     return encodeEntry(
-        new LogEntry(term, timeMillis, artifactIdBase, null, retentionMillis, command));
+        new LogEntry(
+            term,
+            timeMillis,
+            ids == null ? null : ids.artifactIdBase(),
+            ids == null ? null : ids.jobNumberSuffix(),
+            null,
+            retentionMillis,
+            command));
   }
 
   static byte[] encodeEntry(LogEntry entry) {
@@ -197,7 +202,7 @@ public final class Catalog implements ReplicatedState {
   @Override
   public synchronized void recordPossibleLoss() {
     nodes.setSuspended(true);
-    jobs.skipLostNumbers(System.currentTimeMillis());
+    nodes.releaseAddresses();
     // A lost entry may have revoked any token.
     for (TokenRecord token : tokens.listTokens()) {
       LOG.warn(
@@ -210,13 +215,15 @@ public final class Catalog implements ReplicatedState {
   }
 
   @Override
-  public synchronized void recordRecoveryFromCopies() {
-    jobs.skipLostNumbers(System.currentTimeMillis());
+  public synchronized void recordLosslessRebuild() {
+    nodes.releaseAddresses();
   }
 
-  /** Returns the {@code artifactIdBase} of a leader whose term starts at {@code nowMillis}. */
-  public synchronized long chooseArtifactIdBase(long nowMillis) {
-    return artifacts.chooseIdBase(nowMillis);
+  /**
+   * Draws the ranges of the leader of {@code leaderTerm}, which has applied all earlier entries.
+   */
+  public synchronized IdRanges drawIdRanges(long leaderTerm) {
+    return IdRanges.drawRanges(artifacts.getLastId(leaderTerm));
   }
 
   /** Returns the value from which a new leader continues the retention clock. */
@@ -251,6 +258,11 @@ public final class Catalog implements ReplicatedState {
   /** Returns the nodes that were not replaced, by ascending id. */
   public synchronized List<NodeEntry> listNodes() {
     return nodes.listNodes();
+  }
+
+  /** Returns the node of {@code diskId}, even a replaced one, unless it may take any address. */
+  public synchronized Optional<NodeEntry> findBoundNode(String diskId) {
+    return nodes.findBoundNode(diskId);
   }
 
   /** Returns whether another disk has taken the address of the process {@code incarnation}. */
@@ -433,6 +445,7 @@ public final class Catalog implements ReplicatedState {
     if (entry.artifactIdBase() != null) {
       artifacts.skipIds(entry.artifactIdBase());
     }
+    jobs.setNumberSuffix(entry.jobNumberSuffix());
     long nowMillis = entry.timeMillis();
     if (entry.retentionMillis() == null) {
       uncertainPeriods.recordDate(nowMillis, entry.timeErrorMillis());

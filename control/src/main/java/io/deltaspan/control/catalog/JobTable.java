@@ -38,6 +38,9 @@ final class JobTable {
   private final JobIndex jobs;
   private long lastJobNumber;
 
+  /** That of the entry that is being applied. */
+  private @Nullable Integer numberSuffix;
+
   JobTable(
       NodeTable nodes,
       ArtifactTable artifacts,
@@ -311,15 +314,8 @@ final class JobTable {
     idempotency.removeKeys(from);
   }
 
-  /**
-   * Skips the numbers that entries lost in a rebuild may have given to other jobs. Those entries
-   * may include another rebuild, so the number also follows the clock, which advances faster.
-   * Behind the numbers, the clock still varies the gap.
-   */
-  void skipLostNumbers(long nowMillis) {
-    long minimum = lastJobNumber + 1_000_000;
-    lastJobNumber =
-        nowMillis > minimum ? nowMillis : minimum + Math.floorMod(nowMillis, 500_000_000L);
+  void setNumberSuffix(@Nullable Integer suffix) {
+    numberSuffix = suffix;
   }
 
   Image saveImage() {
@@ -332,7 +328,11 @@ final class JobTable {
   }
 
   private JobStatus addJob(JobRequest request, long nowMillis, long clientTimeMillis) {
-    JobEntry entry = JobEntry.createQueued(++lastJobNumber, request, nowMillis, clientTimeMillis);
+    lastJobNumber =
+        numberSuffix == null
+            ? lastJobNumber + 1
+            : IdRanges.computeNextJobNumber(lastJobNumber, numberSuffix);
+    JobEntry entry = JobEntry.createQueued(lastJobNumber, request, nowMillis, clientTimeMillis);
     jobs.putJob(entry);
     if (request.requestId() != null) {
       idempotency.recordOutcome(request.requestId(), null);

@@ -6,15 +6,25 @@ import io.deltaspan.control.catalog.NodeEntry.Lifecycle;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The registered nodes and the cluster's settings. */
 final class NodeTable {
   /** The serialized table. */
-  record Image(ClusterSettings settings, List<NodeEntry> nodes) {}
+  record Image(
+      ClusterSettings settings, List<NodeEntry> nodes, @Nullable List<Integer> movableIds) {}
 
   private final TreeMap<Integer, NodeEntry> nodes = new TreeMap<>();
+
+  /** The nodes that have not registered since a rebuild, and may do so at any address. */
+  private final Set<Integer> movableIds = new TreeSet<>();
+
   private ClusterSettings settings = ClusterSettings.UNSET;
 
   ClusterSettings getSettings() {
@@ -29,6 +39,17 @@ final class NodeTable {
   boolean hasReplacedNode(Predicate<NodeEntry.Registration> filter) {
     return nodes.values().stream()
         .anyMatch(node -> node.isReplaced() && filter.test(node.registration()));
+  }
+
+  Optional<NodeEntry> findBoundNode(String diskId) {
+    return nodes.values().stream()
+        .filter(node -> node.registration().diskId().equals(diskId))
+        .filter(node -> !movableIds.contains(node.id()))
+        .findAny();
+  }
+
+  void releaseAddresses() {
+    movableIds.addAll(nodes.keySet());
   }
 
   int registerNode(Command.RegisterNode command) {
@@ -62,6 +83,7 @@ final class NodeTable {
       }
     }
     nodes.put(id, new NodeEntry(id, registration, lifecycle));
+    movableIds.remove(id);
     return id;
   }
 
@@ -153,12 +175,16 @@ final class NodeTable {
   }
 
   Image saveImage() {
-    return new Image(settings, List.copyOf(nodes.values()));
+    return new Image(
+        settings,
+        List.copyOf(nodes.values()),
+        movableIds.isEmpty() ? null : List.copyOf(movableIds));
   }
 
   void restoreImage(Image image) {
     settings = image.settings();
     image.nodes().forEach(node -> nodes.put(node.id(), node));
+    movableIds.addAll(Objects.requireNonNullElse(image.movableIds(), List.of()));
   }
 
   private void setLifecycle(NodeEntry node, Lifecycle lifecycle) {

@@ -3,13 +3,11 @@ package io.deltaspan.control.leader;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Futures;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
-import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.health.HealthMonitor;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.membership.Membership;
@@ -21,7 +19,6 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
-import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.DetailMover;
@@ -40,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -140,81 +136,6 @@ final class Leader implements AutoCloseable {
 
   JobReader getJobReader() {
     return jobReader;
-  }
-
-  /** {@code isRepeated} means that the process has registered before, and so is no restart. */
-  LeaderProtocol.Enrollment registerNode(Command.RegisterNode command, boolean isRepeated) {
-    NodeEntry.Registration registration = command.registration();
-    // A replaced process gets no probes, and so registers again for as long as it runs.
-    if (catalog.isReplaced(registration.incarnation())) {
-      throw describeReplacement(registration);
-    }
-    for (NodeEntry entry : catalog.listNodes()) {
-      NodeEntry.Registration other = entry.registration();
-      if (other.diskId().equals(registration.diskId())
-          && (!other.address().equals(registration.address())
-              || (isRepeated && !other.incarnation().equals(registration.incarnation())))
-          && membership.checkLiveness(entry)) {
-        throw new DeltaspanException(
-            ErrorCode.CONFLICT,
-            "data directory %s is a copy of that of the live node at %s"
-                .formatted(registration.dataDirectory(), other.address()));
-      }
-      if (!other.diskId().equals(registration.diskId())
-          && other.address().equals(registration.address())) {
-        // It would accept its successor's messages from any node with an outdated DNS answer.
-        if (catalog.isDiskReplaced(registration.diskId()) && ownsAddress(other)) {
-          throw describeReplacement(registration);
-        }
-        checkAddressOwner(registration, entry.id());
-      }
-    }
-    int nodeId = context.commitCommand(command).asInt();
-    return new LeaderProtocol.Enrollment(
-        catalog.getSettings().clusterId(), nodeId, catalog.getSettings().faultTolerance());
-  }
-
-  /** Makes the process stop serving. */
-  private static DeltaspanException describeReplacement(NodeEntry.Registration registration) {
-    return new DeltaspanException(
-        ErrorCode.CONFLICT,
-        "%s at %s; stop this process"
-            .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
-  }
-
-  /** Uses a new connection, since the host name may have moved. */
-  private boolean ownsAddress(NodeEntry.Registration registration) {
-    context.endpoint().retireConnections(registration.address());
-    return callProcess(registration).handle((_, failure) -> failure == null).join();
-  }
-
-  private CompletableFuture<?> callProcess(NodeEntry.Registration registration) {
-    return context
-        .endpoint()
-        .callProcess(
-            registration.address(),
-            registration.incarnation(),
-            NodeProtocol.FIND_LEADER,
-            true,
-            context.timings().probeTimeout());
-  }
-
-  /** A replaced process stops serving, so only a process that the address reaches replaces one. */
-  private void checkAddressOwner(NodeEntry.Registration registration, int replacedId) {
-    try {
-      Futures.awaitResult(callProcess(registration));
-    } catch (DeltaspanException failure) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          ("%s is the address of node %d, and does not reach the process of data directory %s;"
-                  + " check --advertise, or stop that process (%s)")
-              .formatted(
-                  registration.address(),
-                  replacedId,
-                  registration.dataDirectory(),
-                  failure.getMessage()),
-          failure);
-    }
   }
 
   /** The repetition of a committed submission needs no memory. */

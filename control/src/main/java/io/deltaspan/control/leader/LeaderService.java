@@ -10,6 +10,7 @@ import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.agent.HealthAgent;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.membership.NodeRegistrar;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -72,9 +73,9 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     log = startedLog;
     endpoint.register(
         LeaderProtocol.REGISTER_NODE,
-        command -> getLeader().registerNode(withOwnFaultTolerance(command), false));
-    endpoint.register(
-        LeaderProtocol.REPEAT_REGISTRATION, command -> getLeader().registerNode(command, true));
+        request ->
+            new NodeRegistrar(getLeader().getContext())
+                .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress()));
     endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
     endpoint.register(LeaderProtocol.SUBMIT_JOB, timed -> getLeader().submitJob(timed));
     endpoint.register(
@@ -164,7 +165,7 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
           new Leader(
               new LeaderContext(
                   term,
-                  catalog.chooseArtifactIdBase(timings.getMillis()),
+                  catalog.drawIdRanges(term),
                   catalog,
                   log,
                   endpoint,

@@ -1,7 +1,5 @@
 package io.deltaspan.control.membership;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
@@ -250,21 +248,6 @@ public final class Membership {
   /** Returns whether every node has answered, refused or timed out in this term. */
   public boolean isDecided() {
     return decided;
-  }
-
-  /**
-   * Returns whether the process of {@code entry} answers probes. Fails with {@code UNAVAILABLE}
-   * until it has answered, refused or timed out in this term.
-   */
-  public synchronized boolean checkLiveness(NodeEntry entry) {
-    Peer peer = peers.get(entry.id());
-    if (peer == null
-        || !peer.entry.registration().equals(entry.registration())
-        || !peer.detector.isDecided()) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "the leader is still probing " + entry.getAddress());
-    }
-    return peer.detector.isLive();
   }
 
   public synchronized Optional<JobRecord.Progress> findProgress(int nodeId, long artifactId) {

@@ -63,16 +63,21 @@ public final class LeaderProtocol {
     }
   }
 
+  /** {@code previousAddress} is the one from which the operator has moved the data directory. */
+  public record RegistrationRequest(
+      Command.RegisterNode command, @Nullable String previousAddress) {}
+
   public static final int SNAPSHOT_PAGE_SIZE = 64;
 
   /** Starts the message of a refused registration that the same process must not repeat. */
   public static final String REPLACED_REASON = "another node has replaced this one";
 
-  public static final RpcMethod<Command.RegisterNode, Enrollment> REGISTER_NODE =
-      RpcMethod.forJson("control.register_node", Command.RegisterNode.class, Enrollment.class);
-  public static final RpcMethod<Command.RegisterNode, Enrollment> REPEAT_REGISTRATION =
-      RpcMethod.forJson(
-          "control.repeat_registration", Command.RegisterNode.class, Enrollment.class);
+  /** Starts the message of a refused registration after which the process exits. */
+  public static final String COPY_REASON =
+      "a copy of a data directory cannot join its original's cluster";
+
+  public static final RpcMethod<RegistrationRequest, Enrollment> REGISTER_NODE =
+      RpcMethod.forJson("control.register_node", RegistrationRequest.class, Enrollment.class);
   public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
       RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);
   public static final RpcMethod<TimedRequest, Submission> SUBMIT_JOB =

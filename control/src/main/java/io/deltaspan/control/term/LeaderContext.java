@@ -10,6 +10,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.IdRanges;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
@@ -25,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  */
 public record LeaderContext(
     long term,
-    long artifactIdBase,
+    IdRanges idRanges,
     Catalog catalog,
     ReplicatedLog log,
     RpcEndpoint endpoint,
@@ -54,8 +55,7 @@ public record LeaderContext(
   public JsonNode commitCommand(Command command) {
     checkLeading();
     byte[] entry =
-        Catalog.encodeCommand(
-            term, getWallMillis(), artifactIdBase, clock.getRetentionMillis(), command);
+        Catalog.encodeCommand(term, getWallMillis(), idRanges, clock.getRetentionMillis(), command);
     CompletableFuture<Boolean> commitTimedOut = new CompletableFuture<>();
     // The log's writes are not timed, so a late commit has the leader's own disk checked.
     var _ =

@@ -26,6 +26,7 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ class CatalogTest {
       List.of(createPart(0, 1, 2, 3), createPart(1, 3, 4, 5));
 
   private Catalog catalog = new Catalog(() -> {});
+  private IdRanges idRanges;
   private long term = 1;
   private long timeMillis = 1000;
 
@@ -120,25 +122,40 @@ class CatalogTest {
   }
 
   @Test
-  void repeatsNoJobIdAfterASecondRebuildFromTheSameLog() throws InterruptedException {
-    assertDistinctJobIdsAfterTwoRebuilds();
-  }
-
-  private void assertDistinctJobIdsAfterTwoRebuilds() throws InterruptedException {
-    byte[] oldLog = CatalogSnapshots.saveSnapshot(catalog);
-    catalog.recordPossibleLoss();
-    String lostJobId = submitJob(createLoad("first", null));
-    // A real rebuild takes far longer.
-    Thread.sleep(5);
-    CatalogSnapshots.restoreSnapshot(catalog, oldLog);
-    catalog.recordPossibleLoss();
-    assertThat(submitJob(createLoad("second", null))).isNotEqualTo(lostJobId);
+  void repeatsNoIdInHistoriesWithTheSameTermAndTime() {
+    String earlierJobId = submitJob(createLoad("earlier", null));
+    long earlierArtifactId = apply(new Command.StartAttempt(earlierJobId)).asLong();
+    byte[] backup = CatalogSnapshots.saveSnapshot(catalog);
+    List<Long> allJobNumbers = new ArrayList<>();
+    List<Long> allArtifactIds = new ArrayList<>();
+    for (int history = 0; history < 5; history++) {
+      CatalogSnapshots.restoreSnapshot(catalog, backup);
+      List<Long> jobNumbers = new ArrayList<>(List.of(JobStatus.parseId(earlierJobId)));
+      List<Long> artifactIds = new ArrayList<>(List.of(earlierArtifactId));
+      for (int index = 0; index < 6; index++) {
+        if (index % 3 == 0) {
+          idRanges = catalog.drawIdRanges(term);
+        }
+        String jobId = submitJob(createLoad("graph-" + index, null));
+        jobNumbers.add(JobStatus.parseId(jobId));
+        artifactIds.add(apply(new Command.StartAttempt(jobId)).asLong());
+      }
+      assertThat(jobNumbers).isSorted();
+      assertThat(artifactIds).isSorted();
+      allJobNumbers.addAll(jobNumbers.subList(1, 7));
+      allArtifactIds.addAll(artifactIds.subList(1, 7));
+    }
+    assertThat(allJobNumbers).doesNotHaveDuplicates();
+    assertThat(allArtifactIds).doesNotHaveDuplicates();
   }
 
   @Test
-  void repeatsNoJobIdWhileTheClockIsBehindTheIds() throws InterruptedException {
-    catalog.recordRecoveryFromCopies();
-    assertDistinctJobIdsAfterTwoRebuilds();
+  void bindsADiskToItsAddressAgainAtItsFirstRegistrationAfterARebuild() {
+    assertThat(catalog.findBoundNode("disk1")).isPresent();
+    catalog.recordPossibleLoss();
+    registerNode("disk1", "machine1", "new-address");
+    assertThat(catalog.findBoundNode("disk1")).map(NodeEntry::getAddress).contains("new-address");
+    assertThat(catalog.findBoundNode("disk2")).isEmpty();
   }
 
   @Test
@@ -503,7 +520,7 @@ class CatalogTest {
   private JsonNode apply(Command command) {
     Catalog restored = new Catalog(() -> {});
     CatalogSnapshots.restoreSnapshot(restored, CatalogSnapshots.saveSnapshot(catalog));
-    byte[] entry = Catalog.encodeCommand(term, timeMillis, command);
+    byte[] entry = Catalog.encodeCommand(term, timeMillis, idRanges, timeMillis, command);
     byte[] response = catalog.applyCommand(entry);
     assertThat(restored.applyCommand(entry)).isEqualTo(response);
     assertThat(CatalogSnapshots.saveSnapshot(restored))

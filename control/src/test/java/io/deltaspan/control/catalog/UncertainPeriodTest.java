@@ -64,7 +64,7 @@ class UncertainPeriodTest {
     catalog.applyCommand(
         Catalog.encodeEntry(
             new Catalog.LogEntry(
-                1, day * DAY_MILLIS, null, errorMillis, null, new Command.Resume())));
+                1, day * DAY_MILLIS, null, null, errorMillis, null, new Command.Resume())));
   }
 
   private long computeAgeDays(long day, long currentDay) {
