@@ -15,7 +15,7 @@ unnecessary, so it is deleted with its four open bugs. Each other use of it got 
 | A prune without a time | Refused | The leader's clock alone is weaker than the median was |
 | Deadlines | Each term counts monotonic time from a random origin below 2^52, and accepts only deadlines within the next day. Another term's passes with a probability of 2 × 10^-8. A fail-over costs a waiting change one more attempt | Inheriting a follower's estimate lags by a probe's delay, and fails after a restart of all nodes. A counter in the log repeats after a rebuild. A clock per node breaks behind a load balancer |
 | Keys and request ids | 7 days of a retention clock, which each leader continues from the latest remembered request and writes into its entries. It can only lag | Counts alone: the command line walks a chain of deleted keys, which would grow by one each night |
-| Uploads | The node's monotonic clock; a restart begins the six hours again | |
+| Uploads | The node's monotonic clock, which a restart continues from the file's date. A clock that is set forward meanwhile costs only a repeated upload, since no job names the chunk | Beginning the six hours again at a restart was the first version. `UploadDurabilityTest` showed that it breaks the promised expiry, and a cluster that never runs for six hours would keep chunks forever |
 | Retries of index builds | The leader's monotonic clock | |
 | Dashboard tokens | The leader's wall clock, between the token's issue and its expiry, so a wrong clock mostly ends it early | The retention clock lags, which would prolong it |
 | Unfinished exports | Still two clocks: the leader's and the file system's | |

@@ -6,6 +6,7 @@ import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillStore;
+import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -58,7 +60,7 @@ public final class UploadStore {
   /** The chunks of which a read has failed since their file was written. */
   private final Set<String> readFailureIds = ConcurrentHashMap.newKeySet();
 
-  /** When this process last wrote or read each chunk, or else first listed it. */
+  /** The monotonic time of each chunk's last use. Its file's date carries that across a restart. */
   private final Map<String, Long> usedAtNanosOfChunk = new ConcurrentHashMap<>();
 
   private final LongSupplier nanoClock;
@@ -91,6 +93,7 @@ public final class UploadStore {
       for (Path file : listFiles(directory)) {
         if (isChunk(file)) {
           usedBytes.addAndGet(getChargedBytes(file));
+          restoreUseTime(file.toFile());
         } else if (file.toString().endsWith(".tmp")) {
           Files.delete(file);
         }
@@ -98,6 +101,14 @@ public final class UploadStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void restoreUseTime(File chunk) {
+    long modifiedMillis = chunk.lastModified(); // 0 after an I/O error.
+    long ageMillis = modifiedMillis == 0 ? 0 : System.currentTimeMillis() - modifiedMillis;
+    usedAtNanosOfChunk.put(
+        chunk.getName(),
+        nanoClock.getAsLong() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis)));
   }
 
   /** Opens a store for a load's temporary data, on the disk of the uploads. */
@@ -181,6 +192,8 @@ public final class UploadStore {
     Path path = directory.resolve(chunk.chunkId());
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       usedAtNanosOfChunk.put(chunk.chunkId(), nanoClock.getAsLong());
+      // A disk that has become read-only still serves its chunks.
+      var _ = path.toFile().setLastModified(System.currentTimeMillis());
       if (file.length() != getFileOffset(chunk.sizeBytes())) {
         throw createLostError(chunk, "does not have " + chunk.sizeBytes() + " bytes");
       }

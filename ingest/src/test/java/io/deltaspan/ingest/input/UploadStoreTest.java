@@ -121,12 +121,23 @@ class UploadStoreTest {
   }
 
   @Test
+  void keepsTheAgeOfAChunkAcrossARestart() {
+    UploadedChunk abandoned = storeZeros(new UploadStore(directory), 10);
+    UploadedChunk recent = storeZeros(new UploadStore(directory), 10);
+    assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(1000)).isTrue();
+    assertThat(new UploadStore(directory).listChunks())
+        .containsExactlyInAnyOrder(
+            new UploadStore.StoredChunk(abandoned.chunkId(), 10, true),
+            new UploadStore.StoredChunk(recent.chunkId(), 10, false));
+  }
+
+  @Test
   void expiresChunksByTheMonotonicClockInsteadOfTheirDates() {
-    UploadedChunk abandoned = storeZeros(new UploadStore(directory), 65_536);
-    assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(0)).isTrue();
     AtomicLong nowNanos = new AtomicLong();
     UploadStore store =
         new UploadStore(directory, _ -> 1 << 20, Duration.ofHours(6), nowNanos::get);
+    UploadedChunk abandoned = storeZeros(store, 65_536);
+    assertThat(directory.resolve(abandoned.chunkId()).toFile().setLastModified(1000)).isTrue();
     UploadedChunk used = storeZeros(store, 65_537);
     assertThat(store.listChunks()).hasSize(2).noneMatch(UploadStore.StoredChunk::expired);
     nowNanos.addAndGet(Duration.ofHours(7).toNanos());
