@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * @param replacementDelay how long a node is down before its copies and its vote are replaced
  * @param callTimeout how long a {@link ControlPlane} call retries
  * @param blockedTimeout how long a job waits for machines, memory, disk or input before it fails
- * @param stallTimeout how long a step may report no progress before it is restarted
+ * @param stallTimeout how long a stage may report no progress before it is restarted
  * @param maxRetryDelay the limit of the exponential delay between failed attempts
  * @param exclusionDuration how long a failed link or a slow node is first avoided
  * @param inventoryInterval the maximum age of a node's inventory and garbage collection

@@ -12,17 +12,17 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives jobs their meaning: it plans their stages, and runs this node's share of each. */
 public interface StageDriver {
-  /** A step in progress on this node. */
+  /** A stage in progress on this node. */
   interface RunningStage {
     /**
-     * Completes when this node's parts are durable. A step that fails with {@code UNAVAILABLE} or
+     * Completes when this node's parts are durable. A stage that fails with {@code UNAVAILABLE} or
      * {@code BUSY} is attempted again; any other code, from any participant, fails the job.
      */
     CompletableFuture<StageResult> getResult();
 
     /**
-     * Gives a step whose result {@link StageResult#continues} the stage that follows, which {@link
-     * #getResult} describes from then on. Does not block.
+     * Opens the stage {@code next} for workers whose result {@link StageResult#continues}. {@link
+     * #getResult} describes that stage from then on. Does not block.
      */
     default void continueStage(StageAssignment next) {
       throw new UnsupportedOperationException("the step has a single stage");
@@ -38,7 +38,7 @@ public interface StageDriver {
       return Duration.ZERO;
     }
 
-    /** Makes the step fail soon with {@code UNAVAILABLE}. Does not block. */
+    /** Makes the stage fail soon with {@code UNAVAILABLE}. Does not block. */
     void abort();
   }
 
@@ -49,7 +49,7 @@ public interface StageDriver {
 
   /**
    * Plans the next stage of a job, on the leader. It may read the inputs of {@code draft}, whose
-   * own plan is a collective step on the snapshot, its index, the input job and the checkpoints. A
+   * own plan is a collective stage on the snapshot, its index, the input job and the checkpoints. A
    * task stage opens once its {@link StagePlan#memoryShare}, at most 1, is free.
    */
   default StagePlan planStage(StageAssignment draft) {

@@ -38,7 +38,9 @@ public record JobTotals(
     @Nullable Long createdSnapshotId) {
   private static final int FORMAT_VERSION = 1;
 
-  /** How a job has used the index or, before its first step, will. The order is a stored format. */
+  /**
+   * How a job has used the index or, before its first stage, will. The order is a stored format.
+   */
   public enum IndexUse {
     NOT_APPLICABLE,
     USED,

@@ -26,9 +26,11 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the steps that the leader assigns to this node, and aborts those that it has fenced off. */
+/**
+ * Runs the stages that the leader assigns to this node, and aborts those that it has fenced off.
+ */
 public final class StageHost {
-  /** How long a new step waits for aborted ones to release their memory and threads. */
+  /** How long a new stage waits for aborted ones to release their memory and threads. */
   static final Duration ABORT_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Logger LOG = LoggerFactory.getLogger(StageHost.class);
@@ -38,10 +40,13 @@ public final class StageHost {
   private final TaskHost tasks;
   private final Map<Long, StageDriver.RunningStage> runningStages = new ConcurrentHashMap<>();
 
-  /** The steps that wait for their next stage, by the id of the previous one. */
+  /**
+   * The runs whose workers have passed a checkpoint and wait for the next stage, by the
+   * checkpoint's artifact id.
+   */
   private final Map<Long, StageDriver.RunningStage> continuingStages = new HashMap<>();
 
-  /** The running steps that have outlasted {@link #ABORT_TIMEOUT}, as one with a stuck worker. */
+  /** The running stages that have outlasted {@link #ABORT_TIMEOUT}, as one with a stuck worker. */
   private final Set<Long> overdueIds = new HashSet<>();
 
   private final Signal stepEnds = new Signal();
@@ -56,7 +61,7 @@ public final class StageHost {
     this.driver = driver;
   }
 
-  /** Blocks until the step has ended on this node. */
+  /** Blocks until the stage has ended on this node. */
   StageOutcome runStep(NodeProtocol.StageRequest request) {
     long artifactId = request.assignment().artifactId();
     updateFence(request.fence());
@@ -130,7 +135,7 @@ public final class StageHost {
     }
   }
 
-  /** Aborts all steps, and accepts the next fence whatever its epoch. */
+  /** Aborts all stages, and accepts the next fence whatever its epoch. */
   synchronized void resetFence() {
     applyFence(new Fence(Epoch.ZERO, List.of()));
   }

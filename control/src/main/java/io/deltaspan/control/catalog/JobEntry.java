@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     results; or 0
  * @param stage the only stage, or move of the details, that may commit
  * @param stepAttemptCount stages opened since the last committed one
- * @param waits null until a leader records some for the present step
- * @param backoff null until an attempt has exhausted a heap; a committed step keeps it
+ * @param waits null until a leader records some for the present stage
+ * @param backoff null until an attempt has exhausted a heap; a committed stage keeps it
  */
 public record JobEntry(
     JobStatus status,
@@ -36,7 +36,7 @@ public record JobEntry(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Backoff backoff) {
 
   /**
-   * How much of its time bounds a step has used, from which a new leader continues.
+   * How much of its time bounds a stage has used, from which a new leader continues.
    *
    * @param blockedMillis for how long no attempt has been able to start
    * @param stallCount the attempts that ended because no node reported progress
@@ -135,10 +135,10 @@ public record JobEntry(
 
   JobEntry commitStage(CommittedStage step, StagePlan.Output output) {
     return new JobEntry(
-        status, keyDigest, job().details().addStep(step, output), 0, null, 0, null, backoff);
+        status, keyDigest, job().details().addStage(step, output), 0, null, 0, null, backoff);
   }
 
-  /** Ends the job; only a complete one keeps its steps. */
+  /** Ends the job; only a complete one keeps its stages. */
   JobEntry finishJob(JobState state, JobRecord.@Nullable Failure failure, long nowMillis) {
     List<CommittedStage> steps = state == JobState.COMPLETE ? job().steps() : List.of();
     return new JobEntry(

@@ -42,7 +42,7 @@ public final class HealthMonitor {
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
 
   /**
-   * An exclusion restarts collective steps, so a fault must last for this fraction of the age of
+   * An exclusion restarts collective stages, so a fault must last for this fraction of the age of
    * the oldest attempt, up to the limit.
    */
   private static final int ATTEMPT_AGE_DIVISOR = 8;

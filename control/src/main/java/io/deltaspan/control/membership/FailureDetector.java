@@ -12,7 +12,7 @@ import java.time.Duration;
 final class FailureDetector {
   private static final int REFUSAL_LIMIT = 2;
 
-  /** Less than the timeouts after which a node without probes aborts its steps. */
+  /** Less than the timeouts after which a node without probes aborts its stages. */
   private static final int MAX_UNANSWERED_TIMEOUT_COUNT = 3;
 
   private boolean live;

@@ -76,7 +76,7 @@ public final class HealthCheckQueue {
     List<Map.Entry<Suspect, History>> due = new ArrayList<>();
     for (Map.Entry<Suspect, History> entry : histories.entrySet()) {
       History history = entry.getValue();
-      // A node reports its own disk only while that is late, and a hung one stalls every step.
+      // A node reports its own disk only while that is late, and a hung one stalls every stage.
       int doublingCount =
           entry.getKey().part() == Part.DISK
               ? 0

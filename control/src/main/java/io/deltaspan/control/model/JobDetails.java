@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The part of a job that grows with its sources and steps. The catalog holds it until the job has
+ * The part of a job that grows with its sources and stages. The catalog holds it until the job has
  * ended. A complete job's details then become a blob, and those of other jobs are dropped.
  *
  * @param steps the committed stages whose output is a result
@@ -18,7 +18,7 @@ public record JobDetails(
     JobRequest request, List<CommittedStage> steps, List<CommittedStage> checkpoints) {
   private static final int FORMAT_VERSION = 1;
 
-  /** Returns the details of a job that has no steps. */
+  /** Returns the details of a job that has no stages. */
   public static JobDetails fromRequest(JobRequest request) {
     return new JobDetails(request, List.of(), List.of());
   }
@@ -55,10 +55,10 @@ public record JobDetails(
     return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(Json.encode(this)).toByteArray();
   }
 
-  public JobDetails addStep(CommittedStage step, StagePlan.Output output) {
+  public JobDetails addStage(CommittedStage step, StagePlan.Output output) {
     return switch (output) {
-      case RESULT -> new JobDetails(request, appendStep(steps, step), checkpoints);
-      case CHECKPOINT -> new JobDetails(request, steps, appendStep(checkpoints, step));
+      case RESULT -> new JobDetails(request, appendStage(steps, step), checkpoints);
+      case CHECKPOINT -> new JobDetails(request, steps, appendStage(checkpoints, step));
     };
   }
 
@@ -70,7 +70,7 @@ public record JobDetails(
             .sum();
   }
 
-  private static List<CommittedStage> appendStep(List<CommittedStage> steps, CommittedStage step) {
+  private static List<CommittedStage> appendStage(List<CommittedStage> steps, CommittedStage step) {
     return Stream.concat(steps.stream(), Stream.of(step)).toList();
   }
 }

@@ -52,7 +52,7 @@ public record JobRecord(JobStatus status, JobDetails details) {
   }
 
   /**
-   * How much the running step has done of what the committed steps left, from 0 to 1.
+   * How much the running stage has done of what the committed stages left, from 0 to 1.
    *
    * @param restartCause why the job's latest attempt under this leader failed
    * @param workCount grows while a node's workers advance, also if {@code fraction} does not

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * milliseconds since the Unix epoch, or 0 before the event.
  *
  * @param requestDigest see {@link JobRequest}
- * @param attemptCount 1 plus the number of steps that were restarted; 0 before the first step
+ * @param attemptCount 1 plus the number of stages that were restarted; 0 before the first stage
  * @param clientTimeMillis the submission's date by the client's clock or, if that sent none, by the
  *     latest of the nodes' clocks; 0 from an earlier release
  * @param summary what {@code StageDriver.summarizeJob} returned; always present in a list of jobs
- * @param progress the running step's latest report; not replicated
+ * @param progress the running stage's latest report; not replicated
  */
 public record JobStatus(
     long jobNumber,

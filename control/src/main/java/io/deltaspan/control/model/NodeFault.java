@@ -4,7 +4,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Why steps leave out the machine of a node that answers.
+ * Why stages leave out the machine of a node that answers.
  *
  * @param address the node whose check failed
  * @param peerAddress the other end of a broken link

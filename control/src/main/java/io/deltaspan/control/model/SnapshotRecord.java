@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param user who loaded it
  * @param clientTimeMillis the {@link JobStatus#clientTimeMillis} of its load
- * @param load the load's step, whose artifact is the snapshot
- * @param index the index build's step, once it is committed
+ * @param load the load's stage, whose artifact is the snapshot
+ * @param index the index build's stage, once it is committed
  * @param indexJobId the index build, in whatever state, if one was enqueued
  */
 public record SnapshotRecord(

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt at a job's next step, identical on all participants.
+ * One attempt at a job's next stage, identical on all participants.
  *
  * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned
  * @param snapshot null for a load
@@ -40,7 +40,7 @@ public record StageAssignment(
             () -> new DeltaspanException(ErrorCode.UNAVAILABLE, address + " is not a participant"));
   }
 
-  /** Returns the placement table of the step's output: the snapshot's, or a new one for a load. */
+  /** Returns the placement table of the stage's output: the snapshot's, or a new one for a load. */
   public PlacementTable findOutputTable() {
     return snapshot == null
             || artifacts.isEmpty()
@@ -51,7 +51,7 @@ public record StageAssignment(
 
   /**
    * Places an output part on the holders of its group or, in a load, first on its writer. Other
-   * participants stand in for holders that take no part in the step.
+   * participants stand in for holders that take no part in the stage.
    */
   public List<StorageNode> selectHolders(int partIndex, int writerId) {
     return selectHolders(participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);

@@ -42,7 +42,7 @@ public record StagePlan(
     CHECKPOINT
   }
 
-  /** Returns this step with half of its work, {@code halvingCount} times over. */
+  /** Returns this stage with half of its work, {@code halvingCount} times over. */
   public StagePlan withHalvingCount(int halvingCount) {
     return halvingCount == 0
         ? this
@@ -65,7 +65,7 @@ public record StagePlan(
     return new StagePlan(newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare);
   }
 
-  /** Returns the plan of a step: one collective run that adds to the job's result. */
+  /** Returns the plan of a stage: one collective run that adds to the job's result. */
   public static StagePlan createStep(List<Long> inputIds) {
     return new StagePlan(Execution.COLLECTIVE, Output.RESULT, inputIds, PackedJson.EMPTY_OBJECT);
   }

@@ -5,7 +5,7 @@ import io.deltaspan.storage.PartPlacement;
 import java.util.List;
 
 /**
- * One participant's share of a step. The first participant's {@code output} and {@code lastStep}
+ * One participant's share of a stage. The first participant's {@code output} and {@code lastStep}
  * count. Together, the participants wrote parts 0 to n - 1 once each.
  *
  * @param continues whether the workers have gone on with the job's next stage

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a {@link StageAssignment} as two pieces of {@link SharedContent}: the job, which changes
- * with every step, and the nodes and placements, which grow with the cluster but rarely change.
+ * with every stage, and the nodes and placements, which grow with the cluster but rarely change.
  */
 public final class AssignmentCodec {
   /** An assignment on the wire. */

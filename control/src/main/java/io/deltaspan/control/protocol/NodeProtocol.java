@@ -94,7 +94,7 @@ public final class NodeProtocol {
       @Nullable String refusalReason) {}
 
   /**
-   * Starts a step. The call returns when the step ends on that node.
+   * Starts a stage. The call returns when the stage ends on that node.
    *
    * @param sourceAddresses where the node fetches the assignment's content
    * @param continuedId the stage whose workers have gone on with this one, or 0

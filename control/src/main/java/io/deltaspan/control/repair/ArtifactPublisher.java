@@ -22,7 +22,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Writes the blobs that the leader itself produces, and commits the artifacts of steps. */
+/** Writes the blobs that the leader itself produces, and commits the artifacts of stages. */
 public record ArtifactPublisher(
     LeaderContext context,
     BlobClient blobs,
@@ -53,10 +53,10 @@ public record ArtifactPublisher(
   }
 
   /**
-   * Writes the manifest of a step's {@code parts}, and commits the command that {@code
+   * Writes the manifest of a stage's {@code parts}, and commits the command that {@code
    * commandFactory} returns for all blobs.
    *
-   * @param participants the step's nodes as they were before they wrote or confirmed their copies
+   * @param participants the stage's nodes as they were before they wrote or confirmed their copies
    */
   public void publishStep(
       StageAssignment assignment,

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies uploaded chunks until each is on f + 1 machines that steps use. Thread-safe. */
+/** Copies uploaded chunks until each is on f + 1 machines that stages use. Thread-safe. */
 final class UploadCopier {
   private record Failure(DeltaspanException cause, long timeNanos) {}
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls to the participants of a collective stage, which any fault aborts. */
 final class CollectiveRun {
-  /** The call lasts as long as the step; the stall timeout and the probes bound it instead. */
+  /** The call lasts as long as the stage; the stall timeout and the probes bound it instead. */
   private static final Duration CALL_TIMEOUT = Duration.ofDays(1);
 
   /** How long an aborted attempt waits for the participant that knows the root cause. */

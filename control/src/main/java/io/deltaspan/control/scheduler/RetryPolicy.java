@@ -10,11 +10,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether and when one step of a job is attempted again. A committed step resets the
+ * Decides whether and when one stage of a job is attempted again. A committed stage resets the
  * counts.
  */
 final class RetryPolicy {
-  /** Attempts at one step, under all leaders together. */
+  /** Attempts at one stage, under all leaders together. */
   static final int MAX_ATTEMPTS = 100;
 
   private static final int MAX_STALLS = 3;
@@ -23,10 +23,10 @@ final class RetryPolicy {
   private static final int IMMEDIATE_RETRIES = 3;
   private static final Duration FIRST_DELAY = Duration.ofMillis(50);
 
-  /** How often a blocked step's time is committed within its bound. */
+  /** How often a blocked stage's time is committed within its bound. */
   private static final int RECORDS_PER_BOUND = 18;
 
-  /** A step that is blocked again within this part of the bound continues an inherited wait. */
+  /** A stage that is blocked again within this part of the bound continues an inherited wait. */
   private static final int INHERITANCE_DIVISOR = 6;
 
   private final ControlTimings timings;
@@ -51,7 +51,7 @@ final class RetryPolicy {
 
   private long permanentSinceNanos;
 
-  /** {@code inherited} is what earlier leaders have recorded for the step. */
+  /** {@code inherited} is what earlier leaders have recorded for the stage. */
   RetryPolicy(ControlTimings timings, JobEntry.Waits inherited) {
     this.timings = timings;
     createdAtNanos = timings.getNanos();
@@ -67,7 +67,7 @@ final class RetryPolicy {
     minWorkerBytes = backoff.minWorkerBytes();
   }
 
-  /** Returns the step's waits if the catalog's {@code recorded} ones are out of date. */
+  /** Returns the stage's waits if the catalog's {@code recorded} ones are out of date. */
   Optional<JobEntry.Waits> findNewWaits(JobEntry.Waits recorded) {
     long blockedNanos = !blocked ? getInheritedNanos() : timings.getNanos() - blockedSinceNanos;
     long blockedMillis = Duration.ofNanos(blockedNanos).toMillis();
@@ -82,13 +82,13 @@ final class RetryPolicy {
         : Optional.of(new JobEntry.Waits(blockedMillis, stallCount, preemptionCount));
   }
 
-  /** A new leader may start an attempt before it finds out that the step is still blocked. */
+  /** A new leader may start an attempt before it finds out that the stage is still blocked. */
   private long getInheritedNanos() {
     long windowNanos = timings.blockedTimeout().toNanos() / INHERITANCE_DIVISOR;
     return timings.getNanos() - createdAtNanos <= windowNanos ? inheritedNanos : 0;
   }
 
-  /** Returns whether the step was blocked at its last check, under any leader. */
+  /** Returns whether the stage was blocked at its last check, under any leader. */
   boolean isBlocked() {
     return blocked || getInheritedNanos() > 0;
   }
@@ -97,7 +97,7 @@ final class RetryPolicy {
     return timings.getNanos() - retryAtNanos >= 0;
   }
 
-  /** Returns whether the step needs all memory, having run out of it with a share. */
+  /** Returns whether the stage needs all memory, having run out of it with a share. */
   boolean isExclusive() {
     return exclusive;
   }

@@ -406,7 +406,7 @@ public final class Scheduler {
         : null;
   }
 
-  /** A step that ran out of memory beside others waits for its turn like a collective one. */
+  /** A stage that ran out of memory beside others waits for its turn like a collective one. */
   private boolean expectsTasks(JobRecord job, ScheduledJob scheduled) {
     return !scheduled.needsCollective
         && !scheduled.retryPolicy.isExclusive()
@@ -570,7 +570,7 @@ public final class Scheduler {
       ScheduledJob scheduled,
       StageAttempt attempt,
       JobRecord.@Nullable Failure failure) {
-    // Jobs that arrived during the step go before this one's next step.
+    // Jobs that arrived during the stage go before this one's next stage.
     updateScheduledJobs(context.catalog().listUnfinishedJobs());
     scheduled.attempt = null;
     scheduled.needsCollective = attempt.needsCollective();

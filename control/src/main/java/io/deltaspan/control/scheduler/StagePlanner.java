@@ -27,12 +27,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the nodes of a job's next step. */
+/** Chooses the nodes of a job's next stage. */
 public final class StagePlanner {
   /**
-   * The nodes of a step.
+   * The nodes of a stage.
    *
-   * @param hasAbsentHolders whether a copy of the step's input is on a node that it may not read
+   * @param hasAbsentHolders whether a copy of the stage's input is on a node that it may not read
    * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
    * @param avoidsNodes whether {@code unreliable} nodes were left out
    */
@@ -49,7 +49,7 @@ public final class StagePlanner {
     }
   }
 
-  /** What a step may read; the checkpoints are last. */
+  /** What a stage may read; the checkpoints are last. */
   record Inputs(@Nullable SnapshotRecord snapshot, List<ArtifactRecord> artifacts) {}
 
   private final Catalog catalog;
@@ -71,7 +71,7 @@ public final class StagePlanner {
     return new Inputs(snapshot, catalog.getArtifacts(inputIds));
   }
 
-  /** Fails, with the reason, if the step cannot run now. */
+  /** Fails, with the reason, if the stage cannot run now. */
   Plan planStage(JobRecord job, WorkerAllocation.Demand demand, UnreliableNodes unreliable) {
     Map<Integer, Member> members = membership.getMembers();
     ReplicaView view = inventories.getView(members);
@@ -128,7 +128,7 @@ public final class StagePlanner {
         workers.findLargerWorkerBytes(request, candidates, replicaCount).orElse(0L));
   }
 
-  /** Returns whether a new step of {@code request} would leave out {@code member}. */
+  /** Returns whether a new stage of {@code request} would leave out {@code member}. */
   boolean isAvoidable(JobRequest request, Member member) {
     try {
       return !getIds(selectCandidates(request, membership.getMembers().values()))
@@ -164,14 +164,14 @@ public final class StagePlanner {
     return suffices ? reliable : candidates;
   }
 
-  /** Returns the nodes that are up but that a step that writes would leave out now. */
+  /** Returns the nodes that are up but that a stage that writes would leave out now. */
   public List<Integer> listExcludedIds(Collection<Member> members) {
     List<Member> upNodes = members.stream().filter(Member::isUp).toList();
     Set<Integer> selectedIds = getIds(excludeFaultyNodes(selectWritable(upNodes)));
     return upNodes.stream().map(Member::getId).filter(id -> !selectedIds.contains(id)).toList();
   }
 
-  /** Returns by node id why each faulty node is so, whether or not steps can do without it. */
+  /** Returns by node id why each faulty node is so, whether or not stages can do without it. */
   public static Map<Integer, NodeFault> mapFaults(Collection<Member> members) {
     Map<Integer, NodeFault> faults = new TreeMap<>();
     for (Member member : members) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The nodes that have failed attempts at one step although they pass every check: they keep going
+ * The nodes that have failed attempts at one stage although they pass every check: they keep going
  * down and returning, or one of their workers is stuck or cannot spill. Further attempts leave them
  * out.
  *

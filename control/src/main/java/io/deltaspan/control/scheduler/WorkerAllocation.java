@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  */
 record WorkerAllocation(List<Member> participants, long workerBytes, long capacityBytes) {
   /**
-   * What a step's failed attempts have shown it to need.
+   * What a stage's failed attempts have shown it to need.
    *
    * @param needsAllMemory whether the capacity matters more than the number of workers
    * @param minWorkerBytes ignored if no allocation with enough capacity has it

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * Finds the workers of one step that neither compute nor wait for other workers, such as one that
+ * Finds the workers of one stage that neither compute nor wait for other workers, such as one that
  * reads a hung file system. Thread-safe.
  */
 final class BlockedWorkerMonitor {

@@ -33,7 +33,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The inputs of one step on one node, shared by its workers. */
+/** The inputs of one stage on one node, shared by its workers. */
 public final class StageContext {
   private final StageAssignment assignment;
   private final Map<Long, ArtifactRecord> artifacts;
@@ -79,7 +79,7 @@ public final class StageContext {
             });
   }
 
-  /** Returns the artifacts that the step reads, the snapshot's first. */
+  /** Returns the artifacts that the stage reads, the snapshot's first. */
   public List<ArtifactRecord> listInputs() {
     return assignment.artifacts();
   }

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one step on this node: a thread per worker, and the replication of what they write. */
+/** Runs one stage on this node: a thread per worker, and the replication of what they write. */
 public final class StageExecution implements StageDriver.RunningStage {
   private static final Logger LOG = LoggerFactory.getLogger(StageExecution.class);
 
@@ -74,7 +74,7 @@ public final class StageExecution implements StageDriver.RunningStage {
     hasReducedBudget = isReduced;
   }
 
-  /** Runs {@code action} once the step has failed or was aborted, even if a worker is stuck. */
+  /** Runs {@code action} once the stage has failed or was aborted, even if a worker is stuck. */
   public void addFailureListener(Runnable action) {
     var _ = firstFailure.thenRun(action);
   }

@@ -6,7 +6,7 @@ import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 
-/** A task stage whose output is stored like that of a collective step. */
+/** A task stage whose output is stored like that of a collective stage. */
 public interface TaskStageProgram extends TaskProgram {
   /**
    * Returns the stage's result, on the leader.

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The node's decoded parts. Values are softly held, so a step's allocations take precedence. */
+/** The node's decoded parts. Values are softly held, so a stage's allocations take precedence. */
 public final class PartCache {
   /** The {@code kind} is a decoder or, with {@link #NO_PART}, the key of a derived value. */
   private record Key(long artifactId, int partIndex, Object kind) {}

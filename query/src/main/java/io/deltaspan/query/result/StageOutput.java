@@ -10,9 +10,9 @@ import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 
 /**
- * What a job keeps of a committed step.
+ * What a job keeps of a committed stage.
  *
- * @param sizeBytes size of one replica of the step's artifact
+ * @param sizeBytes size of one replica of the stage's artifact
  * @param trace an encoded {@code StageTrace}
  * @param detail a record that depends on the job's kind
  */

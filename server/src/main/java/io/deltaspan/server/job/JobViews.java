@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Presents catalog jobs in the API's terms. */
 public final class JobViews {
 
-  /** Below this progress, a first step says too little about the time left. */
+  /** Below this progress, a first stage says too little about the time left. */
   private static final double MIN_ESTIMATE_FRACTION = 0.1;
 
   private JobViews() {}

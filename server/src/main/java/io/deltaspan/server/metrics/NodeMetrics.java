@@ -32,7 +32,7 @@ public final class NodeMetrics {
     }
   }
 
-  /** Counts one worker's share of a step that it ran to the end. */
+  /** Counts one worker's share of a stage that it ran to the end. */
   public void recordWorker(Exchange.Counters counters, long writtenBytes) {
     NodeRegistry current = registry;
     if (current != null) {
