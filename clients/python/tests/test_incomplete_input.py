@@ -105,7 +105,9 @@ def test_accepts_directory(load_paths, case):
     ("link", "target", "is_refused"),
     [("current", "oneway=no", False), ("oneway=no", "region=eu", True)],
 )
-def test_checks_partition_keys_as_typed(load_paths, cluster, snapshot_name, link, target, is_refused):
+def test_checks_partition_keys_as_typed(
+    load_paths, cluster, snapshot_name, link, target, is_refused
+):
     directory = cluster.import_directory / snapshot_name
     directory.mkdir()
     (directory / link).symlink_to(target)
