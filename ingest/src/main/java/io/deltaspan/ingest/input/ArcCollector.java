@@ -1,10 +1,9 @@
 package io.deltaspan.ingest.input;
 
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
@@ -122,9 +121,7 @@ final class ArcCollector {
     long edgeCount =
         Reductions.sumValue(exchange, chunks.stream().mapToLong(EdgeChunk::edgeCount).sum());
     if (edgeCount == 0 && base == null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "the input contains no edges, because no row has an arc with a weight");
+      throw createError("the input contains no edges, because no row has an arc with a weight");
     }
     if (edgeCount < input.getRowCount()) {
       notes.add(
@@ -141,12 +138,20 @@ final class ArcCollector {
         (request.directionValues() != null && !request.directionValues().isEmpty())
             || (base != null && base.hasColumn(ColumnRole.DIRECTION));
     if (!directed) {
-      refuseAsymmetricRows();
+      input.refuseFirstRow(
+          createFinder(firstAsymmetricRows),
+          "the row's direction or reverse_weight makes it one-way, or gives it two weights, which contradicts %s with --columns direction=-,reverse_weight=-"
+              .formatted(
+                  base == null
+                      ? "--undirected; pass --directed to use these columns, or ignore them"
+                      : "the undirected base snapshot; ignore these columns"));
     } else if (!isDirectionSettled) {
       refuseMirroredRows();
     }
     if (!namesRole(ColumnRole.REVERSE_WEIGHT)) {
-      refuseMarkedRows();
+      input.refuseFirstRow(
+          createFinder(firstMarkedRows),
+          "the reverse weight 1000000 may mean that the arc does not exist, as in osm2po; replace it with -1, or name its column with --columns reverse_weight=NAME to read it as a weight");
     }
   }
 
@@ -206,37 +211,12 @@ final class ArcCollector {
         .anyMatch(entry -> entry.strip().startsWith(role.getName()));
   }
 
-  private void refuseMarkedRows() {
-    Optional<String> row = locateFirst(firstMarkedRows);
-    if (row.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          row.get()
-              + ": the reverse weight 1000000 may mean that the arc does not exist, as in osm2po; replace it with -1,"
-              + " or name its column with --columns reverse_weight=NAME to read it as a weight");
-    }
-  }
-
   private static long hashArc(long tail, long head) {
     return Hashing.mixBits(Hashing.mixBits(tail) + head);
   }
 
-  private void refuseAsymmetricRows() {
-    Optional<String> row = locateFirst(firstAsymmetricRows);
-    if (row.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          row.get()
-              + ": the row's direction or reverse_weight makes it one-way, or gives it two weights, which contradicts"
-              + (base == null
-                  ? " --undirected; pass --directed to use these columns, or ignore them"
-                  : " the undirected base snapshot; ignore these columns")
-              + " with --columns direction=-,reverse_weight=-");
-    }
-  }
-
   private void refuseMirroredRows() {
-    Optional<String> row = locateFirst(firstTwoWayRows);
+    Optional<String> row = input.locateFirstRow(createFinder(firstTwoWayRows));
     if (row.isEmpty()) {
       return;
     }
@@ -246,8 +226,7 @@ final class ArcCollector {
     // With equal weights both readings give the same distances, so naming the column is enough.
     boolean isConfirmed = sums[1] == 0 && namesRole(ColumnRole.DIRECTION);
     if ((isMirrored || isOsmnx) && !isConfirmed) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           row.get()
               + ": the direction column says two-way, but "
               + (isMirrored
@@ -258,10 +237,9 @@ final class ArcCollector {
     }
   }
 
-  private Optional<String> locateFirst(Map<Chunk, Integer> rows) {
-    return input.locateFirstRow(
-        (chunk, _) ->
-            rows.containsKey(chunk) ? OptionalInt.of(rows.get(chunk)) : OptionalInt.empty());
+  private static ParsedInput.Finder createFinder(Map<Chunk, Integer> rows) {
+    return (chunk, _) ->
+        rows.containsKey(chunk) ? OptionalInt.of(rows.get(chunk)) : OptionalInt.empty();
   }
 
   private boolean hasArc(ParsedRows rows, int row) {

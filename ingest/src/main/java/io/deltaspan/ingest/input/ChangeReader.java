@@ -122,7 +122,7 @@ public record ChangeReader(
     if (input.getRowCount() == 0) {
       return Optional.empty();
     }
-    NotationValidator notations = new NotationValidator(exchange, input, options);
+    NotationValidator notations = new NotationValidator(input, options);
     ChangeValidator validator =
         new ChangeValidator(base, ownRequest, resolver.getOption(), input, notations);
     validator.validateDirections(change, InputReader.isOneWayExport(exchange, input));
@@ -237,9 +237,7 @@ public record ChangeReader(
     new IdTypeSelector(worker, input, idType, notes)
         .convertLikeBase(
             base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table.vertexNames);
-    if (base.textIds() == null) {
-      new TotalRowValidator(worker.getExchange(), input).refuseTotalRows();
-    }
+
     addDeclaredVertices(input, table);
     if (input.getColumns().hasEdgeIds()) {
       input

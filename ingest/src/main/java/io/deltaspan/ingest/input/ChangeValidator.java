@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.ColumnOption;
 import io.deltaspan.tables.edges.ColumnRole;
 import io.deltaspan.tables.edges.FileLayout;
@@ -173,9 +173,5 @@ record ChangeValidator(
           "the values of the direction column %s may have another meaning than in the input of the base snapshot; state it with --direction-values VALUE=MEANING,... or ignore the column with --columns direction=-"
               .formatted(InvalidRowException.quoteText(columnName)));
     }
-  }
-
-  private static DeltaspanException createError(String message) {
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 }

@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.common.Hashing;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Collectives;
@@ -30,21 +30,13 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
     long edgeId =
         Reductions.minValue(exchange, findSmallestDuplicate() - Long.MIN_VALUE) + Long.MIN_VALUE;
     if (edgeId != NONE) {
-      List<Proposal<String>> rows = findFirstTwoRows(edgeId);
-      Proposal<String> first = Collectives.selectFirst(exchange, rows, String.class).orElseThrow();
-      Proposal<String> second =
-          Collectives.selectFirst(
-                  exchange,
-                  rows.stream().filter(row -> row.order() > first.order()).toList(),
-                  String.class)
-              .orElseThrow();
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          second.value()
+      List<String> rows = Collectives.gatherAll(exchange, findFirstTwoRows(edgeId), String.class);
+      throw createError(
+          rows.get(1)
               + ": duplicate edge_id "
               + edgeId
               + ", first used at "
-              + first.value()
+              + rows.getFirst()
               + "; to ignore the column and number the edges by row, pass --columns edge_id=-");
     }
   }

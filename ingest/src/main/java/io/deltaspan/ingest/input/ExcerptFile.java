@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadPreview.MissingRange;
 import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -65,7 +67,7 @@ final class ExcerptFile implements FileContent {
       long availableBytes = range == null ? 0 : range.getKey() + range.getValue().length - position;
       if (range == null || availableBytes <= 0) {
         missingRange = selectRange(position, target.remaining());
-        throw new DeltaspanException(ErrorCode.INVALID_INPUT, getName() + " lacks " + missingRange);
+        throw createError(getName() + " lacks " + missingRange);
       }
       int length = (int) Math.min(availableBytes, target.remaining());
       target.put(range.getValue(), (int) (position - range.getKey()), length);

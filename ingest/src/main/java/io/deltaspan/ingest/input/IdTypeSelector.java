@@ -1,14 +1,12 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
-import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.edges.EndpointColumns;
 import io.deltaspan.tables.edges.EndpointColumns.Name;
@@ -41,16 +39,11 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
    * @param normalize whether to merge the spellings of an id first
    */
   @Nullable NameDictionary convertIds(boolean normalize, SpillStore store) {
-    List<EndpointColumns> chunks =
-        input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
-    if (normalize) {
-      chunks.forEach(EndpointColumns::normalizeNames);
-    }
+    List<EndpointColumns> chunks = prepareChunks(normalize);
     Optional<Located> text =
         option == IdType.AUTO ? locateFirst(EndpointColumns::findText) : Optional.empty();
     if (option != IdType.TEXT && text.isEmpty()) {
-      refuseNonIntegers();
-      chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
+      convertToIntegers(chunks);
       return null;
     }
     if (text.isPresent()) {
@@ -77,23 +70,17 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   void convertLikeBase(
       BaseSnapshot base, boolean normalize, SpillStore store, Long2ObjectMap<String> nameOfKey) {
     TextIds textIds = base.textIds();
-    List<EndpointColumns> chunks =
-        input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
-    if (normalize) {
-      chunks.forEach(EndpointColumns::normalizeNames);
-    }
+    List<EndpointColumns> chunks = prepareChunks(normalize);
     if (textIds == null) {
       locateFirst(EndpointColumns::findText)
           .filter(_ -> option != IdType.INTEGER)
           .ifPresent(
               id -> {
-                throw new DeltaspanException(
-                    ErrorCode.INVALID_INPUT,
+                throw createError(
                     id.describe()
                         + " is text, but the vertex ids of the base snapshot are integers");
               });
-      refuseNonIntegers();
-      chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
+      convertToIntegers(chunks);
       return;
     }
     refuseCommentedRows();
@@ -120,8 +107,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     Optional<String> integerRow = locateRowWithTextCount(0);
     Optional<String> textRow = locateRowWithTextCount(2);
     if (integerRow.isPresent() && textRow.isPresent() && locateRowWithTextCount(1).isEmpty()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "%s: the ids are text, but those of %s are integers, and no row has both kinds; remove a footer, skip a title with --skip-lines N, or pass --id-type text if all are edges"
               .formatted(textRow.get(), integerRow.get()));
     }
@@ -141,8 +127,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
                 added.describe() + escapeText(conflict.addedId()),
                 quoteText(conflict.baseId()) + escapeText(conflict.baseId()));
     if (normalize || option != IdType.TEXT) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           cause
               + (normalize
                   ? "; the base's ids are not normalized, so spell the id as the base does and omit --normalize-ids"
@@ -151,17 +136,27 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     notes.add(cause + ", but are read as two vertices");
   }
 
-  private void refuseNonIntegers() {
+  private List<EndpointColumns> prepareChunks(boolean normalize) {
+    List<EndpointColumns> chunks =
+        input.getOwnChunks().values().stream().map(ParsedChunk::getEndpoints).toList();
+    if (normalize) {
+      chunks.forEach(EndpointColumns::normalizeNames);
+    }
+    return chunks;
+  }
+
+  private void convertToIntegers(List<EndpointColumns> chunks) {
     Optional<Located> id = locateFirst(chunk -> chunk.findNonInteger(option == IdType.INTEGER));
     if (id.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           id.get().describe()
               + (option == IdType.INTEGER
                   ? " is not an integer from -2^63 to 2^63 - 1 without leading zeros, as --id-type integer requires"
                   : " may be a missing value, a reformatted integer or text; correct it, or pass"
                       + " --id-type integer to read 1e+05 as 100000, or --id-type text to keep ids as written"));
     }
+    chunks.forEach(chunk -> chunk.convertToIntegers(option == IdType.INTEGER));
+    new TotalRowValidator(worker.getExchange(), input).refuseTotalRows();
   }
 
   private void checkMissingValues() {
@@ -174,8 +169,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
             ? Optional.empty()
             : locateFirst(chunk -> chunk.findMissingValue(true)).or(this::locateUnquotedNa);
     if (refused.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           refused.get().describe()
               + " marks a missing value, and as an id it would join all such rows at one vertex; remove these"
               + " rows, or pass --id-type text if it is an id");
@@ -188,18 +182,12 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   /** Finds NA without quotes in a file that quotes all its other text ids. */
   private Optional<Located> locateUnquotedNa() {
     // Per file: 0 without text ids, 1 if all are quoted, and 2 if one is not.
-    long[] quoting = new long[input.getFileCount()];
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) -> {
-              EndpointColumns ids = parsed.getEndpoints();
-              quoting[chunk.fileIndex()] =
-                  Math.max(
-                      quoting[chunk.fileIndex()],
-                      ids.hasUnquotedText() ? 2 : ids.hasQuotedText() ? 1 : 0);
-            });
-    long[] allQuoting = worker.getExchange().allReduce(quoting, Exchange.Reducer.MAX);
+    long[] allQuoting =
+        input.findMaxByFile(
+            parsed ->
+                parsed.getEndpoints().hasUnquotedText()
+                    ? 2
+                    : parsed.getEndpoints().hasQuotedText() ? 1 : 0);
     return locateFirst(
         chunk -> allQuoting[chunk.fileIndex()] == 1, EndpointColumns::findUnquotedNa);
   }
@@ -222,8 +210,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
                 first.name().describe() + escapeText(first.name().text()),
                 first.line());
     if (option != IdType.TEXT) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           cause
               + "; pass --normalize-ids to read them as one vertex, or --id-type text to read them as two");
     }
@@ -241,26 +228,9 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
 
   /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */
   private void refuseCommentedRows() {
-    List<Proposal<String>> lines = new ArrayList<>();
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) ->
-                parsed
-                    .getFirstCommentedRow()
-                    .ifPresent(
-                        line ->
-                            lines.add(
-                                new Proposal<>(chunk.index(), input.describeLine(chunk, line)))));
-    Optional<Proposal<String>> first =
-        Collectives.selectFirst(worker.getExchange(), lines, String.class);
-    if (first.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          first.get().value()
-              + ": the line may be a comment or a row whose text id starts like one; remove the"
-              + " line, or quote the id");
-    }
+    input.refuseFirstLine(
+        (_, parsed) -> parsed.getFirstCommentedRow(),
+        "the line may be a comment or a row whose text id starts like one; remove the line, or quote the id");
   }
 
   private Optional<Located> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {

@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.ContentDigest;
@@ -67,8 +67,7 @@ record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
     for (int index = 0; index < digests.length; index++) {
       int nodeIndex = index % nodeIds.length;
       if (digests[index] != digests[index - nodeIndex]) {
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT,
+        throw createError(
             "cannot import %s: its content differs between the nodes %d and %d"
                 .formatted(
                     files.get(index / nodeIds.length).name(), nodeIds[0], nodeIds[nodeIndex]));

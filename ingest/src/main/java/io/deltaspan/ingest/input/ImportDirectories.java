@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,8 +28,7 @@ public final class ImportDirectories {
     if (path.isPresent()) {
       return path.get();
     }
-    throw new DeltaspanException(
-        ErrorCode.INVALID_INPUT,
+    throw createError(
         directories.isEmpty()
             ? "cannot import "
                 + name
@@ -71,8 +70,7 @@ public final class ImportDirectories {
   Path resolveFile(String name) {
     Path path = resolvePath(name);
     if (!Files.isRegularFile(path)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "cannot import " + name + ": it is not a regular file");
+      throw createError("cannot import " + name + ": it is not a regular file");
     }
     return path;
   }

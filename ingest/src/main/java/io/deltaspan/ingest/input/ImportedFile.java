@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.FileContent;
@@ -55,8 +57,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
         int length = Math.min(MAX_READ_BYTES, target.remaining());
         int count = channel.read(target.slice().limit(length), position);
         if (count < 0 || channel.size() != file.sizeBytes()) {
-          throw new DeltaspanException(
-              ErrorCode.INVALID_INPUT,
+          throw createError(
               "cannot import %s: its size changed from %d to %d bytes, or differs between nodes"
                   .formatted(file.name(), file.sizeBytes(), channel.size()));
         }

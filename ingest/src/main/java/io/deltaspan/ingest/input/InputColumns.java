@@ -1,8 +1,8 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.BaseColumns;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.ColumnRole;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -96,22 +97,11 @@ final class InputColumns {
 
   /** Returns what a derivation must know to read a table like these files. */
   BaseColumns describeBase(List<String> option) {
-    Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
-    for (Part part : parts) {
-      List<String> header = part.layout().header();
-      for (int index = 0; index < part.layout().roles().size(); index++) {
-        Set<String> names =
-            namesByRole.computeIfAbsent(
-                part.layout().roles().get(index), _ -> new LinkedHashSet<>());
-        if (index < header.size()
-            && !header.get(index).isEmpty()
-            && names.size() < MAX_LISTED_NAME_COUNT) {
-          names.add(header.get(index));
-        }
-      }
-    }
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
-    namesByRole.forEach((role, names) -> listsByRole.put(role, List.copyOf(names)));
+    groupNames((layout, index) -> layout.header().isEmpty() ? "" : layout.header().get(index))
+        .forEach(
+            (role, names) ->
+                listsByRole.put(role, names.stream().limit(MAX_LISTED_NAME_COUNT).toList()));
     return new BaseColumns(listsByRole, parts.getFirst().layout().roles(), option, true);
   }
 
@@ -187,28 +177,41 @@ final class InputColumns {
 
   /** Returns a note on the column of each role and on the ignored ones. */
   String describeColumns() {
-    Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
-    for (Part part : parts) {
-      List<ColumnRole> roles = part.layout().roles();
-      List<String> header = part.layout().header();
-
-      // The last column of an export may state the weights' format, and is not ignored.
-      boolean hasMarker =
-          ExportHeader.marksDoubles(part.layout()) || ExportHeader.marksFixedPoint(part.layout());
-      int columnCount = roles.size() - (hasMarker && roles.getLast() == ColumnRole.IGNORED ? 1 : 0);
-      for (int index = 0; index < columnCount; index++) {
-        String name = header.isEmpty() ? "" : header.get(index);
-        namesByRole
-            .computeIfAbsent(roles.get(index), _ -> new LinkedHashSet<>())
-            .add(name.isEmpty() ? "column " + (index + 1) : InvalidRowException.quoteText(name));
-      }
-    }
+    Map<ColumnRole, Set<String>> namesByRole = groupNames(InputColumns::describeColumn);
     Set<String> ignored = namesByRole.remove(ColumnRole.IGNORED);
     String used =
         namesByRole.entrySet().stream()
             .map(entry -> entry.getKey().getName() + "=" + joinNames(entry.getValue(), " or "))
             .collect(Collectors.joining(", "));
-    return "columns: " + used + (ignored == null ? "" : "; ignored: " + joinNames(ignored, ", "));
+    return "columns: "
+        + used
+        + (ignored == null || ignored.isEmpty() ? "" : "; ignored: " + joinNames(ignored, ", "));
+  }
+
+  /** The last column of an export may state the weights' format, and is not ignored. */
+  private static String describeColumn(FileLayout layout, int index) {
+    if (index == layout.roles().size() - 1
+        && layout.roles().getLast() == ColumnRole.IGNORED
+        && (ExportHeader.marksDoubles(layout) || ExportHeader.marksFixedPoint(layout))) {
+      return "";
+    }
+    String name = layout.header().isEmpty() ? "" : layout.header().get(index);
+    return name.isEmpty() ? "column " + (index + 1) : InvalidRowException.quoteText(name);
+  }
+
+  /** Returns, for each role, the distinct non-empty names that {@code namer} gives its columns. */
+  private Map<ColumnRole, Set<String>> groupNames(BiFunction<FileLayout, Integer, String> namer) {
+    Map<ColumnRole, Set<String>> namesByRole = new EnumMap<>(ColumnRole.class);
+    for (Part part : parts) {
+      List<ColumnRole> roles = part.layout().roles();
+      for (int index = 0; index < roles.size(); index++) {
+        namesByRole
+            .computeIfAbsent(roles.get(index), _ -> new LinkedHashSet<>())
+            .add(namer.apply(part.layout(), index));
+      }
+    }
+    namesByRole.values().forEach(names -> names.remove(""));
+    return namesByRole;
   }
 
   private static String joinNames(Set<String> names, String delimiter) {
@@ -223,9 +226,5 @@ final class InputColumns {
 
   private Optional<Part> findPart(Predicate<Part> condition) {
     return parts.stream().filter(condition).findFirst();
-  }
-
-  private static DeltaspanException createError(String message) {
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 }

@@ -1,8 +1,8 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
@@ -75,7 +75,7 @@ public final class InputReader {
       new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
     }
     List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
-    NotationValidator notations = new NotationValidator(exchange, input, options);
+    NotationValidator notations = new NotationValidator(input, options);
     notations.validateNotations(notes);
     boolean hasDurations = notations.locateNotation(Notation.DURATION).isPresent();
     boolean hasDecimalCommas =
@@ -92,9 +92,7 @@ public final class InputReader {
     NameDictionary names =
         new IdTypeSelector(worker, input, IdType.parse(request.idType()), notes)
             .convertIds(Boolean.TRUE.equals(request.normalizeIds()), memory.store());
-    if (names == null) {
-      new TotalRowValidator(exchange, input).refuseTotalRows();
-    }
+
     VertexRange declaredVertices =
         new DeclaredVertices(exchange, input).selectRange(names != null, () -> false, notes);
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
@@ -228,8 +226,7 @@ public final class InputReader {
     for (SourceFile file :
         SourceFile.listFiles(request, context.importDirectories(), context.importVersions())) {
       if (!names.contains(file.name())) {
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT,
+        throw createError(
             "cannot import %s: node %d has it, but another node does not"
                 .formatted(file.name(), nodeId));
       }

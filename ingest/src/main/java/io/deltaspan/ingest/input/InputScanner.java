@@ -1,8 +1,8 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.ContentDigest;
@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,8 +89,7 @@ public final class InputScanner {
           index,
           () -> {
             if (TextDecoder.lacksFinalNewline(content)) {
-              throw new DeltaspanException(
-                  ErrorCode.INVALID_INPUT,
+              throw createError(
                   pipe.name()
                       + ": the piped text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
             }
@@ -114,20 +112,14 @@ public final class InputScanner {
             .filter(file -> Boolean.TRUE.equals(file.piped()))
             .map(LoadRequest.InputFile::name)
             .collect(Collectors.toSet());
-    Optional<String> row =
-        input.locateFirstRow(
-            (chunk, parsed) ->
-                parsed.lacksFinalNewline()
-                        && (parsed.endsInsideRow()
-                            || pipeNames.contains(input.getFile(chunk).getName())
-                            || TextDecoder.isParallelZstd(input.getFile(chunk)))
-                    ? OptionalInt.of(parsed.getRowCount() - 1)
-                    : OptionalInt.empty());
-    if (row.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          row.get()
-              + ": the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
-    }
+    input.refuseFirstRow(
+        (chunk, parsed) ->
+            parsed.lacksFinalNewline()
+                    && (parsed.endsInsideRow()
+                        || pipeNames.contains(input.getFile(chunk).getName())
+                        || TextDecoder.isParallelZstd(input.getFile(chunk)))
+                ? OptionalInt.of(parsed.getRowCount() - 1)
+                : OptionalInt.empty(),
+        "the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
   }
 }

@@ -21,7 +21,7 @@ import io.deltaspan.tables.edges.ParsedRows;
 import io.deltaspan.tables.edges.SchemaResolver;
 import io.deltaspan.tables.edges.TextDecoder;
 import io.deltaspan.tables.edges.ValueOptions;
-import io.deltaspan.tables.edges.WeightColumn;
+import io.deltaspan.tables.edges.WeightRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -188,12 +188,15 @@ public final class LoadPreviewer {
         line.index() + 1L, reason, text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)));
   }
 
-  private static List<LoadPreview.Edge> listEdges(
-      FileContent file, FileLayout layout, ParsedChunk chunk) {
+  private List<LoadPreview.Edge> listEdges(FileContent file, FileLayout layout, ParsedChunk chunk) {
     if (chunk.getError() != null) {
       throw ParsedInput.createRowError(file.getName(), layout, 0, chunk);
     }
-    WeightFormat format = selectExactFormat(chunk);
+    WeightRange range = chunk.getWeightRange();
+    WeightFormat format =
+        range.fitsFixedPoint(options.weights(), 1)
+            ? new WeightFormat(false, range.getMaxDecimalCount())
+            : WeightFormat.FLOAT64;
     ParsedRows rows = chunk.takeBatch(format, 0);
     long[] reverseWeights = rows.reverseWeights();
     return IntStream.range(0, Math.min(MAX_EDGE_COUNT, rows.edgeIds().length))
@@ -206,24 +209,6 @@ public final class LoadPreviewer {
                     formatWeight(rows.weights()[row], format),
                     reverseWeights == null ? null : formatWeight(reverseWeights[row], format)))
         .toList();
-  }
-
-  /** Returns fixed point with the decimals of the most precise weight, if all fit it. */
-  private static WeightFormat selectExactFormat(ParsedChunk chunk) {
-    int decimalCount = 0;
-    double maxWeight = 0;
-    for (var reader : chunk.getWeightReaders()) {
-      long[] mantissas = reader.getColumn().getMaxMantissas();
-      for (int count = 0; count < mantissas.length; count++) {
-        if (mantissas[count] != WeightColumn.ABSENT) {
-          decimalCount = Math.max(decimalCount, count);
-          maxWeight = Math.max(maxWeight, WeightColumn.convertToDouble(mantissas[count], count));
-        }
-      }
-    }
-    return decimalCount < WeightColumn.INEXACT && maxWeight * Math.pow(10, decimalCount) < 0x1p62
-        ? new WeightFormat(false, decimalCount)
-        : WeightFormat.FLOAT64;
   }
 
   private static @Nullable String formatWeight(long weight, WeightFormat format) {

@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.edges.ColumnResolver;
 import io.deltaspan.tables.edges.IdType;
 import io.deltaspan.tables.edges.SchemaResolver;
@@ -100,7 +100,7 @@ public final class LoadRequestValidator {
 
   static void requireInput(boolean condition, String message) {
     if (!condition) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+      throw createError(message);
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
@@ -93,8 +93,7 @@ public final class NameDictionary {
         return dictionary;
       }
     }
-    throw new DeltaspanException(
-        ErrorCode.INVALID_INPUT,
+    throw createError(
         "the hashes of two text ids collide under each of " + MAX_SEED_COUNT + " seeds");
   }
 

@@ -1,8 +1,7 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.runtime.Exchange;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.tables.edges.FileLayout;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.Separator;
@@ -15,7 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Refuses weights whose notation, over the whole input, leaves their values open. */
-record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions options) {
+record NotationValidator(ParsedInput input, ValueOptions options) {
   /**
    * A point may separate thousands in the files that {@code files} selects if no weight in them
    * proves it a decimal mark, and they have one notation of each set in {@code evidence}.
@@ -67,8 +66,7 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
                     ? OptionalInt.of(0)
                     : OptionalInt.empty());
     if (number.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "%s has a weight of the type duration, but %s has one without a unit; write all weight columns as durations, or all as numbers"
               .formatted(duration.get(), number.get()));
     }
@@ -82,8 +80,7 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
         && rule.evidence().stream()
             .skip(1)
             .allMatch(notations -> locateNotation(rule.files(), notations).isPresent())) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           row.get()
               + ": the weight is ambiguous, because three digits follow every point in the weights; pass"
               + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
@@ -92,14 +89,9 @@ record NotationValidator(Exchange exchange, ParsedInput input, ValueOptions opti
 
   /** Names the first weight such as 1.250 whose own file proves no decimal point. Collective. */
   Optional<String> locateUnprovenPoint() {
-    long[] ownProofs = new long[input.getFileCount()];
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) ->
-                findFirstRow(parsed, Set.of(Notation.DECIMAL))
-                    .ifPresent(_ -> ownProofs[chunk.fileIndex()] = 1));
-    long[] proofs = exchange.allReduce(ownProofs, Exchange.Reducer.MAX);
+    long[] proofs =
+        input.findMaxByFile(
+            parsed -> findFirstRow(parsed, Set.of(Notation.DECIMAL)).isPresent() ? 1 : 0);
     return input.locateFirstRow(
         (chunk, parsed) ->
             proofs[chunk.fileIndex()] > 0

@@ -1,7 +1,8 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
@@ -24,11 +25,15 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's parsed chunks, with their row and line positions in the whole input. */
 final class ParsedInput {
+  /** Finds the index of a row, or of a line, in one chunk. */
+  interface Finder extends BiFunction<Chunk, ParsedChunk, OptionalInt> {}
+
   private final Exchange exchange;
 
   private final InputPlan plan;
@@ -100,12 +105,45 @@ final class ParsedInput {
   /**
    * Names the first row that {@code finder} returns for a chunk of any worker. A collective call.
    */
-  Optional<String> locateFirstRow(BiFunction<Chunk, ParsedChunk, OptionalInt> finder) {
-    List<Proposal<String>> rows = new ArrayList<>();
+  Optional<String> locateFirstRow(Finder finder) {
+    return locateFirstLine(convertRowFinder(finder));
+  }
+
+  /** Throws {@code cause} for the first row that {@code finder} returns. A collective call. */
+  void refuseFirstRow(Finder finder, String cause) {
+    refuseFirstLine(convertRowFinder(finder), cause);
+  }
+
+  void refuseFirstLine(Finder finder, String cause) {
+    Optional<String> line = locateFirstLine(finder);
+    if (line.isPresent()) {
+      throw createError(line.get() + ": " + cause);
+    }
+  }
+
+  private static Finder convertRowFinder(Finder finder) {
+    return (chunk, parsed) ->
+        finder.apply(chunk, parsed).stream().map(parsed::getLineIndex).findAny();
+  }
+
+  private Optional<String> locateFirstLine(Finder finder) {
+    List<Proposal<String>> lines = new ArrayList<>();
     ownChunks.forEach(
         (chunk, parsed) ->
-            finder.apply(chunk, parsed).ifPresent(row -> rows.add(proposeRow(chunk, row))));
-    return Collectives.selectFirst(exchange, rows, String.class).map(Proposal::value);
+            finder
+                .apply(chunk, parsed)
+                .ifPresent(
+                    line -> lines.add(new Proposal<>(chunk.index(), describeLine(chunk, line)))));
+    return Collectives.selectFirst(exchange, lines, String.class).map(Proposal::value);
+  }
+
+  /** Returns, for each file, the largest non-negative value of any of its chunks. Collective. */
+  long[] findMaxByFile(ToIntFunction<ParsedChunk> measure) {
+    long[] own = new long[getFileCount()];
+    ownChunks.forEach(
+        (chunk, parsed) ->
+            own[chunk.fileIndex()] = Math.max(own[chunk.fileIndex()], measure.applyAsInt(parsed)));
+    return exchange.allReduce(own, Exchange.Reducer.MAX);
   }
 
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
@@ -145,8 +183,7 @@ final class ParsedInput {
       if (layout.declaredEdgeCount() != FileLayout.UNDECLARED
           && layout.declaredEdgeCount() != rowCount) {
         String name = plan.getFile(fileIndex).getName();
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT,
+        throw createError(
             "%s: the file declares %d edges, but has %d"
                 .formatted(
                     layout.isGraphFormat()
@@ -157,8 +194,7 @@ final class ParsedInput {
       }
     }
     if (expectedRowCount != null && expectedRowCount != getRowCount()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "the input has %d data rows, but --expected-edge-count is %d"
               .formatted(getRowCount(), expectedRowCount));
     }
@@ -181,21 +217,21 @@ final class ParsedInput {
           "; if the line is above the table, pass --skip-lines "
               + (layout.preambleLineCount() + lineIndex + 1);
     }
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    return createError(message);
   }
 
   /** Returns the text files in which a weight failed for its decimal comma. A collective call. */
   List<Integer> findFilesWithLateDecimalCommas() {
-    long[] ownFlags = new long[getFileCount()];
-    ownChunks.forEach(
-        (chunk, parsed) -> {
-          if (getLayout(chunk).dialect() == Dialect.EDGE_LIST
-              && parsed.getWeightReaders().stream().anyMatch(WeightReader::needsDecimalComma)) {
-            ownFlags[chunk.fileIndex()] = 1;
-          }
-        });
-    long[] flags = exchange.allReduce(ownFlags, Exchange.Reducer.MAX);
-    return IntStream.range(0, flags.length).filter(index -> flags[index] > 0).boxed().toList();
+    long[] flags =
+        findMaxByFile(
+            parsed ->
+                parsed.getWeightReaders().stream().anyMatch(WeightReader::needsDecimalComma)
+                    ? 1
+                    : 0);
+    return IntStream.range(0, flags.length)
+        .filter(index -> flags[index] > 0 && plan.getLayout(index).dialect() == Dialect.EDGE_LIST)
+        .boxed()
+        .toList();
   }
 
   boolean hasLastRowOfFile(Chunk chunk) {
@@ -206,7 +242,7 @@ final class ParsedInput {
   void requireRows() {
     if (getRowCount() == 0) {
       String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, name + " contains no edges");
+      throw createError(name + " contains no edges");
     }
   }
 
@@ -227,9 +263,7 @@ final class ParsedInput {
     Optional<String> symmetric = findFile(layout -> layout.dialect() == Dialect.SYMMETRIC_MATRIX);
     if (requested != null) {
       if (requested && symmetric.isPresent()) {
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT,
-            symmetric.get() + " is a symmetric matrix, which excludes --directed");
+        throw createError(symmetric.get() + " is a symmetric matrix, which excludes --directed");
       }
       return requested;
     }
@@ -242,15 +276,12 @@ final class ParsedInput {
     Optional<String> directed =
         findFile(isStated.and(layout -> layout.dialect() != Dialect.SYMMETRIC_MATRIX));
     if (unstated.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           unstated.get()
               + " does not state whether its edges are directed; pass --directed or --undirected");
     }
     if (directed.isPresent() && symmetric.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          directed.get() + " is directed, but " + symmetric.get() + " is undirected");
+      throw createError(directed.get() + " is directed, but " + symmetric.get() + " is undirected");
     }
     return directed.isPresent();
   }

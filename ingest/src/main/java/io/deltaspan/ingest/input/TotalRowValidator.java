@@ -1,13 +1,10 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.edges.EndpointColumns.IdSums;
 import io.deltaspan.tables.edges.ParsedChunk;
 import io.deltaspan.tables.edges.SummaryLabels;
-import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Refuses a file's last row if both its ids are the sums of those of the rows before it. */
@@ -32,20 +29,13 @@ record TotalRowValidator(Exchange exchange, ParsedInput input) {
       sums[index] += sums[index - 2];
     }
     // The last part of a file that was split has the total of all parts.
-    Optional<String> row =
-        input.locateFirstRow(
-            (chunk, parsed) ->
-                endsWithTotal(chunk, parsed, sums, chunk.fileIndex())
-                        || endsWithTotal(chunk, parsed, sums, 0)
-                    ? OptionalInt.of(parsed.getRowCount() - 1)
-                    : OptionalInt.empty());
-    if (row.isPresent()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          row.get()
-              + ": the row is a total, whose ids are the sums of the others; "
-              + SummaryLabels.REMEDY);
-    }
+    input.refuseFirstRow(
+        (chunk, parsed) ->
+            endsWithTotal(chunk, parsed, sums, chunk.fileIndex())
+                    || endsWithTotal(chunk, parsed, sums, 0)
+                ? OptionalInt.of(parsed.getRowCount() - 1)
+                : OptionalInt.empty(),
+        "the row is a total, whose ids are the sums of the others; " + SummaryLabels.REMEDY);
   }
 
   private boolean endsWithTotal(Chunk chunk, ParsedChunk parsed, long[] sums, int firstFileIndex) {

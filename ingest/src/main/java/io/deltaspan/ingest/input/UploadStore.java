@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
@@ -283,8 +285,7 @@ public final class UploadStore {
 
   public static void validateChunkId(@Nullable String chunkId) {
     if (chunkId == null || !CHUNK_ID.matcher(chunkId).matches()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "chunk_id is not an id that an upload returned");
+      throw createError("chunk_id is not an id that an upload returned");
     }
   }
 

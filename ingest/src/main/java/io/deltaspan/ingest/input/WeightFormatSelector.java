@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
@@ -50,21 +50,19 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
     Arrays.fill(maxMantissas, WeightColumn.ABSENT);
     long roundedCount = 0;
     for (ParsedChunk parsed : input.getOwnChunks().values()) {
-      for (WeightReader reader : parsed.getWeightReaders()) {
-        maxMantissas =
-            Exchange.Reducer.MAX.merge(maxMantissas, reader.getColumn().getMaxMantissas());
-        roundedCount += reader.getColumn().getRoundedCount();
-      }
+      maxMantissas =
+          Exchange.Reducer.MAX.merge(maxMantissas, parsed.getWeightRange().maxMantissas());
+      roundedCount +=
+          parsed.getWeightReaders().stream()
+              .mapToLong(reader -> reader.getColumn().getRoundedCount())
+              .sum();
     }
     WeightRange range = new WeightRange(exchange.allReduce(maxMantissas, Exchange.Reducer.MAX));
     roundedCount = exchange.allReduce(new long[] {roundedCount}, Exchange.Reducer.SUM)[0];
     if (roundedCount > 0) {
       notes.add(
-          "rounded "
-              + roundedCount
-              + " weight(s) to "
-              + options.roundedDecimalCount()
-              + " decimal(s)");
+          "rounded %d weight(s) to %d decimal(s)"
+              .formatted(roundedCount, options.roundedDecimalCount()));
     }
     boolean isMarked = input.getColumns().hasLayout(ExportHeader::marksFixedPoint);
     if (range.fitsFixedPoint(
@@ -74,8 +72,7 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
     }
     String cause = describeExtremes(range);
     if (options.roundedDecimalCount() != null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           cause
               + " does not fit 64-bit fixed point; lower --weight-decimals, or use --weight-type float64");
     }

@@ -37,8 +37,6 @@ class AmbiguousInputTest extends LoadFixture {
           0,1,2/1,2,9 ! line 1: '0,1,2' may be a row ! source=0,target=1,weight=2 ! 0:1>2:9
           0 1 2/1 2 9 ! line 1: '0 1 2' may be a row ! source,target,weight ! 0:0>1:2
           id,u,v,km/100,1,2,5/101a,2,3,5 ! line 3: edge_id '101a' ! edge_id=- ! 0:1>2:5
-          4 6 0/2 3 4/1 3 4/1 2 4/1 2 3 ! METIS ! source,target,weight ! 0:4>6:0
-          3 3 10/7 2 3/8 1 3/9 1 2 ! METIS ! source,target,weight ! 0:3>3:10
           to from travel time/2 1 50/3 2 70 ! line 1: 'to from travel time' may be a header ! target,source,weight ! 0:1>2:50
           Roads/from node  km  to node/1 50 2/2 70 3 ! line 2: ! source,weight,target ! 0:1>2:50
           nach,von,km/2 1 50/3 2 70 ! has no source column ! target,source,weight ! 0:1>2:50

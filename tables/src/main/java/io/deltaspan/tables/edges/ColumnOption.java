@@ -9,7 +9,6 @@ import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -215,6 +214,6 @@ public final class ColumnOption {
   }
 
   private DeltaspanException createError(String cause) {
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, description + " " + cause);
+    return InvalidRowException.createError(description + " " + cause);
   }
 }

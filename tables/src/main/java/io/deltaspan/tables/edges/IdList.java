@@ -1,5 +1,7 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.PartFiles;
@@ -57,7 +59,7 @@ public record IdList(List<String> ids, List<String> notes) {
         try {
           parts.add(readPart(file, path.relativize(part).toString(), resolver, columns, options));
         } catch (InvalidRowException e) {
-          throw new DeltaspanException(ErrorCode.INVALID_INPUT, part + ": " + e.getMessage());
+          throw createError(part + ": " + e.getMessage());
         }
       }
     } catch (NoSuchFileException e) {
@@ -72,7 +74,7 @@ public record IdList(List<String> ids, List<String> notes) {
             .map(id -> normalizeId(id, columns))
             .toList();
     if (ids.isEmpty()) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " contains no vertex ids");
+      throw createError(path + " contains no vertex ids");
     }
     return new IdList(ids, parts.getFirst().notes());
   }

@@ -1,7 +1,7 @@
 package io.deltaspan.tables.edges;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +20,7 @@ public enum IdType {
         .findFirst()
         .orElseThrow(
             () ->
-                new DeltaspanException(
-                    ErrorCode.INVALID_INPUT,
+                createError(
                     "--id-type must be auto, integer or text, but is "
                         + InvalidRowException.quoteText(String.valueOf(text))));
   }

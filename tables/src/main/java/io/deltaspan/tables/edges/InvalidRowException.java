@@ -13,8 +13,11 @@ public final class InvalidRowException extends RuntimeException {
 
   /** Returns the error that the user sees for {@code cause} at a one-based line of a file. */
   public static DeltaspanException createError(String fileName, long lineNumber, String cause) {
-    return new DeltaspanException(
-        ErrorCode.INVALID_INPUT, describeLine(fileName, lineNumber) + ": " + cause);
+    return createError(describeLine(fileName, lineNumber) + ": " + cause);
+  }
+
+  public static DeltaspanException createError(String message) {
+    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 
   public static String describeLine(String fileName, long lineNumber) {

@@ -59,16 +59,6 @@ public final class Lines {
     return offset;
   }
 
-  /** Returns the start of the line that ends, with its terminator if it has one, at {@code end}. */
-  static int findLineStart(byte[] bytes, int end) {
-    boolean crlf = end > 1 && bytes[end - 2] == '\r' && bytes[end - 1] == '\n';
-    int start = Math.max(0, end - (crlf ? 2 : 1));
-    while (start > 0 && !isTerminator(bytes[start - 1])) {
-      start--;
-    }
-    return start;
-  }
-
   /** Returns the start of the line after the one that ends at {@code end}. */
   static int skipTerminator(byte[] bytes, int end) {
     boolean crlf = end + 1 < bytes.length && bytes[end] == '\r' && bytes[end + 1] == '\n';

@@ -409,7 +409,7 @@ public final class ParquetReader implements AutoCloseable {
     try {
       return read.run();
     } catch (InvalidRowException | UnsupportedOperationException e) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, file.getName() + ": " + e.getMessage());
+      throw InvalidRowException.createError(file.getName() + ": " + e.getMessage());
     } catch (IOException | RuntimeException failure) {
       for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
         if (cause instanceof DeltaspanException || cause instanceof OutOfMemoryError) {
@@ -471,8 +471,7 @@ public final class ParquetReader implements AutoCloseable {
       for (Slice slice : listSlices(MAX_SLICE_ROW_COUNT)) {
         String error = appendIds(slice, index, ids).getError();
         if (error != null) {
-          throw new DeltaspanException(
-              ErrorCode.INVALID_INPUT,
+          throw InvalidRowException.createError(
               "%s, row %d: %s"
                   .formatted(
                       file.getName(),

@@ -127,6 +127,12 @@ public final class ParsedChunk {
     return weights.getColumn();
   }
 
+  /** Returns the extremes of the weights in both directions. */
+  public WeightRange getWeightRange() {
+    return new WeightRange(getWeights().getMaxMantissas())
+        .mergeRange(new WeightRange(reverseWeights.getColumn().getMaxMantissas()));
+  }
+
   /** Returns the readers of the chunk's weight columns. */
   public List<WeightReader> getWeightReaders() {
     return hasReverseWeights ? List.of(weights, reverseWeights) : List.of(weights);

@@ -1,7 +1,7 @@
 package io.deltaspan.tables.edges;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import io.deltaspan.tables.edges.FileLayout.Dialect;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +45,7 @@ public record SchemaResolver(
 
   public SchemaResolver {
     if (skipLineCount < 0) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--skip-lines must not be negative, but is " + skipLineCount);
+      throw createError("--skip-lines must not be negative, but is " + skipLineCount);
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -48,7 +49,7 @@ final class TableDetector {
     if (records.isEmpty()) {
       return new ResolvedTable(
           new TextTable(head, separator, List.of(), head.getSkippedLineCount()),
-          new TableRoles(kind.defaultRoles(), Collections.emptyMap()));
+          new TableRoles(kind.defaultRoles(), Map.of()));
     }
     return Optional.ofNullable(firstPart)
         .flatMap(this::continueTable)
@@ -418,7 +419,7 @@ final class TableDetector {
     HeadRecord firstRow = rows.getFirst();
     TextTable table = new TextTable(head, firstRow.separator(), List.of(), lineIndex);
     if (kind.hasRole(ColumnRole.SOURCE)) {
-      UnsupportedFormats.refuseMetis(head, option.isOrdered());
+      UnsupportedFormats.refuseMetis(head);
       if (firstRow.countNumbers() == 0) {
         addNote(InputNote.Kind.TEXT_ROW, firstRow);
       }

@@ -2,10 +2,7 @@ package io.deltaspan.tables.edges;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** Refuses the formats that users bring but that are no tables, and says how to convert them. */
 final class UnsupportedFormats {
@@ -66,8 +63,7 @@ final class UnsupportedFormats {
           new Format("[^\\x00]*\\x00", "binary, or text that is not UTF-8"));
 
   private static final Pattern METIS_HEADER =
-      Pattern.compile(
-          "\\s*([1-9][0-9]{0,17})\\s+([1-9][0-9]{0,17})(?:\\s+([01]{1,3})(?:\\s+([0-9]{1,6}))?)?\\s*");
+      Pattern.compile("\\s*([1-9][0-9]{0,17})\\s+[1-9][0-9]*(\\s+[01]{1,3}(\\s+[0-9]+)?)?\\s*");
 
   private UnsupportedFormats() {}
 
@@ -93,8 +89,11 @@ final class UnsupportedFormats {
     }
   }
 
-  /** METIS has no signature: a line with the vertex count, then each vertex's neighbors. */
-  static void refuseMetis(FileHead head, boolean hasListedColumns) {
+  /**
+   * METIS has no signature: a line with the vertex count, then each vertex's neighbors. This only
+   * explains rows that differ in their field count, which no edge list has.
+   */
+  static void refuseMetis(FileHead head) {
     if (head.getContent().isEmpty()) {
       return;
     }
@@ -118,51 +117,13 @@ final class UnsupportedFormats {
     if (nonEmptyCount <= vertexCount
         && (!head.isWholeFile() || rows.size() >= vertexCount)
         && head.getContent().stream().allMatch(line -> line.text().matches("[0-9\\s]*"))
-        && (fieldCountVariety > (head.isWholeFile() ? 1 : 2)
-            || (!hasListedColumns && isRegularGraph(header, rows)))) {
+        && fieldCountVariety > (head.isWholeFile() ? 1 : 2)) {
       throw head.createError(
           first,
           describeRefusal(
               "METIS adjacency lists; convert it to one line per edge: source, target, weight; if the line only has the counts of an edge list, pass --skip-lines "
                   + (first.index() + 1)));
     }
-  }
-
-  /** Returns whether rows of one length are symmetric neighbor lists with the header's counts. */
-  private static boolean isRegularGraph(MatchResult header, List<HeadLine> rows) {
-    int format = Integer.parseInt(Objects.requireNonNullElse(header.group(3), "0"), 2);
-    int vertexWeightCount = Integer.parseInt(Objects.requireNonNullElse(header.group(4), "1"));
-    int firstNeighbor = (format >> 2) + ((format >> 1) & 1) * vertexWeightCount;
-    int step = 1 + (format & 1);
-    List<List<String>> neighbors =
-        rows.stream()
-            .filter(HeadLine::hasContent)
-            .map(line -> Separator.WHITESPACE.splitLeniently(line.text()))
-            .map(
-                fields ->
-                    IntStream.iterate(
-                            firstNeighbor, index -> index < fields.size(), index -> index + step)
-                        .mapToObj(fields::get)
-                        .toList())
-            .toList();
-    long vertexCount = Long.parseLong(header.group(1));
-    if (neighbors.isEmpty()
-        || vertexCount * neighbors.getFirst().size() != 2 * Long.parseLong(header.group(2))) {
-      return false;
-    }
-    for (int vertex = 1; vertex <= neighbors.size(); vertex++) {
-      for (String name : neighbors.get(vertex - 1)) {
-        long neighbor = name.matches("[0-9]{1,18}") ? Long.parseLong(name) : 0;
-        if (neighbor < 1
-            || neighbor > vertexCount
-            || neighbor == vertex
-            || (neighbor <= neighbors.size()
-                && !neighbors.get((int) neighbor - 1).contains(Integer.toString(vertex)))) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 
   private static String describeRefusal(String description) {

@@ -1,9 +1,8 @@
 package io.deltaspan.tables.edges;
 
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
 import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -103,9 +102,5 @@ public record ValueOptions(
     } catch (InvalidRowException _) {
       throw createError(message);
     }
-  }
-
-  private static DeltaspanException createError(String message) {
-    return new DeltaspanException(ErrorCode.INVALID_INPUT, message);
   }
 }

@@ -13,10 +13,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.PrimitiveIterator;
-import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -184,47 +181,21 @@ public final class WeightColumn {
 
   void discardRows() {
     var _ = mantissaColumn.takeValues();
-    var _ = decodeDecimalCounts(SpillBuffer::takeBytes);
+    var _ = takeDecimalCounts();
   }
 
-  private IntUnaryOperator decodeDecimalCounts(Function<SpillBuffer, byte[]> reader) {
+  private IntUnaryOperator takeDecimalCounts() {
     if (storedDecimalCounts == null) {
       return row -> decimalCounts.getArray()[row];
     }
-    PackedColumn counts = new ByteReader(reader.apply(storedDecimalCounts)).getPackedView();
+    PackedColumn counts = new ByteReader(storedDecimalCounts.takeBytes()).getPackedView();
     return row -> (int) counts.getValue(row);
-  }
-
-  /** Returns the nearest double of each weight, and 0 for a missing arc. */
-  double[] readDoubles() {
-    return streamDoubles().toArray();
-  }
-
-  /** Converts no more weights than it needs to reach {@code limit}. */
-  boolean hasSumBelow(double limit) {
-    PrimitiveIterator.OfDouble weights = streamDoubles().iterator();
-    double sum = 0;
-    while (sum < limit && weights.hasNext()) {
-      sum += weights.nextDouble();
-    }
-    return sum < limit;
-  }
-
-  DoubleStream streamDoubles() {
-    LongArrayList values = mantissaColumn.getValues();
-    IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::readBytes);
-    return IntStream.range(0, values.size())
-        .mapToDouble(
-            row ->
-                values.getLong(row) == NO_ARC
-                    ? 0
-                    : convertToDouble(values.getLong(row), decimalCountOfRow.applyAsInt(row)));
   }
 
   /** Removes the weights and returns them in {@code format}, which must fit all of them. */
   public long[] encodeWeights(WeightFormat format) {
     long[] weights = mantissaColumn.takeValues();
-    IntUnaryOperator decimalCountOfRow = decodeDecimalCounts(SpillBuffer::takeBytes);
+    IntUnaryOperator decimalCountOfRow = takeDecimalCounts();
     if (!format.equals(WeightFormat.INTEGER)) {
       for (int row = 0; row < weights.length; row++) {
         if (weights[row] == NO_ARC) {

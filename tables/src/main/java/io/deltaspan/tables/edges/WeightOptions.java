@@ -1,7 +1,7 @@
 package io.deltaspan.tables.edges;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import static io.deltaspan.tables.edges.InvalidRowException.createError;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,23 +15,20 @@ public record WeightOptions(boolean float64, @Nullable Integer roundedDecimalCou
   public static WeightOptions parse(@Nullable String weightType, @Nullable Integer weightDecimals) {
     boolean float64 = "float64".equalsIgnoreCase(weightType);
     if (weightType != null && !float64 && !weightType.equalsIgnoreCase("auto")) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "--weight-type must be auto or float64, but is "
               + InvalidRowException.quoteText(weightType));
     }
     if (weightDecimals != null
         && (weightDecimals < 0 || weightDecimals > WeightColumn.MAX_DECIMAL_COUNT)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "--weight-decimals must be from 0 to "
               + WeightColumn.MAX_DECIMAL_COUNT
               + ", but is "
               + weightDecimals);
     }
     if (weightDecimals != null && float64) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           "--weight-decimals selects fixed point, so it excludes --weight-type float64");
     }
     return new WeightOptions(float64, weightDecimals);
