@@ -1,7 +1,7 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.tables.edges.IdList;
+import io.deltaspan.tables.schema.IdList;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

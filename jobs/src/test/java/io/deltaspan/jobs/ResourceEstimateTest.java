@@ -15,7 +15,7 @@ import io.deltaspan.jobs.sssp.SsspEstimator;
 import io.deltaspan.jobs.verify.VerifyJob;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.storage.StorageNode;
-import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.schema.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -63,7 +63,7 @@ class LayeringTest {
   @CsvSource({
     "io.netty..,               transport server.http",
     "org.apache.ratis..,       consensus",
-    "dev.hardwood..,           tables.edges",
+    "dev.hardwood..,           tables.parquet",
     "de.siegmar.fastcsv..,     tables",
     "io.prometheus..,          server.metrics",
     "com.sun.net.httpserver.., cli",

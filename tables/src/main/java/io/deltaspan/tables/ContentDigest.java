@@ -1,6 +1,5 @@
 package io.deltaspan.tables;
 
-import io.deltaspan.tables.edges.FileContent;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

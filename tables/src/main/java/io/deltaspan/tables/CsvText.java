@@ -1,6 +1,6 @@
 package io.deltaspan.tables;
 
-import io.deltaspan.tables.edges.Separator;
+import io.deltaspan.tables.values.Separator;
 import java.util.regex.Pattern;
 
 /** Turns a user's text id into a CSV field. */

@@ -1,9 +1,9 @@
 package io.deltaspan.client;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.FileVersion;
 import io.deltaspan.tables.PartFiles;
-import io.deltaspan.tables.edges.FileContent;
 import java.io.ByteArrayOutputStream;
 import java.io.FileInputStream;
 import java.io.IOException;

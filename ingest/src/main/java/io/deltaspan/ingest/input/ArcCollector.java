@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Hashing;
@@ -14,11 +14,11 @@ import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.ingest.partition.EdgeChunk;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.ExportHeader;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.ParsedRows;
+import io.deltaspan.tables.rows.ParsedRows;
+import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.ExportHeader;
+import io.deltaspan.tables.schema.FileLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.edges.IdSpellings;
+import io.deltaspan.tables.values.IdSpellings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,14 +1,14 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.tables.edges.ColumnOption;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.InvalidRowException;
-import io.deltaspan.tables.edges.WeightReader.Notation;
+import io.deltaspan.tables.rows.WeightReader.Notation;
+import io.deltaspan.tables.schema.ColumnOption;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.values.InvalidRowException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;

@@ -1,12 +1,12 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.InputPlan.Chunk;
-import io.deltaspan.tables.edges.ChunkParser;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.ParquetReader;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.ValueOptions;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.parquet.ParquetReader;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.text.ChunkParser;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.FileLayout;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.FileLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,6 +1,6 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.Hashing;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
@@ -8,7 +8,7 @@ import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.rows.ParsedChunk;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;

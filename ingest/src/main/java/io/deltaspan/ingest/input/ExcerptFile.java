@@ -1,13 +1,13 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadPreview.MissingRange;
 import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.SchemaResolver;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.schema.SchemaResolver;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;

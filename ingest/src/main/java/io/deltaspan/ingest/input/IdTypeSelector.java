@@ -1,18 +1,18 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
-import static io.deltaspan.tables.edges.InvalidRowException.quoteText;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.EndpointColumns;
-import io.deltaspan.tables.edges.EndpointColumns.Name;
-import io.deltaspan.tables.edges.IdSpellings;
-import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.rows.EndpointColumns;
+import io.deltaspan.tables.rows.EndpointColumns.Name;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.values.IdSpellings;
+import io.deltaspan.tables.values.IdType;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

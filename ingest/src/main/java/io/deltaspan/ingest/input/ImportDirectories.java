@@ -1,6 +1,6 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.tables.PartFiles;
 import java.io.IOException;

@@ -1,17 +1,17 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ColumnResolver;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.ExportHeader;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.FileLayout.Dialect;
-import io.deltaspan.tables.edges.InputNote;
-import io.deltaspan.tables.edges.InvalidRowException;
-import io.deltaspan.tables.edges.PartitionColumns;
+import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.ExportHeader;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.FileLayout.Dialect;
+import io.deltaspan.tables.schema.InputNote;
+import io.deltaspan.tables.schema.PartitionColumns;
+import io.deltaspan.tables.values.InvalidRowException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;

@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.FileInspector.Inspection;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.ParquetReader.Slice;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.parquet.ParquetReader.Slice;
+import io.deltaspan.tables.schema.FileLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

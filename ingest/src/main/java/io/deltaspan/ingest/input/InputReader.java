@@ -1,6 +1,6 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.WeightFormat;
@@ -12,14 +12,14 @@ import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ColumnResolver;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.ValueOptions;
-import io.deltaspan.tables.edges.WeightReader.Notation;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightReader.Notation;
+import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.IdType;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.tables.ContentDigest;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.TextDecoder;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.compression.TextDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

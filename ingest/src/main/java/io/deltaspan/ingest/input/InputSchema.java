@@ -2,9 +2,9 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.values.IdType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;

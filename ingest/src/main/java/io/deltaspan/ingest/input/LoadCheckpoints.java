@@ -13,7 +13,7 @@ import io.deltaspan.ingest.partition.VertexCells;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.schema.ColumnRole;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

@@ -1,14 +1,14 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.tables.edges.ColumnResolver;
-import io.deltaspan.tables.edges.IdType;
-import io.deltaspan.tables.edges.SchemaResolver;
-import io.deltaspan.tables.edges.ValueOptions;
-import io.deltaspan.tables.edges.WeightOptions;
+import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.SchemaResolver;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.IdType;
+import io.deltaspan.tables.values.WeightOptions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

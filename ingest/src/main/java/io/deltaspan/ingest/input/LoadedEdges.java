@@ -3,7 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.EdgeChunk;
-import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.schema.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
@@ -13,8 +13,8 @@ import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.EndpointColumns;
-import io.deltaspan.tables.edges.IdSpellings;
+import io.deltaspan.tables.rows.EndpointColumns;
+import io.deltaspan.tables.values.IdSpellings;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,12 +1,12 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.Separator;
-import io.deltaspan.tables.edges.ValueOptions;
-import io.deltaspan.tables.edges.WeightReader.Notation;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightReader.Notation;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.Separator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;

@@ -1,14 +1,14 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.GzipSegment.WINDOW_BYTES;
+import static io.deltaspan.tables.compression.GzipSegment.WINDOW_BYTES;
 
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.GzipSegment;
-import io.deltaspan.tables.edges.GzipSegment.Checksum;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.compression.GzipSegment;
+import io.deltaspan.tables.compression.GzipSegment.Checksum;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

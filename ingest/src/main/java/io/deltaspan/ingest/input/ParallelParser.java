@@ -5,7 +5,7 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.ParsedChunk;
+import io.deltaspan.tables.rows.ParsedChunk;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

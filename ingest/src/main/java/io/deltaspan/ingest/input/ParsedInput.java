@@ -1,6 +1,6 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.ingest.input.InputPlan.Chunk;
@@ -9,13 +9,13 @@ import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.FileLayout.Dialect;
-import io.deltaspan.tables.edges.InvalidRowException;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.WeightReader;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightReader;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.FileLayout.Dialect;
+import io.deltaspan.tables.values.InvalidRowException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

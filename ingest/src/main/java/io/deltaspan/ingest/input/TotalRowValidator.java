@@ -2,9 +2,9 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.InputPlan.Chunk;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.edges.EndpointColumns.IdSums;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.SummaryLabels;
+import io.deltaspan.tables.rows.EndpointColumns.IdSums;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.values.SummaryLabels;
 import java.util.OptionalInt;
 
 /** Refuses a file's last row if both its ids are the sums of those of the rows before it. */

@@ -1,7 +1,7 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.UploadedChunk;
-import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.FileContent;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

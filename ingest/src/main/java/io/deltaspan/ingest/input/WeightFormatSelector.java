@@ -1,16 +1,16 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.edges.InvalidRowException.createError;
+import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.edges.ExportHeader;
-import io.deltaspan.tables.edges.ParsedChunk;
-import io.deltaspan.tables.edges.WeightColumn;
-import io.deltaspan.tables.edges.WeightOptions;
-import io.deltaspan.tables.edges.WeightRange;
-import io.deltaspan.tables.edges.WeightReader;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightColumn;
+import io.deltaspan.tables.rows.WeightRange;
+import io.deltaspan.tables.rows.WeightReader;
+import io.deltaspan.tables.schema.ExportHeader;
+import io.deltaspan.tables.values.WeightOptions;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.legacy;
 
 import io.deltaspan.ingest.input.InputSchema;
-import io.deltaspan.tables.edges.BaseColumns;
-import io.deltaspan.tables.edges.ColumnRole;
-import io.deltaspan.tables.edges.IdType;
+import io.deltaspan.tables.schema.BaseColumns;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.values.IdType;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.deltaspan.ingest.derive;
 
-import static io.deltaspan.tables.edges.ColumnRole.DIRECTION;
-import static io.deltaspan.tables.edges.ColumnRole.EDGE_ID;
-import static io.deltaspan.tables.edges.ColumnRole.REVERSE_WEIGHT;
-import static io.deltaspan.tables.edges.ColumnRole.SOURCE;
-import static io.deltaspan.tables.edges.ColumnRole.TARGET;
-import static io.deltaspan.tables.edges.ColumnRole.WEIGHT;
+import static io.deltaspan.tables.schema.ColumnRole.DIRECTION;
+import static io.deltaspan.tables.schema.ColumnRole.EDGE_ID;
+import static io.deltaspan.tables.schema.ColumnRole.REVERSE_WEIGHT;
+import static io.deltaspan.tables.schema.ColumnRole.SOURCE;
+import static io.deltaspan.tables.schema.ColumnRole.TARGET;
+import static io.deltaspan.tables.schema.ColumnRole.WEIGHT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 

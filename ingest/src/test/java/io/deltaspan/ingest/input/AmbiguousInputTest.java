@@ -3,7 +3,7 @@ package io.deltaspan.ingest.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.tables.edges.IdList;
+import io.deltaspan.tables.schema.IdList;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;

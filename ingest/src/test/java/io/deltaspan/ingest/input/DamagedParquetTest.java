@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.tables.edges.ColumnResolver;
-import io.deltaspan.tables.edges.FileContent;
-import io.deltaspan.tables.edges.FileLayout;
-import io.deltaspan.tables.edges.ParquetReader;
-import io.deltaspan.tables.edges.ValueOptions;
+import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.parquet.ParquetReader;
+import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.ValueOptions;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -29,7 +29,7 @@ import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.schema.ColumnRole;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -9,7 +9,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.LoadFingerprint;
-import io.deltaspan.tables.edges.InputRules;
+import io.deltaspan.tables.schema.InputRules;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -16,7 +16,7 @@ import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.ingest.input.UploadedFile;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
-import io.deltaspan.tables.edges.FileContent;
+import io.deltaspan.tables.FileContent;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.BufferedInputStream;

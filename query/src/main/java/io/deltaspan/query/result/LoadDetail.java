@@ -6,7 +6,7 @@ import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.legacy.UnrecordedSchema;
-import io.deltaspan.tables.edges.ColumnRole;
+import io.deltaspan.tables.schema.ColumnRole;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -9,7 +9,7 @@ import io.deltaspan.query.UserValues;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
-import io.deltaspan.tables.edges.EndpointColumns;
+import io.deltaspan.tables.rows.EndpointColumns;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.EnumMap;

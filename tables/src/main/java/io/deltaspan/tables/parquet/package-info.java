@@ -1,2 +1,2 @@
-/** Writes Parquet files. */
+/** Reads and writes Parquet files. */
 package io.deltaspan.tables.parquet;

@@ -1,2 +1,0 @@
-/** Reads edge tables as text or Parquet. */
-package io.deltaspan.tables.edges;

@@ -1,0 +1,18 @@
+package io.deltaspan.tables.schema;
+
+import java.util.List;
+import java.util.Optional;
+
+/** The columns of a text or Parquet file, before they have roles. */
+public interface Table {
+  /** Returns the column names, or an empty list. */
+  List<String> getHeader();
+
+  int getColumnCount();
+
+  /** Returns a column's value in the first row; nothing without rows or if its type is not text. */
+  Optional<String> readFirstValue(int index);
+
+  /** Returns every value of a column of vertex ids. Throws INVALID_INPUT for a bad row. */
+  List<String> readIds(int index);
+}

@@ -1,0 +1,119 @@
+package io.deltaspan.tables.text;
+
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.InvalidRowException;
+import io.deltaspan.tables.values.Lines;
+import java.util.Arrays;
+
+/**
+ * Parses one chunk of a file's rows, assuming that it starts at a record boundary.
+ *
+ * <p>The assumption holds if the chunk before it leaves no {@linkplain ParsedChunk#getRemainder
+ * remainder}. Otherwise, as when a cut falls inside a quoted field, the caller must discard the
+ * result and parse the chunk again with that remainder in front.
+ */
+public final class ChunkParser {
+  public static final int MAX_RECORD_SIZE_BYTES = 1 << 20;
+  private static final int MIN_ROW_SIZE_BYTES = "0 0 0\n".length();
+
+  private static final String BACKSLASH_HINT =
+      "; the row has a backslash escape, \\\", but a quote in a quoted field must be doubled: in Spark, write with .option(\"escape\", \"\\\"\"), or write Parquet";
+
+  private final byte[] bytes;
+  private final FileLayout layout;
+  private final boolean endsFile;
+  private final ParsedChunk output;
+  private final RecordParser recordParser;
+
+  /** Whether the file ends, without a newline, in a row with fewer fields than columns. */
+  private boolean lacksFields;
+
+  /** Prepares to parse {@code bytes}, which lie after the layout's data offset. */
+  public ChunkParser(byte[] bytes, boolean endsFile, FileLayout layout, ValueOptions options) {
+    this.bytes = bytes;
+    this.layout = layout;
+    this.endsFile = endsFile;
+    int capacity =
+        Math.min(FastRowScanner.countLineFeeds(bytes), bytes.length / MIN_ROW_SIZE_BYTES);
+    output = new ParsedChunk(layout, options, capacity);
+    recordParser = new RecordParser(layout, options, output);
+  }
+
+  /** Parses up to the end of the chunk or its first bad line. */
+  public ParsedChunk parseChunk() {
+    FastRowScanner scanner = new FastRowScanner(bytes, layout, output);
+    int offset = scanner.scanRows(0);
+    try {
+      while (offset < bytes.length) {
+        offset = scanner.scanRows(parseRecord(offset));
+      }
+
+      if (endsFile && output.getRowCount() > 0 && !Lines.isTerminator(bytes[bytes.length - 1])) {
+        output.markMissingNewline(lacksFields);
+      }
+    } catch (InvalidRowException e) {
+      String line = Lines.decodeText(bytes, offset, Lines.findTerminator(bytes, offset));
+      output.setError(e.getMessage() + explainQuoting(line));
+      guessRemainder();
+    }
+    return output.finishRows();
+  }
+
+  /** Names a way to quote fields that {@code line} has, and that is not supported. */
+  private String explainQuoting(String line) {
+    return line.contains("\\\"")
+        ? BACKSLASH_HINT
+        : layout.separator().explainSingleQuotes(line).map(cause -> "; " + cause).orElse("");
+  }
+
+  /**
+   * Takes the bytes after the last line as the remainder. If the error came from a wrong start, the
+   * next chunk can then be repaired in the same round as this one instead of after it.
+   */
+  private void guessRemainder() {
+    int start = bytes.length;
+    while (start > 0 && !Lines.isTerminator(bytes[start - 1])) {
+      start--;
+    }
+    if (!endsFile && bytes.length - start <= MAX_RECORD_SIZE_BYTES) {
+      output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
+    }
+  }
+
+  /** Parses the record at {@code start} as text and returns the offset of the next one. */
+  private int parseRecord(int start) {
+    int lineEnd = Lines.findTerminator(bytes, start);
+    boolean comment =
+        lineEnd - start <= MAX_RECORD_SIZE_BYTES
+            && recordParser.isComment(Lines.decodeText(bytes, start, lineEnd));
+    int end = comment ? lineEnd : Lines.findRecordEnd(bytes, start, layout.separator());
+    if (end - start > MAX_RECORD_SIZE_BYTES) {
+      throw new InvalidRowException(
+          "the row is longer than "
+              + MAX_RECORD_SIZE_BYTES
+              + " bytes, or a quoted field in it is not closed");
+    }
+    boolean terminated = end < bytes.length - 1 || (end < bytes.length && bytes[end] == '\n');
+    if (!terminated && !endsFile) {
+      output.setRemainder(Arrays.copyOfRange(bytes, start, bytes.length));
+      return bytes.length;
+    }
+    String record = Lines.decodeText(bytes, start, end);
+    if (comment && recordParser.isCommentedRow(record)) {
+      output.markCommentedRow();
+    }
+    if (comment || !recordParser.parseRecord(record)) {
+      output.skipRecord();
+    } else if (end == bytes.length && !layout.isGraphFormat()) {
+      lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();
+    }
+    for (;
+        lineEnd < end;
+        lineEnd = Lines.findTerminator(bytes, Lines.skipTerminator(bytes, lineEnd))) {
+      output.skipLine();
+    }
+    return Lines.skipTerminator(bytes, end);
+  }
+}

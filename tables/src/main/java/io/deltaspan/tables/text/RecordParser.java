@@ -1,0 +1,182 @@
+package io.deltaspan.tables.text;
+
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.ColumnNames;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.DeclinedColumn;
+import io.deltaspan.tables.schema.ExportHeader;
+import io.deltaspan.tables.schema.FileLayout;
+import io.deltaspan.tables.schema.SchemaResolver;
+import io.deltaspan.tables.schema.TableKind;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.InvalidRowException;
+import io.deltaspan.tables.values.Lines;
+import io.deltaspan.tables.values.NumberParser;
+import io.deltaspan.tables.values.Separator;
+import io.deltaspan.tables.values.SummaryLabels;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+
+/** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
+final class RecordParser {
+  private final FileLayout layout;
+  private final ParsedChunk output;
+  private final boolean dimacs;
+  private final boolean isExport;
+  private final boolean marksVertexRows;
+  private final boolean refusesFirstLabel;
+
+  /** Negative if the file has no weight column. */
+  private final int weightIndex;
+
+  RecordParser(FileLayout layout, ValueOptions options, ParsedChunk output) {
+    this.layout = layout;
+    this.output = output;
+    isExport = ExportHeader.isExport(layout);
+    // No export has a label in place of its edge id.
+    refusesFirstLabel =
+        output.refusesTotals() || (isExport && layout.hasEdgeIds() && !options.keepsTotals());
+    marksVertexRows = ExportHeader.isUpdate(layout);
+    weightIndex = layout.roles().indexOf(ColumnRole.WEIGHT);
+    dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
+  }
+
+  /**
+   * Returns whether {@code line} is a comment, and not a row whose ignored text starts like one.
+   */
+  boolean isComment(String line) {
+    if (!Lines.isComment(line)) {
+      return dimacs && SchemaResolver.isDimacsComment(line);
+    }
+    if (layout.roles().getFirst() != ColumnRole.IGNORED) {
+      return true;
+    }
+    List<String> fields = layout.separator().splitLeniently(line);
+    return (layout.hasColumn(ColumnRole.SOURCE)
+            ? TableKind.EDGES.defaultRoles()
+            : List.of(ColumnRole.EDGE_ID))
+        .stream()
+            .map(layout.roles()::indexOf)
+            .filter(index -> index >= 0)
+            .anyMatch(
+                index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
+  }
+
+  /** Returns whether {@code comment} would be a row if its first field were a text id. */
+  boolean isCommentedRow(String comment) {
+    List<String> fields = layout.separator().splitLeniently(comment);
+    return !layout.isGraphFormat()
+        && fields.size() == layout.roles().size()
+        && Lines.isAmbiguousComment(comment)
+        && (weightIndex < 0 || NumberParser.isNumeric(fields.get(weightIndex)));
+  }
+
+  /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
+  boolean parseRecord(String record) {
+    List<String> fields = splitRecord(record);
+    if (fields.stream().allMatch(String::isEmpty)
+        || ColumnNames.repeatsHeader(fields, layout.header())) {
+      return false;
+    }
+    if (dimacs && !fields.removeFirst().equalsIgnoreCase("a")) {
+      throw new InvalidRowException(
+          "expected a DIMACS arc, 'a SOURCE TARGET WEIGHT', but found "
+              + InvalidRowException.quoteText(record));
+    }
+    if (refusesFirstLabel) {
+      SummaryLabels.refuseLabel(fields.getFirst());
+    }
+    checkFieldCount(fields, record);
+    long source = parseId(record, fields, ColumnRole.SOURCE);
+    long target = parseId(record, fields, ColumnRole.TARGET);
+    long edgeId = layout.hasEdgeIds() ? parseId(record, fields, ColumnRole.EDGE_ID) : 0;
+    for (int column = 0; column < layout.roles().size(); column++) {
+      ColumnRole role = layout.roles().get(column);
+      if (role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT) {
+        output.getWeightReader(role).addText(fields.get(column));
+      } else if (role == ColumnRole.DIRECTION) {
+        output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
+      } else if (output.getDeclinedColumn(column) instanceof DeclinedColumn declined
+          && column < fields.size()) {
+        byte[] value = fields.get(column).getBytes(StandardCharsets.UTF_8);
+        declined.validateValue(value, 0, value.length);
+      }
+    }
+    if (marksVertexRows
+        && output.getMissingRows().get(output.getRowCount())
+        && fields.size() > ExportHeader.TARGET_INDEX
+        && fields.get(ExportHeader.SOURCE_INDEX).equals(fields.get(ExportHeader.TARGET_INDEX))) {
+      output.getVertexRows().set(output.getRowCount());
+    }
+    output.addRow(source, target, edgeId);
+    return true;
+  }
+
+  private List<String> splitRecord(String record) {
+    if (!isExport) {
+      return layout.separator().splitRecord(record);
+    }
+    List<String> fields = layout.separator().splitVerbatim(record);
+    for (int column = 0; column < Math.min(fields.size(), layout.roles().size()); column++) {
+      if (!TableKind.EDGES.listKeyRoles().contains(layout.roles().get(column))) {
+        fields.set(column, Separator.trimField(fields.get(column)));
+      }
+    }
+    return fields;
+  }
+
+  private void checkFieldCount(List<String> fields, String record) {
+    List<ColumnRole> roles = layout.roles();
+    String cause = null;
+    for (int i = Math.min(fields.size(), roles.size());
+        i < Math.max(fields.size(), roles.size());
+        i++) {
+      if (i < fields.size()) {
+        cause = fields.get(i).isEmpty() ? cause : "";
+      } else if (roles.get(i) != ColumnRole.IGNORED) {
+        cause = "the " + roles.get(i).getName() + " column is missing: ";
+      } else if (cause == null && layout.separator() == Separator.WHITESPACE) {
+        // White space cannot show which field is empty.
+        cause = "";
+      }
+    }
+    if (cause != null) {
+      throw new InvalidRowException(
+          cause
+              + "expected "
+              + roles.size()
+              + " fields separated by "
+              + layout.separator().name().toLowerCase(Locale.ROOT)
+              + ", but found "
+              + fields.size()
+              + " in "
+              + InvalidRowException.quoteText(record));
+    }
+  }
+
+  private long parseId(String record, List<String> fields, ColumnRole role) {
+    int column = layout.roles().indexOf(role);
+    // A table of changes has no endpoints.
+    if (column < 0) {
+      return 0;
+    }
+    String field = fields.get(column);
+    return role == ColumnRole.EDGE_ID || layout.isGraphFormat()
+        ? NumberParser.parseId(field, role)
+        : output.getEndpoints().encodeId(field, role, isQuoted(record, field, column));
+  }
+
+  /** The CSV library drops the quotes, but only a quoted field changes with the text in them. */
+  private boolean isQuoted(String record, String field, int column) {
+    String quoted = '"' + field.replace("\"", "\"\"") + '"';
+    if (!record.contains(quoted) || !field.equals("NA")) {
+      return record.contains(quoted);
+    }
+    return !layout
+        .separator()
+        .splitRecord(record.replace(quoted, "\"na\""))
+        .get(column)
+        .equals(field);
+  }
+}
