@@ -163,7 +163,8 @@ public final class BucketSchedule {
     double sizeLoad = Math.max(bucketArcCount, smoothedScannedCount / 2) / maxBucketArcCount;
     double load = Math.max(repeatLoad, sizeLoad);
 
-    // Δ can exceed the distances in play by orders of magnitude: clamp it before scaling it.
+    // delta can exceed largestDistance - minimum by orders of magnitude, so it is clamped to that
+    // span before it is scaled.
     long largestDistance = report.getLargestDistance(source);
     if ((load > 1 || report.getLargestVisit(source) >= arcLimit) && largestDistance > minimum) {
       delta = Math.min(delta, arithmetic.toDouble(largestDistance) - arithmetic.toDouble(minimum));

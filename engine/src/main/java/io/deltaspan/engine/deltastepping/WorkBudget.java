@@ -35,7 +35,7 @@ public final class WorkBudget {
    */
   WorkBudget(SearchOptions options, int searchCount, long arcCount, long largestArcCount) {
     this.options = options;
-    // A limit that binds staggers the searches, which gains more the more searches there are.
+    // A lower minArcLimit staggers the searches, and the gain from that grows with searchCount.
     double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
     minArcLimit = (long) Math.max(barrierArcCount, MIN_SEARCH_SHARE * (double) largestArcCount);
     largestShare = (double) largestArcCount / Math.max(1.0, (double) arcCount);
@@ -66,7 +66,7 @@ public final class WorkBudget {
       arcLimit =
           Math.min(Math.max(minArcLimit, (long) (MEAN_WORK_FACTOR * meanWork)), MAX_ARC_LIMIT);
     }
-    // Looking ahead must not make a worker the one that the others wait for.
+    // Capped at the busiest worker's work, so that the lookahead does not lengthen the superstep.
     lookaheadArcLimit = Math.min(arcLimit, report.getBusiestWork());
   }
 }

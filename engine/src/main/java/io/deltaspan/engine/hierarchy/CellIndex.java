@@ -34,7 +34,7 @@ public record CellIndex(CoreCell core, SweepProgram program) {
       boolean directed,
       ContractionOptions options,
       Runnable checkAborted) {
-    // No later use of cell, so that its edges are freed during the contraction.
+    // cell is not used below, so the collector can free its edges during the contraction.
     CellLayout layout = cell.layout();
     ContractedCell contracted =
         CellContractor.contractCell(
@@ -53,7 +53,7 @@ public record CellIndex(CoreCell core, SweepProgram program) {
 
   private static Part decodePart(byte[] content) {
     if (content[0] == 1) {
-      // Version 1 has the sections in a row.
+      // Version 1 has no section table: its sections follow each other.
       ByteReader input = FormatVersion.openPart(content, FORMAT_NAME, 1);
       return new Part(input.getInt(), SweepProgram.read(input, 1));
     }

@@ -175,7 +175,8 @@ public final class ForestRunner {
       if (counts[workerCount] <= options.baseCaseComponentCount()) {
         return;
       }
-      // The merges of an earlier pass must be recorded where MergedLabels looks them up.
+      // MergedLabels finds a label's owner by hash, so only the last pass may assign owners by
+      // cell.
       boolean usesCells =
           limits.isLastPass()
               && LabelOwners.isBalanced(

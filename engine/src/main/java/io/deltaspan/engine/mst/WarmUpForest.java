@@ -41,7 +41,8 @@ public final class WarmUpForest {
     int workerCount = worker.getExchange().getWorkerCount();
     if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
         && !ForestOptions.createDefault(Set.of()).prefersFilter(snapshot.layout())) {
-      // The workers of a node add to the same counters of the compiler.
+      // The workers of a node share the JIT's invocation counters, so with many of them each runs
+      // less.
       boolean isShared =
           Reductions.minValue(worker.getExchange(), worker.countNodeWorkers())
               >= MIN_SHARING_WORKER_COUNT;

@@ -59,7 +59,8 @@ public final class ForestVerifier {
       ViolationLog log,
       int pass) {
     this.forestParts = forestParts;
-    // Later passes repeat every finding that is not about an edge of their window.
+    // A pass after the first would repeat all violations but those of its window of unclaimed
+    // edges, so it discards the others.
     violations = pass == 0 ? log : new ViolationLog();
     crossCellCheck = new CrossCellCheck(worker.getExchange(), violations, log);
     totalWeight = new ExactSum(snapshot.layout().weightFormat());

@@ -61,7 +61,7 @@ public record CellGroups(int[] firstMembers) {
     return index >= 0 ? index : -index - 2;
   }
 
-  /** A wave's parts are the cells, then the groups of the first level. */
+  /** A batch's parts are the cells, then the groups of the first level. */
   public int getBatchPartIndex(int group) {
     return countMembers() + group;
   }

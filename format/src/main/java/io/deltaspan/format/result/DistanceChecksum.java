@@ -55,7 +55,7 @@ public final class DistanceChecksum {
     if (checksum != expectedChecksum) {
       throw new DeltaspanException(
           ErrorCode.DATA_LOST,
-          "the distances of source %d of a wave in cell %d have checksum %08x; expected %08x"
+          "the distances of source %d of a batch in cell %d have checksum %08x; expected %08x"
               .formatted(sourceIndex, cellIndex, checksum, expectedChecksum));
     }
   }

@@ -157,7 +157,8 @@ final class LandmarkBlock {
               cellIndex,
               VertexAddress.getLocalIndex(~target));
       update.writeSavings(output, reducedWeight);
-      // A smaller key than the row's is that of a lane that has been relaxed over this arc before.
+      // targetKey is below key only for a lane that was already relaxed over this arc, so key
+      // bounds it.
       long targetKey = queue.computeKey(row, saving) + graph.getWeight(arc);
       smallestSentKey = Math.min(smallestSentKey, Math.max(key, targetKey));
     }

@@ -71,7 +71,8 @@ final class LandmarkSearch implements DistanceTable {
   /** Collective: runs the search. Returns the cluster-wide work, without the reached arcs. */
   WorkCounters runSearch(WeightFormat format, long delta, DoubleConsumer progressListener) {
     SearchOptions options = SearchOptions.withInitialDelta(delta);
-    // The approach to the landmark is sparse and ends abruptly, so its Δ must not carry over.
+    // Keys below originKey are sparse and those above it dense, so each range is a search with its
+    // own Δ.
     keyLimit = originKey;
     WorkCounters work = DeltaStepping.runSearch(exchange, this, format, options, _ -> {});
     keyLimit = WeightFormat.UNREACHABLE;

@@ -109,12 +109,13 @@ final class MultiSourceBlock {
     relaxationCount = 0;
     reachedCount = 0;
     hasSent = false;
-    // The hubs come first, with what their homes sent, and last, with what the cells offer.
+    // The hub rows are relaxed twice: first with the updates from their home workers, and then with
+    // the improvements from the other rows.
     relaxRanges(exchange, outbox, graph.firstHubRow, graph.rowCount);
     relaxRanges(exchange, outbox, 0, graph.firstHubRow);
     relaxRanges(exchange, outbox, graph.firstHubRow, graph.rowCount);
     runPass(outbox, 0, queue.countTiles(), 0);
-    // A pending distance of 0 keeps the search going, in its lane type.
+    // A sent update is reported as distance 0, which neither ends the search nor widens its lanes.
     report.addPendingDistance(blockIndex, hasSent ? 0 : queue.findMinimum());
     long repeatedCount = relaxationCount - reachedCount;
     report.addVisit(blockIndex, 0, relaxationCount, repeatedCount, reachedCount);

@@ -77,7 +77,8 @@ public final class MultiSourceStrategy extends PlainStrategy {
     WeightFormat format = snapshot.layout().weightFormat();
     DistanceLayout arithmetic = format.toDistanceLayout();
     int width = sizer.chooseWidth(worker, request);
-    // Equal addresses keep the lanes in the order of the sources, in which they are stored.
+    // The table sorts its lanes by source address. All-zero addresses keep the order of the
+    // request.
     MultiSourceTable table =
         new MultiSourceTable(exchange, snapshot.rankOfCell(), graphs, format, new long[width]);
     for (int source = 0; source < width; source++) {

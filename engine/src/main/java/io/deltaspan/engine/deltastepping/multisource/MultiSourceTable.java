@@ -243,7 +243,8 @@ public final class MultiSourceTable implements DistanceTable, SourceBatchSearch 
       BucketSchedule[] schedules,
       WorkBudget budget,
       SuperstepReport report) {
-    // Before the first record is sent, since sending may receive records of any block.
+    // All blocks are widened first: under back pressure, relaxBuckets receives records of any
+    // block.
     for (int index = 0; index < blocks.length; index++) {
       blocks[index].ensureCapacity(schedules[index].getMinimum());
     }

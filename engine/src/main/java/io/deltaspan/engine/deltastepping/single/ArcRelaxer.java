@@ -198,7 +198,8 @@ final class ArcRelaxer {
       for (long bits = improvementBits[first / Long.SIZE]; bits != 0; bits &= bits - 1) {
         int position = first + Long.numberOfTrailingZeros(bits);
         int target = targets[position];
-        // An earlier candidate of this batch may be smaller still.
+        // A branch-free minimum: an earlier position may have lowered distances[target] below this
+        // candidate.
         long difference = candidates[position] - distances[target];
         distances[target] += difference & difference >> 63;
         improvedSlots[count++] = target;

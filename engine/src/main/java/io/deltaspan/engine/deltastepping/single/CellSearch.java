@@ -230,7 +230,8 @@ final class CellSearch {
         slot == vertex
             ? graph.layout.getLocalCount() + Arrays.binarySearch(graph.chunkStarts, nextArc)
             : slot + 1;
-    // Rows are ordered by keys only, so the lower words of this arc bound no later one.
+    // Arcs are sorted by their first word only, so candidateWords, a lower bound on all weights
+    // from nextArc, has zero in the other words.
     Arrays.fill(candidateWords, 0);
     candidateWords[0] = graph.getWeight(nextArc);
     arithmetic.addDistances(state.distances, vertex, candidateWords, 0, state.distances, nextSlot);

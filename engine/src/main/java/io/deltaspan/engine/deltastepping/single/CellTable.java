@@ -216,9 +216,9 @@ public final class CellTable implements DistanceTable, SourceBatchSearch {
         visitCellsOfSource(outbox, budget, report, pass, (oldestSource + age) % states.length);
       }
     }
-    // A worker with nothing else to send defers nothing: a sparse search would only get longer.
+    // Without a remote destination no update is deferred, since that would only add supersteps.
     sendUnsentGhosts(outbox, report, !ghostUpdates.hasRemoteDestination());
-    // The first call may have added a destination after it deferred other updates to it.
+    // Sends the deferred updates whose destination got a frame later in the first call.
     sendUnsentGhosts(outbox, report, false);
     for (int source = 0; source < schedules.length; source++) {
       for (CellDistances state : states[source]) {

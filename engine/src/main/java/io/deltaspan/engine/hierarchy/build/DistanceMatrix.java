@@ -127,7 +127,8 @@ final class DistanceMatrix {
           locateColumn(firstColumn) + rowCount * WIDTH,
           INFINITY);
     }
-    // The arcs themselves are nearly as good a start as the result of one sweep.
+    // entries starts from the direct arcs, which bound the distances nearly as well as one sweep
+    // does.
     for (int row = 0; row < rowCount; row++) {
       for (int arc = arcStarts[row]; arc < arcStarts[row + 1]; arc++) {
         entries[row * WIDTH + locateColumn(getTargetRow(arc))] = arcUnits[arc];

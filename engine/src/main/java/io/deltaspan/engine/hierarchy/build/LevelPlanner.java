@@ -41,7 +41,7 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
     CellGroups groups =
         CellGroups.divideMembers(
             cellCount, (int) Math.min(groupCount, Integer.highestOneBit(cellCount)));
-    // Below the target, so that groups of about equal size stay as they are.
+    // The limit is 3/4 of the target, so that groups of about the target size are not joined.
     return groups.joinSmallGroups(
         arcCounter.apply(groups), getTargetGroupArcs() * 3 / 4, parallelCount);
   }

@@ -173,7 +173,7 @@ final class WitnessFinder {
         continue;
       }
       boolean joinsTerminals = graph.terminal[source] && graph.terminal[target];
-      // Only a test finds the witness of a weight that was clamped.
+      // The matrix clamps weights to MAX_INT_UNITS, so a pair with such an arc needs hasDetour.
       if (testsTies
           || Math.max(outUnits[pairs[pair] >> 8], matrix.scaleDownToInt(in.weights[inArc]))
               == DistanceMatrix.MAX_INT_UNITS) {

@@ -172,7 +172,8 @@ final class ClusterGraph {
       PruningRound round,
       BitSet beaten,
       Runnable checkAborted) {
-    // Leads from a node to its edges, heaviest first, with the length that a path must beat.
+    // In candidates, an arc leads from a seed to an edge's index, and its weight is the slack that
+    // a path must beat.
     BoundGraph.Builder builder = new BoundGraph.Builder(0);
     for (int edge = 0; edge < edges.edgeCount; edge++) {
       int source = edges.sources[edge];

@@ -96,7 +96,7 @@ public record IndexedBatchPlan(
     int maxWidth =
         backoff.limitWidth(
             findMaxWidth(layout, summary, sourceAddresses, workerCount, workerMemoryBytes));
-    // Full passes first: the last batch may be narrow.
+    // A width that is a power of two fills the SIMD passes, so only the last batch has idle lanes.
     int width =
         sourceAddresses.length <= maxWidth
             ? sourceAddresses.length

@@ -235,7 +235,8 @@ final class LevelDataflow implements ValueFetcher.Values {
     }
     CompletableFuture<GroupIndex> loading =
         groups.getFuture(partIndex, _ -> loadPart(() -> readGroup(level, group)));
-    // Afterwards only its users and the node's cache hold it.
+    // Once loaded, the group is referenced weakly, so that only its tasks and the node's cache
+    // retain it.
     var _ =
         loading.thenAccept(
             index -> {

@@ -32,7 +32,8 @@ record StoredColumns(int partIndex, int[] sources, int[] checksums, List<UpwardS
       int[] sources,
       int coreCount,
       DistanceRows coreRows) {
-    // All cells of a group read the same part, which is on other nodes.
+    // For several sources the whole part is cached: it is remote, and every cell of the group reads
+    // it.
     byte[] content = sources.length > 1 ? batchParts.getDecoded(partIndex, CONTENT) : null;
     int[] checksums = new int[sources.length];
     List<UpwardSearch> searches = new ArrayList<>();

@@ -118,7 +118,7 @@ public final class SweepWarmUp {
     List<byte[]> blocks = new ArrayList<>();
     for (int first = 0; first < sourceCount; first += BLOCK_WIDTH) {
       int width = Math.min(BLOCK_WIDTH, sourceCount - first);
-      // All full blocks are alike.
+      // Every block of BLOCK_WIDTH sources reuses the rows of the first one.
       blocks.add(
           first > 0 && width == BLOCK_WIDTH
               ? blocks.getFirst()

@@ -112,7 +112,7 @@ public final class EntryArcSelector {
     for (int from = rounded.ownedCoreCount(), to; from < rounded.getPositionCount(); from = to) {
       to = Math.min(rounded.getPositionCount(), (from | (SweepProgram.BLOCK_LENGTH - 1)) + 1);
       lanes.relaxWideRows(rounded, from, to, rounded.slotCount());
-      // The tails keep their slots until the end of the block.
+      // The arcs are tested per block, since a later block may reuse the slots of their tails.
       for (int position = from; position < to; position++) {
         for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
           if (!selected.get(arc)

@@ -63,7 +63,7 @@ sealed class LongRowStore extends RowStore permits PairRowStore {
     long[] rows = values;
     int[] pairs = arcs.arcs;
     int first = firstIndex + lane;
-    // A row of one vector is relaxed twice.
+    // If a row is one vector, second is 0 and both halves of the loop relax the same lanes.
     int second = Math.min(LENGTH, rowStride - LENGTH);
     int stride = rowStride;
     LongVector tail0 = fromArray(SPECIES, rows, first + row * stride);
