@@ -1,5 +1,6 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.cli.launcher.NodeResources;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
@@ -28,6 +29,9 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
   private static final String SNAPSHOT = "demo";
   private static final String MODEL = "transport";
   private static final long SEED = 1;
+  private static final int NODE_COUNT = 5;
+  private static final long MIN_HEAP_BYTES = 512L << 20;
+  private static final long HEAP_BYTES_PER_VERTEX = 256;
 
   @Option(names = "--scale", paramLabel = "S", description = "About 2^S vertices (default: 16).")
   int scale = 16;
@@ -37,8 +41,13 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
     List<String> depots = GenerateCommand.drawDepots(GraphGenerator.create(MODEL, scale, SEED));
     Console console = getConsole();
     console.printNote("Starting a cluster");
+    long heapBytes =
+        Math.min(
+            NodeResources.divideHost(NODE_COUNT).heapBytes(),
+            Math.max(MIN_HEAP_BYTES, HEAP_BYTES_PER_VERTEX << scale));
+    ClusterOptions options = new ClusterOptions().setNodeCount(NODE_COUNT).setHeapBytes(heapBytes);
     try (TemporaryCluster temporary =
-        new TemporaryCluster(LocalFiles.getTemporaryDirectory(), new ClusterOptions())) {
+        new TemporaryCluster(LocalFiles.getTemporaryDirectory(), options)) {
       console.printNote(temporary.getCluster().describeNodes());
       DeltaspanClient client = temporary.getCluster().createClient();
       console.printNote("Generating and loading a transport graph");
