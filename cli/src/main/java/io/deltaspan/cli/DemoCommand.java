@@ -1,6 +1,5 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.cli.launcher.NodeResources;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
@@ -8,6 +7,7 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.cli.launcher.NodeResources;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LocalFiles;

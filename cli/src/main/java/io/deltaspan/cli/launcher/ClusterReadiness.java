@@ -8,6 +8,7 @@ import io.deltaspan.common.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -45,7 +46,8 @@ final class ClusterReadiness {
 
   /** Returns why the cluster is not ready; throws if one of the nodes has exited. */
   private Optional<String> findBlocker() {
-    long[] pids = firstNodes.stream().mapToLong(ClusterReadiness::requirePid).toArray();
+    Map<LocalNode, Long> pids =
+        firstNodes.stream().collect(Collectors.toMap(node -> node, ClusterReadiness::requirePid));
     ClusterStatus status;
     try {
       status = client.getClusterStatus();
@@ -61,7 +63,7 @@ final class ClusterReadiness {
             .map(ClusterStatus.Node::pid)
             .collect(Collectors.toSet());
     return firstNodes.stream()
-        .filter(node -> !joinedPids.contains(pids[node.getIndex()]))
+        .filter(node -> !joinedPids.contains(pids.get(node)))
         .map(node -> "node-" + node.getIndex() + " has not joined")
         .findFirst()
         .or(() -> Optional.ofNullable(status.writeRefusal()));

@@ -58,19 +58,22 @@ record ClusterSettings(
             Boolean.TRUE.equals(options.tls),
             List.of(),
             null)
-        .update(options);
+        .update(options, 0);
   }
 
-  /** Applies the options that an existing cluster can change, and refuses the others. */
-  ClusterSettings update(ClusterOptions options) {
+  /**
+   * Applies the options that an existing cluster can change, and refuses the others. The {@code
+   * drainedCount} drained nodes keep their indexes and ports, but do not count for {@code --nodes}.
+   */
+  ClusterSettings update(ClusterOptions options, int drainedCount) {
     requireUnchanged("--base-port", options.basePort, basePort);
     requireUnchanged("--fault-tolerance", options.faultTolerance, faultTolerance);
     requireUnchanged("--tls", options.tls, tls);
-    int nodeCount = Objects.requireNonNullElse(options.nodeCount, machines.size());
+    int nodeCount = options.nodeCount == null ? machines.size() : options.nodeCount + drainedCount;
     requireOption(
         nodeCount >= machines.size(),
-        "--nodes is %d, but the cluster has %d; remove nodes with 'cluster drain'"
-            .formatted(nodeCount, machines.size()));
+        "--nodes is %d, but the cluster has %d; first remove nodes with 'cluster drain' and 'cluster wait', and leave the cluster running"
+            .formatted(nodeCount - drainedCount, machines.size() - drainedCount));
     requireOption(
         basePort > 0 && basePort <= 65536 - 2 * nodeCount,
         "--base-port %d leaves no room for %d ports".formatted(basePort, 2 * nodeCount));

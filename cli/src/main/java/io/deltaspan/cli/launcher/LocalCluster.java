@@ -3,6 +3,7 @@ package io.deltaspan.cli.launcher;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.common.DeltaspanException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +29,7 @@ public final class LocalCluster {
 
   private static final Duration BASE_START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration FORMATION_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
@@ -53,7 +57,7 @@ public final class LocalCluster {
         () -> {
           boolean isNew = !directory.hasSettings();
           ClusterSettings settings =
-              isNew ? ClusterSettings.create(options) : directory.readSettings().update(options);
+              isNew ? ClusterSettings.create(options) : open(path).updateSettings(options);
           LocalCluster cluster = new LocalCluster(directory, settings);
           if (isNew) {
             directory.format(cluster.nodes);
@@ -67,6 +71,13 @@ public final class LocalCluster {
               .write(directory.getClientConfigFile());
           return cluster;
         });
+  }
+
+  private ClusterSettings updateSettings(ClusterOptions options) {
+    if (options.nodeCount != null) {
+      stopDrainedNodes();
+    }
+    return settings.update(options, nodes.size() - listUndrainedNodes().size());
   }
 
   /** Opens an existing cluster. */
@@ -85,28 +96,62 @@ public final class LocalCluster {
     return this;
   }
 
-  /** Starts the nodes that are not running, and waits until the cluster accepts work. */
+  /** Starts the undrained nodes that are not running, and waits until the cluster accepts work. */
   public LocalCluster start() {
     directory.runLocked(
         () -> {
           if (nodes.size() <= MAX_SEED_COUNT) {
-            nodes.forEach(this::startNode);
+            listUndrainedNodes().forEach(this::startNode);
           } else {
             startInStages();
           }
           directory.restrictModes();
           return this;
         });
-    new ClusterReadiness(getClientConfigFile(), nodes)
+    new ClusterReadiness(getClientConfigFile(), listUndrainedNodes())
         .requireReady(BASE_START_TIMEOUT.plusSeconds(nodes.size()));
+    stopDrainedNodes();
     return this;
+  }
+
+  private List<LocalNode> listUndrainedNodes() {
+    return nodes.stream().filter(node -> !node.isDrained()).toList();
+  }
+
+  /** Keeps the nodes whose drain has ended from starting again. Does nothing without a leader. */
+  private void stopDrainedNodes() {
+    if (nodes.stream().noneMatch(LocalNode::isRunning)) {
+      return;
+    }
+    List<ClusterStatus.Node> entries;
+    try {
+      entries =
+          new DeltaspanClient(ClientConfig.read(getClientConfigFile()), STATUS_TIMEOUT)
+              .getClusterStatus()
+              .nodes();
+    } catch (DeltaspanException _) {
+      return;
+    }
+    for (ClusterStatus.Node entry : entries) {
+      if (entry.state().equals("drained") && !entry.voter()) {
+        // Another process may have an emptied directory, and be about to register.
+        nodes.stream()
+            .filter(node -> node.getAddress().equals(entry.address()))
+            .filter(node -> node.findPid().equals(OptionalLong.of(entry.pid())))
+            .forEach(
+                node -> {
+                  node.kill();
+                  node.markDrained();
+                });
+      }
+    }
   }
 
   /**
    * Forms the cluster, builds the class archive, and then starts as many nodes at once as can run.
    */
   private void startInStages() {
-    List<LocalNode> firstNodes = nodes.subList(0, 2 * settings.faultTolerance() + 1);
+    List<LocalNode> firstNodes = listUndrainedNodes().subList(0, 2 * settings.faultTolerance() + 1);
     if (classArchive.needsBuild() && !firstNodes.getLast().isRunning()) {
       List<String> options = new ArrayList<>(listJavaOptions());
       options.add(classArchive.getRecordingOption());
@@ -120,7 +165,7 @@ public final class LocalCluster {
     }
     int maxStartingCount = 2 * Runtime.getRuntime().availableProcessors();
     Deque<LocalNode> startedNodes = new ArrayDeque<>();
-    for (LocalNode node : nodes) {
+    for (LocalNode node : listUndrainedNodes()) {
       if (startedNodes.size() == maxStartingCount) {
         LocalNode oldest = startedNodes.remove();
         Polling.waitUntil(BASE_START_TIMEOUT, () -> !oldest.isStarting());
@@ -164,6 +209,15 @@ public final class LocalCluster {
     return Collections.unmodifiableList(nodes);
   }
 
+  /**
+   * Returns whether {@code configFile} is the one that a local cluster wrote into its directory.
+   */
+  public static boolean ownsConfig(Path configFile) {
+    Path path = configFile.toAbsolutePath();
+    return path.endsWith(ClientConfig.FILE_NAME)
+        && new ClusterDirectory(Objects.requireNonNull(path.getParent())).hasSettings();
+  }
+
   /** Returns the launcher's node for an entry of the cluster's status. */
   public LocalNode findNode(ClusterStatus.Node status) {
     return nodes.stream()
@@ -177,12 +231,13 @@ public final class LocalCluster {
   }
 
   public String describeNodes() {
+    List<LocalNode> undrainedNodes = listUndrainedNodes();
     return "%d nodes (%d MiB and %d threads each) on %d simulated machines: all share this host and its disk"
         .formatted(
-            nodes.size(),
+            undrainedNodes.size(),
             settings.resources().heapBytes() >> 20,
             settings.resources().threadCount(),
-            nodes.stream().map(LocalNode::getMachine).distinct().count());
+            undrainedNodes.stream().map(LocalNode::getMachine).distinct().count());
   }
 
   public Path getDirectory() {

@@ -71,6 +71,19 @@ public final class LocalNode {
     return clusterDirectory.resolve("run/node-" + index + ".pid");
   }
 
+  /** It is in the data directory, so that emptying that brings the node back. */
+  private Path getDrainMarker() {
+    return getDataDirectory().resolve("drained");
+  }
+
+  boolean isDrained() {
+    return Files.exists(getDrainMarker());
+  }
+
+  void markDrained() {
+    LocalFiles.writePrivateJson(getDrainMarker(), true);
+  }
+
   /** Returns the process id, if the node is running. */
   public OptionalLong findPid() {
     return findProcess().stream().mapToLong(ProcessHandle::pid).findFirst();

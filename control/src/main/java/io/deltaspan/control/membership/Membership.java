@@ -138,6 +138,9 @@ public final class Membership {
   public Map<Integer, Member> confirmMembers(Duration maxAge, Duration timeout) {
     long sinceNanos;
     synchronized (this) {
+      // The next tick would be too late for a status that follows a commit, such as a drain.
+      updatePeers();
+      publishMembers();
       sinceNanos = clockNanos - maxAge.toNanos();
       listUnconfirmed(sinceNanos).forEach(peer -> peer.nextProbeNanos = 0);
     }
