@@ -32,16 +32,18 @@ separate account, and a deletion makes room at its commit.
 
 - **An accepted job** is checked without a further loss while it stays within its estimate. Otherwise the loss that the room was kept for would fail it.
 - **Beyond its estimate** it is checked against the whole rule, from the bytes that the nodes report for the open stage, and again at the commit.
-- **A full disk counts as lost.** Otherwise one disk that another program has filled stops a cluster of five, which runs with that machine switched off.
+- **A full disk counts as lost if that allows more.** Otherwise one disk that another program has filled stops a cluster of five, which runs with that machine switched off.
+  Always counting it as lost was wrong: ten graphs of one cell filled one of nine disks, and the capacity dropped from 100 to 78 MiB although that disk still had its copies.
 - **Shared file systems** are recognized by the address's host and the device number. The kernel's boot id was rejected, since clones of a running virtual machine share it.
 - **The planner's group sizes are estimates**, and a manifest counts as much as a cell. So it ignores them for a node that can hold everything, and the rule doubles the largest.
 
 ## Testing
 
 `RepairCapacityTest` fills random clusters to their capacity, and repairs every loss, fullest disk first and emptiest first. It found a wrong guess in 10 of 1,500 clusters: a machine
-with two disks cannot hold as much as their sum, since a group is not split. With a tenth more data, more than a tenth of the clusters fail.
+with two disks cannot hold as much as their sum, since a group is not split. With a tenth more data, 154 of 300 clusters fail.
 
 `RoomForRepairTest` is the case above: 7 searches are accepted instead of 17, and the copies return. Its graph is one cell, so a group is nearly all data, and the capacity is one disk.
+A single run on nine disks in three zones, filled by ten concurrent clients on ten snapshots, restored its copies too. In it, a load of a compressed file was stopped in its only stage for exceeding its estimate.
 
 ## Derivations
 

@@ -5,12 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Timeout;
 /** Accepted work never takes the disk space that repair needs. Each node has a small tmpfs. */
 @Timeout(400)
 class RoomForRepairTest {
-  private static final Pattern DELETION_ADVICE = Pattern.compile("job-\\d+(?= \\()");
 
   private static ProcessCluster startCluster(String name, int nodeCount) throws Exception {
     TmpfsDisks.requireNamespaces();
@@ -30,6 +28,12 @@ class RoomForRepairTest {
   private static TmpfsDisks mountDisks(ProcessCluster cluster, String size) throws Exception {
     List<LocalNode> nodes = cluster.getLauncher().getNodes();
     return new TmpfsDisks(cluster.getLauncher(), nodes.subList(0, 1), "size=" + size);
+  }
+
+  private static void generateGraph(ProcessCluster cluster, String model, int scale) {
+    cluster
+        .run("generate", model, "--scale", scale, "--name=g", "--wait-for-index")
+        .requireSuccess();
   }
 
   private static Path writeSources(ProcessCluster cluster, int sourceCount) {
@@ -47,9 +51,7 @@ class RoomForRepairTest {
     try (TmpfsDisks disks = mountDisks(cluster, "128m");
         cluster) {
       disks.startNodes();
-      cluster
-          .run("generate", "random", "--scale=15", "--name=g", "--wait-for-index")
-          .requireSuccess();
+      generateGraph(cluster, "random", 15);
       Object[] search = {"sssp", "g", "--sources-file=" + writeSources(cluster, 128), "--json"};
       List<Job> jobs = new ArrayList<>();
       CommandResult submission = cluster.run(search);
@@ -57,6 +59,8 @@ class RoomForRepairTest {
         jobs.add(submission.decodeJson(Job.class));
       }
       assertThat(submission.exitCode()).as(submission.error()).isEqualTo(3);
+      assertThat(submission.error())
+          .containsPattern("'deltaspan job delete ID'.*: job-\\d+ \\(6 MiB\\)");
       assertThat(jobs).as("accepted jobs").hasSizeGreaterThan(5);
       List<String> lines = cluster.exportLines(jobs.getLast(), "--source=1");
 
@@ -67,22 +71,22 @@ class RoomForRepairTest {
       nodes.removeFirst().kill();
       waitUntil("the loss is noticed", () -> cluster.getStatus().underReplicatedCount() > 0);
       waitUntil("three copies are restored", () -> cluster.getStatus().underReplicatedCount() == 0);
+      cluster.run("cluster", "wait", "--timeout=2m").requireSuccess();
 
       assertThat(nodes).allMatch(node -> measureFreeBytes(disks, node) > 32 << 20);
       assertThat(cluster.exportLines(jobs.getLast(), "--source=1")).isEqualTo(lines);
       cluster.run(search).requireFailure(3, "room for repair", "deltaspan job delete");
-      for (CommandResult refusal = cluster.run(search);
-          refusal.exitCode() != 0;
-          refusal = cluster.run(search)) {
-        String jobId =
-            DELETION_ADVICE
-                .matcher(refusal.error())
-                .results()
-                .map(MatchResult::group)
-                .findFirst()
-                .orElseThrow();
-        cluster.run("job", "delete", jobId).requireSuccess();
+
+      // Another program takes the rest, and 4 MiB of what the nodes keep for their logs.
+      for (LocalNode node : nodes) {
+        int fillerBytes = Math.toIntExact(measureFreeBytes(disks, node) - (60 << 20));
+        Files.write(disks.resolveFile(node, "filler"), new byte[fillerBytes]);
       }
+      waitUntil("all disks count as full", () -> cluster.getStatus().capacityBytes() == 0);
+      assertThat(cluster.exportLines(jobs.getLast(), "--source=1")).isEqualTo(lines);
+      cluster.run("mst", "g").requireFailure(3, "room for repair");
+      jobs.forEach(job -> cluster.run("job", "delete", job.jobId()).requireSuccess());
+      waitUntil("a job is accepted", () -> cluster.run("mst", "g").exitCode() == 0);
     }
   }
 
@@ -93,9 +97,7 @@ class RoomForRepairTest {
     try (TmpfsDisks disks = mountDisks(cluster, "128m");
         cluster) {
       disks.startNodes();
-      cluster
-          .run("generate", "express", "--scale=14", "--name=g", "--wait-for-index")
-          .requireSuccess();
+      generateGraph(cluster, "express", 14);
 
       CommandResult search =
           cluster.run("sssp", "g", "--sources-file=" + writeSources(cluster, 11_000));

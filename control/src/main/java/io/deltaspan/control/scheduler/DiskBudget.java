@@ -236,16 +236,26 @@ public final class DiskBudget {
     return (long) (share * computeCapacity(members.get(), lossCount));
   }
 
-  /** A node with a full disk takes no copy, and so counts as lost. */
+  /**
+   * Full disks count as lost where that allows more, which is in a cluster that then has too few
+   * machines to repair a further loss. It would otherwise stop, but run with those machines down.
+   */
   private long computeCapacity(Collection<Member> candidates, int lossCount) {
     List<RepairCapacity.Disk> disks =
         candidates.stream()
-            .filter(member -> member.isUp() && member.getUsableBytes() > 0)
+            .filter(Member::isUp)
             .map(
                 member -> member.describeDisk(member.disk().storedBytes(), member.getUsableBytes()))
             .toList();
-    return RepairCapacity.computeBytes(
-        disks, catalog.getSettings().countReplicas(), lossCount, getTotals().groupBytes);
+    List<RepairCapacity.Disk> writable =
+        disks.stream().filter(disk -> disk.usableBytes() > 0).toList();
+    int replicaCount = catalog.getSettings().countReplicas();
+    long groupBytes = getTotals().groupBytes;
+    long writableBytes = RepairCapacity.computeBytes(writable, replicaCount, lossCount, groupBytes);
+    return writableBytes == 0 || writable.size() == disks.size()
+        ? writableBytes
+        : Math.max(
+            writableBytes, RepairCapacity.computeBytes(disks, replicaCount, lossCount, groupBytes));
   }
 
   /**

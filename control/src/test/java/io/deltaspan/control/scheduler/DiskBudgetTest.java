@@ -121,7 +121,16 @@ class DiskBudgetTest {
   }
 
   @Test
-  void countsAFullDiskAsALostMachine() {
+  void countsTheCopiesOnAFullDisk() {
+    members.set(
+        0,
+        TestMembers.withDisk(members.getFirst(), new BlobSpace.Report(0, 0, 100 * GIB, Map.of())));
+    members.add(TestMembers.withDisk(TestMembers.createOnOwnMachine(8), members.getLast().disk()));
+    assertThat(budget.getStatus().capacityBytes()).isEqualTo(120 * GIB);
+  }
+
+  @Test
+  void countsAFullDiskAmongFiveAsALostMachine() {
     members.subList(0, 2).clear();
     members.set(0, TestMembers.withDisk(members.getFirst(), BlobSpace.Report.EMPTY));
     assertThat(budget.getStatus().capacityBytes()).isEqualTo(90 * GIB);
