@@ -1,7 +1,7 @@
 package io.deltaspan.control;
 
+import io.deltaspan.common.Clock;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
  * The intervals and bounds of the control plane. Tests shorten them.
@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  * @param maxRetryDelay the limit of the exponential delay between failed attempts
  * @param exclusionDuration how long a failed link or a slow node is first avoided
  * @param inventoryInterval the maximum age of a node's inventory and garbage collection
- * @param nanoClock the monotonic clock on which the leader measures its jobs' and repairs' bounds
+ * @param clock measures the leader's timeouts and dates its entries. Blocking calls and the
+ *     measurements of disks, links and tasks take real time
  */
 public record ControlTimings(
     Duration probeInterval,
@@ -27,7 +28,7 @@ public record ControlTimings(
     Duration maxRetryDelay,
     Duration exclusionDuration,
     Duration inventoryInterval,
-    LongSupplier nanoClock) {
+    Clock clock) {
   public static final ControlTimings DEFAULT =
       new ControlTimings(
           Duration.ofMillis(200),
@@ -39,7 +40,7 @@ public record ControlTimings(
           Duration.ofSeconds(2),
           Duration.ofSeconds(30),
           Duration.ofMinutes(1),
-          System::nanoTime);
+          Clock.SYSTEM);
 
   private static final int STUCK_FACTOR = 3;
 
@@ -48,13 +49,13 @@ public record ControlTimings(
     return callTimeout.multipliedBy(STUCK_FACTOR);
   }
 
-  /** Returns the wall-clock time, which is as far ahead as {@link #nanoClock}. */
+  /** Returns the wall-clock time. */
   public long getMillis() {
-    return System.currentTimeMillis() + Math.round((getNanos() - System.nanoTime()) / 1e6);
+    return clock.getWallMillis();
   }
 
   public long getNanos() {
-    return nanoClock.getAsLong();
+    return clock.getNanos();
   }
 
   /** Lengthens the timeouts that a busy node could exceed, the probe interval and exclusions. */
@@ -69,6 +70,6 @@ public record ControlTimings(
         maxRetryDelay,
         exclusionDuration.multipliedBy(factor),
         inventoryInterval.multipliedBy(factor),
-        nanoClock);
+        clock);
   }
 }

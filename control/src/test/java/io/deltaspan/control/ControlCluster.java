@@ -3,6 +3,7 @@ package io.deltaspan.control;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.Clock;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.MemoryPool;
@@ -18,6 +19,7 @@ import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
+import io.deltaspan.testing.FakeClock;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -33,6 +35,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,9 +58,15 @@ final class ControlCluster implements AutoCloseable {
           Duration.ofMillis(20),
           Duration.ofSeconds(60),
           Duration.ofSeconds(2),
-          System::nanoTime);
+          Clock.SYSTEM);
 
   final MemoryNetwork network = new MemoryNetwork();
+
+  /**
+   * Replaces the clock of the timings on every node. The failure detector takes a jump for a pause.
+   */
+  final FakeClock clock = FakeClock.createRunning();
+
   private final Path directory;
   private final int faultTolerance;
   private final ControlTimings timings;
@@ -109,7 +119,7 @@ final class ControlCluster implements AutoCloseable {
     zones.put(index, zone);
   }
 
-  /** Sets by how much the node's clock is ahead from its next start. */
+  /** Sets by how much the node's wall clock is ahead from its next start. */
   void setClockError(int index, Duration error) {
     clockErrors.put(index, error);
   }
@@ -181,7 +191,6 @@ final class ControlCluster implements AutoCloseable {
   }
 
   private ControlTimings createTimings(int index) {
-    long errorNanos = clockErrors.getOrDefault(index, Duration.ZERO).toNanos();
     return new ControlTimings(
         timings.probeInterval(),
         timings.probeTimeout(),
@@ -192,7 +201,22 @@ final class ControlCluster implements AutoCloseable {
         timings.maxRetryDelay(),
         timings.exclusionDuration(),
         timings.inventoryInterval(),
-        () -> timings.getNanos() + errorNanos);
+        clock.withWallError(clockErrors.getOrDefault(index, Duration.ZERO)));
+  }
+
+  /** Waits until {@code condition} holds, and meanwhile advances the clock in {@code step}s. */
+  void advanceUntil(String description, Duration step, BooleanSupplier condition) {
+    waitUntil(
+        description,
+        () -> {
+          if (condition.getAsBoolean()) {
+            return true;
+          }
+          clock.advanceBy(step);
+          // More frequent jumps would shorten the failure detector's timeout by over a half.
+          LockSupport.parkNanos(Duration.ofMillis(250).toNanos());
+          return false;
+        });
   }
 
   void killNode(int index) {

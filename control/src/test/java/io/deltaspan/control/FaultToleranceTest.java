@@ -258,7 +258,7 @@ class FaultToleranceTest {
             TIMINGS.maxRetryDelay(),
             TIMINGS.exclusionDuration(),
             TIMINGS.inventoryInterval(),
-            System::nanoTime));
+            TIMINGS.clock()));
     AtomicBoolean lost = new AtomicBoolean();
     CompletableFuture<Void> testEnd = new CompletableFuture<>();
     cluster.network.setDeliveryHook(
@@ -267,7 +267,14 @@ class FaultToleranceTest {
             testEnd.join();
           }
         });
-    JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
+    ControlPlane control = cluster.getControlPlane();
+    JobRecord queued = control.submitJob(createQuery("ana", snapshot, 1));
+    waitUntil("the request is lost", lost::get);
+    cluster.advanceUntil(
+        "the step is restarted",
+        Duration.ofSeconds(2),
+        () -> control.getJobStatus(queued.jobId()).attemptCount() > 1);
+    JobRecord job = cluster.awaitJob(queued);
     testEnd.complete(null);
     assertThat(job.state()).isEqualTo(JobState.COMPLETE);
     assertThat(job.attemptCount()).isGreaterThan(1);
@@ -339,7 +346,7 @@ class FaultToleranceTest {
             TIMINGS.maxRetryDelay(),
             TIMINGS.exclusionDuration(),
             TIMINGS.inventoryInterval(),
-            System::nanoTime));
+            TIMINGS.clock()));
     cluster.setHook(new StageGate(assignment -> assignment.job().request().kind() == JobKind.LOAD));
     assertThat(cluster.runJob(createLoad("rail", null)).failure().message())
         .contains("no node reported progress");

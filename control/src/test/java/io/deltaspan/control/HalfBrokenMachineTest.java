@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HalfBrokenMachineTest {
   private static final int CLUSTER_SIZE = 7;
+  private static final Duration CLOCK_STEP = Duration.ofSeconds(2);
 
   @TempDir Path directory;
   private final CompletableFuture<Boolean> recovery = new CompletableFuture<>();
@@ -47,7 +48,7 @@ class HalfBrokenMachineTest {
             usual.maxRetryDelay(),
             Duration.ofSeconds(2),
             usual.inventoryInterval(),
-            System::nanoTime);
+            usual.clock());
     cluster = ControlCluster.start(directory, CLUSTER_SIZE, 2, timings);
     snapshot = cluster.loadSnapshot("roads");
     leader = cluster.getLeaderIndex();
@@ -97,8 +98,9 @@ class HalfBrokenMachineTest {
     awaitFault(index, NodeFault.Kind.HUNG_DISK);
     waitUntil("another node leads", () -> cluster.getLeaderIndex() != index);
     recovery.complete(true);
-    waitUntil(
+    cluster.advanceUntil(
         "the node is readmitted",
+        CLOCK_STEP,
         () -> cluster.getControlPlane().getClusterView().faults().isEmpty());
     List<Long> artifactIds = ControlCluster.listArtifactIds(snapshot, job);
     waitUntil(
@@ -156,8 +158,9 @@ class HalfBrokenMachineTest {
       cluster.killNode(faulty);
     }
 
-    waitUntil(
+    cluster.advanceUntil(
         "the machine is readmitted",
+        CLOCK_STEP,
         () -> cluster.getControlPlane().getClusterView().excludedNodeIds().isEmpty());
   }
 

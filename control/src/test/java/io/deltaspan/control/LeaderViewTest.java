@@ -153,31 +153,34 @@ class LeaderViewTest {
     ControlPlane control = cluster.getNode(leader).control().getControlPlane();
     String address = getAddress((leader + 1) % 3);
     AtomicLong delayedCount = new AtomicLong();
+    AtomicLong probeCount = new AtomicLong();
     cluster.network.setDeliveryHook(
         (destination, method) -> {
           if (method.equals(PROBE) && destination.equals(address)) {
             delayedCount.incrementAndGet();
             LockSupport.parkNanos(ControlCluster.TIMEOUT.toNanos());
+          } else if (method.equals(PROBE) && destination.equals(getAddress(leader))) {
+            probeCount.incrementAndGet();
           }
         });
     waitUntil("a probe is delayed", () -> delayedCount.get() > 0);
-    long deadlineNanos = System.nanoTime() + ControlCluster.TIMEOUT.toNanos() / 2;
-    waitUntil(
-        "the probes have been late for many timeouts",
-        () -> {
-          assertThat(control.getClusterView().nodes())
-              .extracting(NodeRecord::state)
-              .as("states of the nodes")
-              .doesNotContain(NodeRecord.State.DOWN);
-          return System.nanoTime() - deadlineNanos > 0;
-        });
+    // The failure detector counts at most this step per round of probes.
+    Duration step = Duration.ofMillis(250);
+    for (long round = TIMINGS.probeTimeout().multipliedBy(15).dividedBy(step); round > 0; round--) {
+      long seenCount = probeCount.get();
+      cluster.clock.advanceBy(step);
+      waitUntil("the next round of probes", () -> probeCount.get() > seenCount);
+      assertThat(control.getClusterView().nodes())
+          .extracting(NodeRecord::state)
+          .as("states of the nodes")
+          .doesNotContain(NodeRecord.State.DOWN);
+    }
   }
 
   @Test
   void keepsTheWaitingTimeOfAJobUnderANewLeader() {
     Duration bound = Duration.ofHours(3);
-    AtomicLong offsetNanos = new AtomicLong();
-    cluster = ControlCluster.start(directory, 2, 0, createTimings(bound, offsetNanos));
+    cluster = ControlCluster.start(directory, 2, 0, createTimings(bound));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StageGate gate = new StageGate(_ -> true);
     cluster.setHook(gate);
@@ -190,7 +193,7 @@ class LeaderViewTest {
     gate.waitUntilHeld(2);
     cluster.killNode(1);
     waitUntil("the job is blocked", () -> isBlockedOrFinished(jobId));
-    offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
+    cluster.clock.advanceBy(bound.multipliedBy(2).dividedBy(3));
     // The scheduler's pass that starts the first load has ended before it starts the second.
     cluster.setHook((_, _, _) -> {});
     cluster.loadSnapshot("first");
@@ -198,16 +201,14 @@ class LeaderViewTest {
     cluster.killNode(0);
     cluster.startNode(0);
     waitUntil("the job is blocked again", () -> isBlockedOrFinished(jobId));
-    offsetNanos.addAndGet(bound.toNanos() * 2 / 3);
+    cluster.clock.advanceBy(bound.multipliedBy(2).dividedBy(3));
     JobState state = cluster.getControlPlane().awaitJob(jobId, ControlCluster.TIMEOUT).state();
     assertThat(state).as("state after the bound").isEqualTo(JobState.FAILED);
   }
 
   @Test
   void givesAnOverdueJobTheFirstTurnUnderANewLeader() {
-    AtomicLong offsetNanos = new AtomicLong();
-    cluster =
-        ControlCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3), offsetNanos));
+    cluster = ControlCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3)));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     StageGate first = new StageGate(_ -> true);
     cluster.setHook(first);
@@ -218,7 +219,7 @@ class LeaderViewTest {
     // Otherwise the leader sees the first attempt fail, and starts the queued job.
     cluster.getNode(0).control().close();
     cluster.killNode(0);
-    offsetNanos.addAndGet(Duration.ofMinutes(6).toNanos());
+    cluster.clock.advanceBy(Duration.ofMinutes(6));
     StageGate second = new StageGate(_ -> true);
     cluster.setHook(second);
     cluster.startNode(0);
@@ -228,14 +229,10 @@ class LeaderViewTest {
 
   @Test
   void keepsTheWaitBetweenTwoStagesUnderANewLeader() {
-    AtomicLong offsetNanos = new AtomicLong();
     // The jump of the clock must not exceed the probe timeout, or the running stage is aborted.
     cluster =
         ControlCluster.start(
-            directory,
-            1,
-            0,
-            createTimings(Duration.ofMinutes(2), Duration.ofHours(3), offsetNanos));
+            directory, 1, 0, createTimings(Duration.ofMinutes(2), Duration.ofHours(3)));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
     ControlPlane control = cluster.getControlPlane();
     long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
@@ -248,7 +245,7 @@ class LeaderViewTest {
     cluster.setHook(secondStage);
     firstStage.openGate();
     secondStage.waitUntilHeld(1);
-    offsetNanos.addAndGet(Duration.ofSeconds(20).toNanos());
+    cluster.clock.advanceBy(Duration.ofSeconds(20));
     // The scheduler has finished a whole round once it has seen two further jobs in turn.
     for (int round = 0; round < 2; round++) {
       String jobId = control.submitJob(createQuery("bo", snapshot, 1, memoryBytes, 0)).jobId();
@@ -259,7 +256,7 @@ class LeaderViewTest {
         .containsExactly("cy", "ana");
     cluster.getNode(0).control().close();
     cluster.killNode(0);
-    offsetNanos.addAndGet(Duration.ofSeconds(285).toNanos());
+    cluster.clock.advanceBy(Duration.ofSeconds(285));
     StageGate nextStage = new StageGate(_ -> true);
     cluster.setHook(nextStage);
     cluster.startNode(0);
@@ -339,12 +336,11 @@ class LeaderViewTest {
         .isPositive();
   }
 
-  private static ControlTimings createTimings(Duration bound, AtomicLong offsetNanos) {
-    return createTimings(TIMINGS.probeTimeout(), bound, offsetNanos);
+  private static ControlTimings createTimings(Duration bound) {
+    return createTimings(TIMINGS.probeTimeout(), bound);
   }
 
-  private static ControlTimings createTimings(
-      Duration probeTimeout, Duration bound, AtomicLong offsetNanos) {
+  private static ControlTimings createTimings(Duration probeTimeout, Duration bound) {
     return new ControlTimings(
         TIMINGS.probeInterval(),
         probeTimeout,
@@ -355,7 +351,7 @@ class LeaderViewTest {
         TIMINGS.maxRetryDelay(),
         TIMINGS.exclusionDuration(),
         TIMINGS.inventoryInterval(),
-        () -> System.nanoTime() + offsetNanos.get());
+        TIMINGS.clock());
   }
 
   private boolean isBlockedOrFinished(String jobId) {

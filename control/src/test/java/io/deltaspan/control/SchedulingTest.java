@@ -102,7 +102,10 @@ class SchedulingTest {
           }
         });
     cluster.runJob(createLoad("retried", createIndexBuild()));
-    waitUntil("the index exists", () -> control.getSnapshot("retried").index() != null);
+    cluster.advanceUntil(
+        "the index exists",
+        Duration.ofSeconds(1),
+        () -> control.getSnapshot("retried").index() != null);
     assertThat(buildIds).hasSize(3);
     assertThat(control.getSnapshot("cancelled").indexJobId()).isEqualTo(cancelledId);
   }

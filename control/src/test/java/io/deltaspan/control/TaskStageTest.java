@@ -4,6 +4,7 @@ import static io.deltaspan.control.FakeTasks.TASK_COUNT;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.Clock;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
@@ -31,7 +32,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -45,8 +45,6 @@ class TaskStageTest {
 
   private static final int NODE_COUNT = 6;
 
-  private final AtomicLong clockOffsetNanos = new AtomicLong();
-
   /** No node is declared down for its silence, so a stage that waited for that would time out. */
   private final ControlTimings timings =
       new ControlTimings(
@@ -59,7 +57,7 @@ class TaskStageTest {
           Duration.ofMillis(20),
           Duration.ofSeconds(60),
           Duration.ofSeconds(2),
-          () -> System.nanoTime() + clockOffsetNanos.get());
+          Clock.SYSTEM);
 
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<Long> stageIds = ConcurrentHashMap.newKeySet();
@@ -406,7 +404,7 @@ class TaskStageTest {
     for (int stageCount = 1; stageCount <= 3; stageCount++) {
       int expectedCount = stageCount;
       waitUntil("the next stage runs", () -> stageIds.size() == expectedCount);
-      clockOffsetNanos.addAndGet(timings.stallTimeout().toNanos());
+      cluster.clock.advanceBy(timings.stallTimeout());
     }
     assertThat(cluster.awaitJob(job).failure())
         .isEqualTo(

@@ -87,7 +87,7 @@ public final class HealthMonitor {
 
   /** Records that an attempt failed because a node could not send to or write to another. */
   public void recordLinkFailure(Member reporter, Member peer) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     suspects.recordLatePeer(reporter.getAddress(), peer.getAddress(), nowNanos);
     linkFailures.merge(
         new Link(reporter.getId(), peer.getId()),
@@ -99,7 +99,7 @@ public final class HealthMonitor {
   }
 
   private void startChecks() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     List<Long> attemptIds = fences.getFence().artifactIds();
     attemptStartNanos.keySet().retainAll(attemptIds);
     attemptIds.forEach(id -> attemptStartNanos.putIfAbsent(id, nowNanos));
@@ -112,7 +112,7 @@ public final class HealthMonitor {
           .tasks()
           .startVirtualTask(
               () -> conclusive.set(checkSuspect(suspect)),
-              () -> suspects.finishCheck(suspect, conclusive.get(), System.nanoTime()));
+              () -> suspects.finishCheck(suspect, conclusive.get(), context.getNanos()));
     }
     exclusions
         .getCurrent()
@@ -129,7 +129,7 @@ public final class HealthMonitor {
                     .startVirtualTask(
                         () -> recheckMachine(machine, exclusion),
                         () -> {
-                          recheckedAtNanos.put(machine, System.nanoTime());
+                          recheckedAtNanos.put(machine, context.getNanos());
                           recheckingMachines.remove(machine);
                         });
               }
@@ -145,7 +145,7 @@ public final class HealthMonitor {
         || peer == null
         || Stream.of(reporter, peer)
             .anyMatch(end -> !end.live() || end.liveSinceNanos() - failures.timeNanos() > 0)
-        || System.nanoTime() - failures.timeNanos()
+        || context.getNanos() - failures.timeNanos()
             > context.timings().exclusionDuration().toNanos()) {
       return true;
     }
@@ -170,7 +170,7 @@ public final class HealthMonitor {
             * Math.min(context.endpoint().getTimeoutScale(), MAX_ROUND_FACTOR);
     int inconclusiveCount = 0;
     Set<String> avoidedReferences = new HashSet<>();
-    long deadlineNanos = System.nanoTime() + getConfirmationNanos(suspect.part());
+    long deadlineNanos = context.getNanos() + getConfirmationNanos(suspect.part());
     while (!context.tasks().isClosed() && inconclusiveCount < MAX_INCONCLUSIVE_COUNT) {
       try {
         Optional<NodeFault> fault = runCheck(suspect, avoidedReferences);
@@ -178,7 +178,7 @@ public final class HealthMonitor {
         if (fault.isEmpty()) {
           return true;
         }
-        if (--remainingCount <= 0 && System.nanoTime() - deadlineNanos >= 0) {
+        if (--remainingCount <= 0 && context.getNanos() - deadlineNanos >= 0) {
           membership.recordFault(fault.get());
           return true;
         }
@@ -232,7 +232,7 @@ public final class HealthMonitor {
     NodeFault fault = exclusion.fault();
     Member node = membership.findMember(fault.address()).orElse(null);
     if (node == null || isLeaving(node)) {
-      exclusions.endExclusion(machine, fault.address() + " was removed", System.nanoTime());
+      exclusions.endExclusion(machine, fault.address() + " was removed", context.getNanos());
       return;
     }
     // A faulty node that is down may never return, so another of its machine is checked.
@@ -276,9 +276,9 @@ public final class HealthMonitor {
     if (latest.isPresent()) {
       membership.recordFault(latest.get());
     } else if (node.liveSinceNanos() - exclusion.timeNanos() > RECHECK_INTERVAL.toNanos()) {
-      exclusions.endExclusion(machine, "it has returned and passed its checks", System.nanoTime());
+      exclusions.endExclusion(machine, "it has returned and passed its checks", context.getNanos());
     } else {
-      exclusions.recordPassedCheck(machine, System.nanoTime());
+      exclusions.recordPassedCheck(machine, context.getNanos());
     }
   }
 
@@ -326,7 +326,7 @@ public final class HealthMonitor {
 
   /** Returns how long a fault must last before it may restart the running attempts. */
   private long getRestartDelayNanos() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     long ageNanos =
         attemptStartNanos.values().stream().mapToLong(start -> nowNanos - start).max().orElse(0);
     return Math.min(ageNanos / ATTEMPT_AGE_DIVISOR, MAX_CONFIRMATION.toNanos());

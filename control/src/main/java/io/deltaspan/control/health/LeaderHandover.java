@@ -47,8 +47,8 @@ final class LeaderHandover {
   private final Set<String> testedAddresses = new HashSet<>();
 
   private int testCount;
-  private long retestAtNanos = System.nanoTime();
-  private long partitionTestAtNanos = System.nanoTime();
+  private long retestAtNanos;
+  private long partitionTestAtNanos;
 
   LeaderHandover(
       LeaderContext context,
@@ -56,6 +56,8 @@ final class LeaderHandover {
       NodeChecker checker,
       LongSupplier confirmationNanos) {
     this.context = context;
+    retestAtNanos = context.getNanos();
+    partitionTestAtNanos = retestAtNanos;
     this.membership = membership;
     this.checker = checker;
     this.confirmationNanos = confirmationNanos;
@@ -105,10 +107,10 @@ final class LeaderHandover {
             .filter(node -> !node.live())
             .map(Member::getAddress)
             .collect(Collectors.toCollection(ArrayList::new));
-    if (addresses.isEmpty() || System.nanoTime() - partitionTestAtNanos < 0 || hasSpareMachine()) {
+    if (addresses.isEmpty() || context.getNanos() - partitionTestAtNanos < 0 || hasSpareMachine()) {
       return false;
     }
-    partitionTestAtNanos = System.nanoTime() + context.timings().probeTimeout().toNanos();
+    partitionTestAtNanos = context.getNanos() + context.timings().probeTimeout().toNanos();
     Collections.shuffle(addresses);
     List<String> tested = addresses.stream().limit(MAX_TESTED_NODE_COUNT).toList();
     for (String voter : listVoters(LeaderHandover::hasAtMostBrokenLinks)) {
@@ -158,11 +160,11 @@ final class LeaderHandover {
     nodes.sort(Comparator.comparing(node -> testedAddresses.contains(node.getAddress())));
     if (testedAddresses.addAll(addresses)) {
       testCount = 0;
-    } else if (System.nanoTime() - retestAtNanos < 0) {
+    } else if (context.getNanos() - retestAtNanos < 0) {
       return List.of();
     }
     retestAtNanos =
-        System.nanoTime()
+        context.getNanos()
             + ((RETRY_DELAY.toNanos() * context.endpoint().getTimeoutScale())
                 << Math.min(testCount++, MAX_DOUBLING_COUNT));
     Set<String> machines = new HashSet<>();
@@ -176,14 +178,14 @@ final class LeaderHandover {
   private List<String> confirmCutOff(List<String> addresses) {
     // After the probe timeout, the attempts are lost anyway.
     long deadlineNanos =
-        System.nanoTime()
+        context.getNanos()
             + Math.min(confirmationNanos.getAsLong(), context.timings().probeTimeout().toNanos());
     for (int round = 1; ; round++) {
       List<String> witnesses = listSuccessors();
       List<String> cutOff =
           witnesses.isEmpty() ? List.of() : checker.findCutOffAddresses(addresses, witnesses);
       if (cutOff.isEmpty()
-          || (System.nanoTime() - deadlineNanos >= 0
+          || (context.getNanos() - deadlineNanos >= 0
               && ((cutOff.size() > 1 && context.endpoint().getTimeoutScale() == 1)
                   || round >= REPEATED_ROUND_COUNT))) {
         return cutOff;
@@ -213,7 +215,7 @@ final class LeaderHandover {
   }
 
   private List<@Nullable String> listLinkEnds() {
-    return membership.getExclusions().listFaults(System.nanoTime()).stream()
+    return membership.getExclusions().listFaults(context.getNanos()).stream()
         .map(NodeFault::peerAddress)
         .collect(Collectors.toCollection(ArrayList::new));
   }
@@ -225,7 +227,7 @@ final class LeaderHandover {
     String successor = successors.getFirst();
     LOG.warn("passing leadership to {}, because {}", successor, reason);
     NodeFault[] faults =
-        membership.getExclusions().listFaults(System.nanoTime()).toArray(NodeFault[]::new);
+        membership.getExclusions().listFaults(context.getNanos()).toArray(NodeFault[]::new);
     try {
       Futures.awaitResult(
           context

@@ -53,8 +53,8 @@ public record Member(
   }
 
   /** Returns whether the machine's fault was confirmed more than {@code duration} ago. */
-  public boolean isFaultyFor(Duration duration) {
-    return exclusion != null && System.nanoTime() - exclusion.timeNanos() > duration.toNanos();
+  public boolean isFaultyFor(Duration duration, long nowNanos) {
+    return exclusion != null && nowNanos - exclusion.timeNanos() > duration.toNanos();
   }
 
   /** Returns whether the node may be given work and copies. */

@@ -108,10 +108,11 @@ public final class Membership {
   private volatile List<NodeRecord> nodeRecords = List.of();
   private long nodeListSequence;
   private long clockNanos;
-  private long tickedAtNanos = System.nanoTime();
+  private long tickedAtNanos;
 
   public Membership(LeaderContext context, AttemptFences fences) {
     this.context = context;
+    tickedAtNanos = context.getNanos();
     this.fences = fences;
     exclusions = new Exclusions(() -> context.timings().exclusionDuration());
   }
@@ -120,7 +121,7 @@ public final class Membership {
   public void start(List<NodeFault> inheritedFaults) {
     for (NodeFault fault : inheritedFaults) {
       findMachine(fault)
-          .ifPresent(machine -> exclusions.inheritFault(machine, fault, System.nanoTime()));
+          .ifPresent(machine -> exclusions.inheritFault(machine, fault, context.getNanos()));
     }
     context.tasks().startLoop("membership", probeRequests, TICK, this::probeNodes);
   }
@@ -194,7 +195,7 @@ public final class Membership {
   /** Excludes the machine of the faulty node. */
   public void recordFault(NodeFault fault) {
     findMachine(fault)
-        .ifPresent(machine -> exclusions.recordFault(machine, fault, System.nanoTime()));
+        .ifPresent(machine -> exclusions.recordFault(machine, fault, context.getNanos()));
     probeRequests.notifyChange();
   }
 
@@ -310,7 +311,7 @@ public final class Membership {
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
               voterAddresses,
               context.endpoint().getTimeoutScale(),
-              exclusions.listFaults(System.nanoTime()));
+              exclusions.listFaults(context.getNanos()));
       NodeProtocol.LeaderTimes times = context.clock().readTimes();
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
@@ -333,7 +334,7 @@ public final class Membership {
   }
 
   private void advanceClock() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     clockNanos += Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
     tickedAtNanos = nowNanos;
   }
@@ -484,10 +485,10 @@ public final class Membership {
         if (peer.liveSinceNanos != 0
             && peers.values().stream().filter(other -> other.probationEndNanos > clockNanos).count()
                 < MAX_PROBATION_COUNT) {
-          suspects.requestLinkCheck(peer.entry.getAddress(), System.nanoTime());
+          suspects.requestLinkCheck(peer.entry.getAddress(), context.getNanos());
           peer.probationEndNanos = clockNanos + context.baseTimings().replacementDelay().toNanos();
         }
-        peer.liveSinceNanos = System.nanoTime();
+        peer.liveSinceNanos = context.getNanos();
       }
 
     } else if (isLatest) {
@@ -513,7 +514,7 @@ public final class Membership {
 
   private void recordSuspicions(Peer peer, HealthProtocol.Suspicions suspicions) {
     String address = peer.entry.getAddress();
-    long nowNanos = System.nanoTime();
+    long nowNanos = context.getNanos();
     if (suspicions.diskDelayed()) {
       suspects.recordSuspect(HealthCheckQueue.Part.DISK, address, address, nowNanos);
     }

@@ -124,7 +124,7 @@ public final class VoterManager {
       long rejoiningNanos = nowNanos - rejoiningSinceNanos.getOrDefault(address, nowNanos);
       boolean isFaulty =
           voters.contains(address)
-              ? member.isFaultyFor(context.timings().replacementDelay())
+              ? member.isFaultyFor(context.timings().replacementDelay(), nowNanos)
               : member.isFaulty();
       if (member.live()
           && (member.getUsableBytes() == 0 || rejoiningNanos > timeoutNanos || isFaulty)) {

@@ -174,7 +174,8 @@ public final class InventoryCollector {
                         member.overdue(),
                         isExcluded.test(member),
                         member.disk().storedBytes(),
-                        isExcluded.test(member) && member.isFaultyFor(evictionDelay)
+                        isExcluded.test(member)
+                                && member.isFaultyFor(evictionDelay, context.getNanos())
                             ? 0
                             : member.getUsableBytes(),
                         countFailures(member.getId()),

@@ -6,14 +6,14 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.JobEntry;
+import io.deltaspan.testing.FakeClock;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RetryPolicyTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
 
-  private final AtomicLong nanos = new AtomicLong();
+  private final FakeClock clock = FakeClock.createStopped();
   private final ControlTimings timings =
       new ControlTimings(
           SECOND,
@@ -25,11 +25,11 @@ class RetryPolicyTest {
           SECOND,
           SECOND,
           SECOND,
-          nanos::get);
+          clock);
   private RetryPolicy policy = new RetryPolicy(timings, JobEntry.Waits.NONE);
 
   private boolean failsAt(int seconds, boolean isPermanent) {
-    nanos.set(Duration.ofSeconds(seconds).toNanos());
+    clock.advanceBy(Duration.ofSeconds(seconds).minusNanos(clock.getNanos()));
     return policy
         .recordBlocked(new DeltaspanException(ErrorCode.DATA_LOST, "no copy"), isPermanent)
         .isPresent();
@@ -59,7 +59,7 @@ class RetryPolicyTest {
     JobEntry.Waits inherited = new JobEntry.Waits(170_000, 0, 0);
     policy = new RetryPolicy(timings, inherited);
     assertThat(policy.findNewWaits(inherited)).isEmpty();
-    nanos.set(Duration.ofSeconds(31).toNanos());
+    clock.advanceBy(Duration.ofSeconds(31).minusNanos(clock.getNanos()));
     assertThat(policy.findNewWaits(inherited)).contains(JobEntry.Waits.NONE);
     assertThat(failsAt(31, false)).isFalse();
     assertThat(failsAt(200, false)).isFalse();
