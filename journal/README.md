@@ -86,6 +86,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [A thousand nodes](thousand-nodes.md)
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
 - [Runs on separate machines](separate-machines.md)
+- [Recovery that does not guess, and a rebuild that makes a new cluster](recovery-confirmation.md)
 - [Voters that count, large catalogs and the last resort](voter-redundancy.md)
 - [Job details outside the catalog](job-details.md)
 - [Placement groups](placement-groups.md)
@@ -230,6 +231,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A worker of another cluster blocked a recovery](bug-foreign-worker-blocks-recovery.md)
 - [A process forked during the first download of another thread hung](bug-fork-during-import.md)
 - [A replacement worker of a process pool could not transfer data](bug-forked-pool-worker.md)
+- [Three former voters formed a second cluster, and then stopped the first](bug-former-voters-second-cluster.md)
 - [Former voters form a second cluster with a recognized copy](bug-former-voters-with-copy.md)
 - [Voters with no free byte and no reserve elected no leader](bug-full-disk-without-reserve.md)
 - [A full export disk was reported as a defect](bug-full-export-disk.md)
@@ -314,6 +316,7 @@ One file per bug, by file name. See also [the open bugs and their tests](open-bu
 - [A null element in a request got status 500](bug-null-request-element.md)
 - [Bearings were refused in Parquet and ignored in CSV](bug-numeric-bearings-in-parquet.md)
 - [Changes to snapshots of earlier releases were misread](bug-old-snapshot-changes.md)
+- [One old volume beside two absent voters lost a load](bug-old-volume-beside-absent-voters.md)
 - [One job's exception stopped the scheduling of all](bug-one-job-stops-scheduler.md)
 - [A base whose reverse weights were all -1 forgot that it had them](bug-one-way-base-loses-reverse-role.md)
 - [A run that fitted the disks failed after a leader restart](bug-open-stage-counted-twice.md)

@@ -20,7 +20,7 @@ from deltaspan.errors import (
     WaitTimeoutError,
 )
 from deltaspan.exports import ServerExport, UnfinishedExport
-from deltaspan.models import ClusterStatus, Job, LoadPreview, PrunePlan, Snapshot
+from deltaspan.models import ClusterRecovery, ClusterStatus, Job, LoadPreview, PrunePlan, Snapshot
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.tokens import DashboardToken, Identity, Token
@@ -31,6 +31,7 @@ __all__ = [
     "BusyError",
     "Client",
     "ClientConfig",
+    "ClusterRecovery",
     "ClusterStatus",
     "ConflictError",
     "DashboardToken",

@@ -27,6 +27,7 @@ from deltaspan.loading import (
 )
 from deltaspan.messages import translate_options
 from deltaspan.models import (
+    ClusterRecovery,
     ClusterStatus,
     Job,
     JobState,
@@ -82,6 +83,20 @@ class Client(ExportMethods, TokenMethods):
 
     def get_cluster_status(self) -> ClusterStatus:
         return ClusterStatus.model_validate_json(self._transport.fetch_path("/v1/cluster"))
+
+    def plan_recovery(self) -> ClusterRecovery:
+        """Name the absent voters for which the cluster waits, or raise ``ConflictError``."""
+        body = self._transport.fetch_path("/v1/cluster/recover")
+        return ClusterRecovery.model_validate_json(body)
+
+    def accept_absent_voters(self, plan: ClusterRecovery) -> None:
+        """Confirm that the voters of ``plan`` are gone for good; this needs the root token."""
+        path = format_path("cluster", "recover", recovery_id=plan.recovery_id)
+        self._transport.send_request(Request("POST", path))
+
+    def resume_cluster(self) -> None:
+        """Let jobs and garbage collection continue after a rebuild or a lost commit."""
+        self._transport.send_request(Request("POST", "/v1/cluster/resume"))
 
     def load_snapshot(
         self,

@@ -48,7 +48,7 @@ _STALL_BACKOFF_FACTOR = 8
 _READ_SIZE_BYTES = 64 << 10
 _BLOCK_SIZE_BYTES = 4 << 20
 _DATA_READ_PATH = re.compile(r"/v1/jobs/[^/]+/(distance|path)\?")
-_ACTION_PATH = re.compile(r"/v1/jobs/[^/]+/(cancel|server-export)\b")
+_ACTION_PATH = re.compile(r"/v1/(jobs/[^/]+/(cancel|server-export)|cluster/(recover\?|resume))\b")
 
 T = TypeVar("T")
 

@@ -182,6 +182,7 @@ class ClusterStatus(Model):
 
     ``headroom_bytes`` is the part of ``capacity_bytes`` that new jobs may take, per copy. It is
     negative if the disks lack the room to restore the copies of lost machines.
+    ``collection_suspension`` names a lost commit for which garbage collection is suspended.
     """
 
     nodes: list[Node]
@@ -191,3 +192,11 @@ class ClusterStatus(Model):
     capacity_bytes: int
     headroom_bytes: int
     write_refusal: str | None = None
+    collection_suspension: str | None = None
+
+
+class ClusterRecovery(Model):
+    """The absent voters for which a cluster waits, each as its machine and address."""
+
+    recovery_id: str
+    absent_voters: list[str]

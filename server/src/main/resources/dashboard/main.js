@@ -40,7 +40,10 @@ async function loadPage(page) {
     await Promise.all([page.refresh(), showIdentity()]);
     return null;
   } catch (error) {
-    const outage = error.code === "UNAVAILABLE" ? await describeOutage() : null;
+    // The error of a cluster that waits for absent voters names them.
+    const isUnexplained =
+      error.code === "UNAVAILABLE" && !error.message.includes("cluster recover");
+    const outage = isUnexplained ? await describeOutage() : null;
     return outage ? new Error(outage) : error;
   } finally {
     isPending = false;

@@ -89,8 +89,9 @@ function renderHealth(cluster, runningCount, queuedCount) {
     createTile(
       "Voters up",
       `${voterCount} of ${expectedVoterCount}`,
-      `${cluster.nodes.find((node) => node.leader)?.machine ?? "no node"} leads`,
-      getState(voterCount >= expectedVoterCount),
+      cluster.collection_suspension ??
+        `${cluster.nodes.find((node) => node.leader)?.machine ?? "no node"} leads`,
+      cluster.collection_suspension ? "down" : getState(voterCount >= expectedVoterCount),
     ),
     createTile(
       "Workers",

@@ -7,8 +7,7 @@ import java.util.List;
  *
  * @param sourceAddress the node with the best log
  * @param logAddresses all nodes that were found with a log
- * @param suspended whether those may lack a commit, so that jobs and garbage collection wait for an
- *     administrator
+ * @param suspended always true: jobs and garbage collection wait for an administrator
  * @param generation that of the best log; every rebuild starts a later one
  */
 public record CatalogRebuild(

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param headroomBytes what stored data and unfinished jobs leave of that; a larger job is refused.
  *     Negative if the room for repair is short
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
+ * @param collectionSuspension present while garbage collection is suspended, because a voter has
+ *     returned with a commit that the cluster lacks
  */
 public record ClusterStatus(
     List<Node> nodes,
@@ -23,7 +25,8 @@ public record ClusterStatus(
     long misplacedCount,
     long capacityBytes,
     long headroomBytes,
-    @Nullable String writeRefusal) {
+    @Nullable String writeRefusal,
+    @Nullable String collectionSuspension) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out.

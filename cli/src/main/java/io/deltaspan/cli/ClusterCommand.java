@@ -1,6 +1,5 @@
 package io.deltaspan.cli;
 
-import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
 import io.deltaspan.cli.launcher.ClusterOptions;
@@ -28,7 +27,7 @@ import picocli.CommandLine.Parameters;
     description = "Start, stop, initialize and inspect clusters.",
     footer = {"%nExample:", "  deltaspan cluster start", "  deltaspan cluster status"},
     synopsisSubcommandLabel = "COMMAND")
-final class ClusterCommand extends BaseCommand {
+final class ClusterCommand extends RecoveryCommands {
   private static final int MAX_ADDED_ADDRESS_COUNT = 16;
 
   /** The directory of a local cluster. */
@@ -86,10 +85,11 @@ final class ClusterCommand extends BaseCommand {
               paramLabel = "DIR",
               description = "Short for --config DIR/client.json.")
           @Nullable Path directory) {
-    printStatus(
+    DeltaspanClient client =
         directory == null
             ? createClient()
-            : getMain().createClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME))));
+            : getMain().createClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME)));
+    printStatus(client.failOnRecoveryWait());
   }
 
   @Command(
@@ -146,43 +146,6 @@ final class ClusterCommand extends BaseCommand {
       @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
     DeltaspanClient client = createClient();
     client.drainNode(nodeId);
-    printStatus(client);
-  }
-
-  @Command(
-      name = "rebuild",
-      description =
-          "Last resort when no leader can be elected: rebuild the catalog from the best log that remains, at any address. Deletes nothing; needs the root token. Read docs/voter-recovery.md first.",
-      footer = {
-        "%nExample:",
-        "  deltaspan cluster rebuild --dry-run",
-        "  deltaspan cluster rebuild"
-      })
-  void rebuildCatalog(
-      @Option(names = "--dry-run", description = "Only show which nodes have a log.")
-          boolean dryRun) {
-    CatalogRebuild rebuild = createClient().rebuildCatalog(dryRun);
-    getConsole()
-        .printResult(
-            rebuild,
-            "found logs on %s; %s the catalog from that of %s%n%s"
-                .formatted(
-                    String.join(", ", rebuild.logAddresses()),
-                    dryRun ? "would rebuild" : "rebuilt",
-                    rebuild.sourceAddress(),
-                    rebuild.suspended()
-                        ? "recent commits may be missing, so jobs and garbage collection stay suspended until 'deltaspan cluster resume', and named tokens must be created again with 'deltaspan token create NAME --inherit'"
-                        : "these are a majority of the voters, so no commit is missing"));
-  }
-
-  @Command(
-      name = "resume",
-      description =
-          "Accept a catalog that was rebuilt from too few voters: jobs and garbage collection continue.",
-      footer = {"%nExample:", "  deltaspan cluster resume"})
-  void resumeCluster() {
-    DeltaspanClient client = createClient();
-    client.resumeCluster();
     printStatus(client);
   }
 
@@ -276,10 +239,5 @@ final class ClusterCommand extends BaseCommand {
             .distinct()
             .toList();
     return new ClientConfig(addresses, config.token(), config.certificate());
-  }
-
-  private void printStatus(DeltaspanClient client) {
-    ClusterStatus status = client.getClusterStatus();
-    getConsole().printResult(status, TextFormats.formatCluster(status));
   }
 }

@@ -1,7 +1,6 @@
 package io.deltaspan.consensus;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,54 +13,37 @@ record GenerationHistory(String clusterId, List<Fork> forks) {
   /**
    * {@code generation} starts with the state that results from the log up to {@code base}.
    *
-   * @param rebuilt whether an operator started it, possibly from too few logs
-   * @param knownVotersByWitness the nodes that a lossless rebuild sealed, each with the voters that
-   *     it remembered then; otherwise null
+   * @param rebuilt whether a rebuild started it; before 0.3.0, a rebuild kept the cluster id
    * @param firstTerm present if a lost history may have used the terms after that of {@code base}
    */
-  record Fork(
-      long generation,
-      LogPosition base,
-      boolean rebuilt,
-      @Nullable Map<String, List<String>> knownVotersByWitness,
-      @Nullable Long firstTerm) {}
-
-  /**
-   * A rebuild skips at least this many generations and terms, which the lost voters may have used.
-   */
-  static final long REBUILD_GAP = 1000;
+  record Fork(long generation, LogPosition base, boolean rebuilt, @Nullable Long firstTerm) {}
 
   private static final int MAX_FORK_COUNT = 64;
 
   static GenerationHistory createCluster(String clusterId) {
-    return new GenerationHistory(
-        clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
+    return new GenerationHistory(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null)));
   }
 
-  GenerationHistory addFork(long generation, LogPosition base) {
-    return addFork(new Fork(generation, base, false, null, null));
-  }
-
-  GenerationHistory addFork(Fork fork) {
+  GenerationHistory addFork(long generation, LogPosition base, @Nullable Long firstTerm) {
     Stream<Fork> retained = forks.stream().skip(Math.max(0, forks.size() + 1 - MAX_FORK_COUNT));
+    Fork fork = new Fork(generation, base, false, firstTerm);
     return new GenerationHistory(clusterId, Stream.concat(retained, Stream.of(fork)).toList());
   }
 
-  /** Returns whether a rebuild has superseded {@code generation}. */
-  boolean hasRebuildAfter(long generation) {
-    return forks.stream().anyMatch(fork -> fork.rebuilt() && fork.generation() > generation);
+  /** Returns whether a generation after {@code generation} may have started without a commit. */
+  boolean mayLackCommitsOf(long generation) {
+    return streamForksAfter(generation).anyMatch(fork -> fork.rebuilt || fork.firstTerm != null);
   }
 
-  /** Returns whether a recovery from restored logs has superseded {@code generation}. */
-  boolean hasRestoreAfter(long generation) {
-    return forks.stream()
-        .anyMatch(
-            fork -> !fork.rebuilt() && fork.firstTerm() != null && fork.generation() > generation);
-  }
-
-  /** Returns an empty map unless a lossless rebuild started this generation. */
-  Map<String, List<String>> findKnownVotersByWitness() {
-    return Objects.requireNonNullElse(forks.getLast().knownVotersByWitness(), Map.of());
+  /**
+   * Returns whether a recovery of this cluster started before an entry that {@code log} records as
+   * committed. An operator who rebuilds a log has accepted that.
+   */
+  boolean lacksCommit(LogSummary log) {
+    LogPosition committed = log.committed();
+    return clusterId.equals(log.history().clusterId())
+        && streamForksAfter(committed.generation()).anyMatch(fork -> committed.isAfter(fork.base))
+        && streamForksAfter(committed.generation()).noneMatch(Fork::rebuilt);
   }
 
   long computeGeneration() {
@@ -71,17 +53,12 @@ record GenerationHistory(String clusterId, List<Fork> forks) {
   /** Returns the position of the generation's first snapshot. Terms and indexes never restart. */
   LogPosition computeStart() {
     Fork fork = forks.getLast();
-    LogPosition base = fork.base();
-    long term =
-        Objects.requireNonNullElse(
-            fork.firstTerm(), base.term() + (fork.rebuilt() ? REBUILD_GAP : 1));
-    return new LogPosition(computeGeneration(), term, base.index() + 1);
+    long termStep = fork.rebuilt ? ReplicatedLog.LOST_HISTORY_GAP : 1;
+    long term = Objects.requireNonNullElse(fork.firstTerm, fork.base.term() + termStep);
+    return new LogPosition(fork.generation, term, fork.base.index() + 1);
   }
 
-  /** Returns whether a recovery started from a position before the entry at {@code committed}. */
-  boolean omitsEntry(LogPosition committed) {
-    return forks.stream()
-        .anyMatch(
-            fork -> fork.generation() > committed.generation() && committed.isAfter(fork.base()));
+  private Stream<Fork> streamForksAfter(long generation) {
+    return forks.stream().filter(fork -> fork.generation > generation);
   }
 }

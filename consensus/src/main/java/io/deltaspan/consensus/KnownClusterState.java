@@ -2,6 +2,7 @@ package io.deltaspan.consensus;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -12,17 +13,27 @@ import java.util.function.Supplier;
  * @param knownLeader the leader that named them
  * @param knownFaultTolerance the machines that the cluster may lose, as that leader named them
  * @param faultToleranceOption applies if neither a leader nor the log gives that number
+ * @param detachHandler makes the node forget all of this, and belong to the cluster of a rebuild
  */
 public record KnownClusterState(
     Supplier<List<String>> seedAddresses,
     Supplier<List<String>> knownVoters,
     Supplier<Optional<KnownLeader>> knownLeader,
     Supplier<Optional<Integer>> knownFaultTolerance,
-    int faultToleranceOption) {
+    int faultToleranceOption,
+    Consumer<RebuiltCluster> detachHandler) {
   /**
    * A leader that has committed an entry in {@code term}, which is 0 if unknown.
    *
-   * @param catalogId the cluster id of its catalog, which is unrelated to that of a log
+   * @param catalogId the cluster id of its catalog, which equals that of its log only after a
+   *     rebuild
    */
   public record KnownLeader(String catalogId, long term) {}
+
+  /** The cluster that the node at {@code sourceAddress} is about to form. */
+  public record RebuiltCluster(String clusterId, String sourceAddress) {}
+
+  Optional<String> findCatalogId() {
+    return knownLeader.get().map(KnownLeader::catalogId);
+  }
 }

@@ -98,14 +98,13 @@ record LogSettings(
     return Duration.ofSeconds(10L * timeoutScale.getAsInt() + (byteCount >> 20));
   }
 
-  /** Returns how long surveys must continuously allow {@code recovery} before it starts. */
-  Duration getRecoveryDelay(RecoveryRules.Recover recovery) {
+  /** Returns how long surveys must continuously allow a recovery before it starts. */
+  Duration getRecoveryDelay(int absentCount, boolean quorumRunning) {
     // Any configuration may be obsolete; nodes that know a later leader need time to make contact.
     Duration delay = getLeaderTimeout();
     // Running servers normally elect a leader. Ratis cannot if it needs a new member's first vote.
-    Duration electionDelay =
-        recovery.quorumRunning() ? getLeaderTimeout().multipliedBy(5) : Duration.ZERO;
+    Duration electionDelay = quorumRunning ? getLeaderTimeout().multipliedBy(5) : Duration.ZERO;
     return Collections.max(
-        List.of(delay, electionDelay, absentVoterDelay.multipliedBy(recovery.absentCount())));
+        List.of(delay, electionDelay, absentVoterDelay.multipliedBy(absentCount)));
   }
 }

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -26,7 +25,7 @@ record MemberDirectory(
   /** Every generation uses this Ratis group id; {@link VoterHost} separates their messages. */
   static final UUID GROUP_ID = new UUID(0, 1);
 
-  static final String CREATION_TIME_FILE = "creation-time";
+  static final String DETACHED_FILE = "detached";
   private static final String IDENTITY_FILE = "identity";
 
   private record Identity(
@@ -37,32 +36,6 @@ record MemberDirectory(
   void createDirectory() throws IOException {
     DurableFiles.createDirectories(getSnapshotDirectory());
     CheckedFile.writeFile(path.resolve(IDENTITY_FILE), new Identity(member, history, committed));
-    CheckedFile.writeFile(path.resolve(CREATION_TIME_FILE), readCreationMillis());
-  }
-
-  /**
-   * Returns whether the files were copied or restored, which gives them new creation times. False
-   * if that is unknown, as for the logs of earlier releases. An incremental restore keeps the
-   * identity, which never changes, but replaces the sync mark.
-   */
-  boolean isCopy() throws IOException {
-    try {
-      return CheckedFile.readFile(path.resolve(CREATION_TIME_FILE), Long.class)
-              != readCreationMillis()
-          || CommitMark.createSyncMark(this).isReplaced();
-    } catch (IOException failure) {
-      if (CheckedFile.provesDamage(failure)) {
-        return false;
-      }
-      throw failure;
-    }
-  }
-
-  /** The identity never changes, so its modification time serves where there is no other. */
-  private long readCreationMillis() throws IOException {
-    return Files.readAttributes(path.resolve(IDENTITY_FILE), BasicFileAttributes.class)
-        .creationTime()
-        .toMillis();
   }
 
   static MemberDirectory openDirectory(Path path) throws IOException {
@@ -77,11 +50,10 @@ record MemberDirectory(
 
   /** Reads the files that a restart may lack, but must be able to read if they exist. */
   void checkMarksReadable() throws IOException {
-    for (String name :
-        List.of(CREATION_TIME_FILE, CommitMark.COMMIT_MARK_FILE, CommitMark.SYNC_MARK_FILE)) {
+    for (String name : List.of(CommitMark.COMMIT_MARK_FILE, CommitMark.SYNC_MARK_FILE)) {
       PageCache.evictFile(path.resolve(name));
     }
-    var _ = isCopy();
+
     var _ = new CommitMark(this).readIndex();
     var _ = CommitMark.createSyncMark(this).readIndex();
   }

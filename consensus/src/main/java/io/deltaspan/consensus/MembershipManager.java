@@ -13,11 +13,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -40,28 +38,12 @@ final class MembershipManager {
 
   private final RpcEndpoint endpoint;
   private final LogSettings settings;
-  private final Map<String, String> conflictsByAddress = new ConcurrentHashMap<>();
+  private final KnownClusterState knownState;
 
-  MembershipManager(RpcEndpoint endpoint, LogSettings settings) {
+  MembershipManager(RpcEndpoint endpoint, KnownClusterState knownState, LogSettings settings) {
     this.endpoint = endpoint;
+    this.knownState = knownState;
     this.settings = settings;
-  }
-
-  /** Describes a commit that a returning voter has and this generation lacks. */
-  Optional<String> findConflict() {
-    return conflictsByAddress.values().stream().findAny();
-  }
-
-  /** Asks the node at {@code address} whether it has such a commit, and records its response. */
-  boolean checkConflict(RaftMember leader, String address) {
-    return requestJoin(leader, address)
-        .handle((_, _) -> conflictsByAddress.containsKey(address))
-        .join();
-  }
-
-  /** Forgets the conflicts when leadership ends; their nodes report them to each leader. */
-  void clearConflicts() {
-    conflictsByAddress.clear();
   }
 
   /** Adds before it removes, so that no intermediate configuration tolerates fewer losses. */
@@ -156,13 +138,12 @@ final class MembershipManager {
   }
 
   boolean needsRepair(RaftMember leader) {
-    return !conflictsByAddress.isEmpty()
-        || leader.getConfiguration().members().stream().anyMatch(leader::isStopped);
+    return leader.getConfiguration().members().stream().anyMatch(leader::isStopped);
   }
 
   /** Gives a new id to each voter whose node responds but no longer runs its member. */
   void repairMembers(RaftMember leader) {
-    conflictsByAddress.keySet().forEach(address -> checkConflict(leader, address));
+
     for (Member member : leader.getConfiguration().members()) {
       if (leader.isStopped(member)) {
         replaceMember(leader, member);
@@ -200,22 +181,9 @@ final class MembershipManager {
         new VoterMethods.JoinRequest(
             leader.getDirectory().history(),
             leader.getTerm(),
-            leader.getConfiguration().findMember(address).orElse(null));
-    return endpoint
-        .call(address, VoterMethods.JOIN, request, settings.getCallTimeout(0))
-        .whenComplete((_, failure) -> recordJoinResult(address, failure));
-  }
-
-  private void recordJoinResult(String address, @Nullable Throwable failure) {
-    if (failure == null) {
-      conflictsByAddress.remove(address);
-      return;
-    }
-    DeltaspanException cause = DeltaspanException.from(failure);
-    if (cause.getCode() == ErrorCode.DATA_LOST
-        && conflictsByAddress.put(address, cause.getMessage()) == null) {
-      LOG.error("refusing all requests: {}", cause.getMessage());
-    }
+            leader.getConfiguration().findMember(address).orElse(null),
+            knownState.findCatalogId().orElse(null));
+    return endpoint.call(address, VoterMethods.JOIN, request, settings.getCallTimeout(0));
   }
 
   /** Commits a configuration with {@code member}, or with no member, at {@code address}. */

@@ -3,7 +3,6 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileScrubber;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
@@ -17,7 +16,6 @@ final class PromiseFile extends FileScrubber {
   private final Path file;
   private long generation;
   private boolean known;
-  private boolean damaged;
 
   PromiseFile(Path directory, String name) {
     super(directory.resolve(name));
@@ -35,7 +33,6 @@ final class PromiseFile extends FileScrubber {
           throw new IOException("cannot read " + file + ": " + failure, failure);
         }
         LOG.warn("a promise is damaged: {}", failure.toString());
-        damaged = true;
       }
     }
     known = true;
@@ -44,10 +41,6 @@ final class PromiseFile extends FileScrubber {
   /** Returns false while the file may hold a higher generation than {@link #getGeneration}. */
   boolean isKnown() {
     return known;
-  }
-
-  boolean isDamaged() {
-    return damaged;
   }
 
   /** Raises the generation without a write, which {@link #scrubFile} makes later. */
@@ -63,16 +56,7 @@ final class PromiseFile extends FileScrubber {
     DurableFiles.createDirectories(directory);
     CheckedFile.writeFile(file, newGeneration);
     generation = newGeneration;
-    damaged = false;
-    known = true;
-  }
 
-  void deleteFile() throws IOException {
-    if (Files.deleteIfExists(file)) {
-      DurableFiles.syncDirectory(directory);
-    }
-    generation = 0;
-    damaged = false;
     known = true;
   }
 

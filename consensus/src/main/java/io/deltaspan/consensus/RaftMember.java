@@ -282,7 +282,7 @@ final class RaftMember {
         ? Optional.empty()
         : Optional.of(
             new LogSummary(
-                directory.member(), directory.history(), last, committed, configuration));
+                directory.member(), directory.history(), last, committed, configuration, false));
   }
 
   private @Nullable TermIndex findLastEntry() {

@@ -16,9 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,9 +31,16 @@ public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
   private static final int MAX_CONTACTED_SEED_COUNT = 16;
 
+  /** The parts that exist once the stored logs have been read. */
+  private record Voter(
+      VoterHost host,
+      VoterClient client,
+      RecoveryCoordinator coordinator,
+      LogRebuilder rebuilder) {}
+
   /** A remote call's handler. */
   private interface Handler<Q, R> {
-    R handleRequest(VoterHost host, Q request) throws IOException;
+    R handleRequest(Voter voter, Q request) throws IOException;
   }
 
   private final RpcEndpoint endpoint;
@@ -40,8 +48,8 @@ public final class RatisLog implements ReplicatedLog {
   private final LogSettings settings;
   private final LeadershipEvents events;
   private final MembershipManager membership;
-  private final CompletableFuture<VoterHost> loadedHost = new CompletableFuture<>();
-  private final CompletableFuture<LogRebuilder> rebuilder = new CompletableFuture<>();
+  private final CompletableFuture<Voter> loadedVoter = new CompletableFuture<>();
+
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final SingleTaskRunner maintenance = new SingleTaskRunner(RatisLog::createThread);
   private final StallDetector stalls = new StallDetector();
@@ -65,7 +73,7 @@ public final class RatisLog implements ReplicatedLog {
               }
             });
     this.events = new LeadershipEvents(listener);
-    this.membership = new MembershipManager(endpoint, settings);
+    this.membership = new MembershipManager(endpoint, knownState, settings);
   }
 
   /**
@@ -75,6 +83,15 @@ public final class RatisLog implements ReplicatedLog {
   public static void formatCluster(Path directory) {
     try {
       VoterStore.markBootstrap(directory);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Leaves the logs in {@code directory}, which no node may be using, only to a rebuild. */
+  public static void detachLogs(Path directory) {
+    try {
+      VoterStore.markDetached(directory);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -107,18 +124,25 @@ public final class RatisLog implements ReplicatedLog {
       LeadershipListener listener,
       LogSettings settings) {
     RatisLog log = new RatisLog(endpoint, knownState, listener, settings);
-    log.registerMethod(VoterMethods.SURVEY, VoterHost::handleSurvey);
-    log.registerMethod(VoterMethods.SEAL, VoterHost::handleSeal);
-    log.registerMethod(VoterMethods.CHECK_WRITE, (host, _) -> host.handleCheckWrite());
-    log.registerMethod(VoterMethods.INSTALL, VoterHost::handleInstall);
-    log.registerMethod(VoterMethods.JOIN, VoterHost::handleJoin);
-    log.registerMethod(VoterMethods.VERIFY, VoterHost::handleVerify);
+    log.registerMethod(VoterMethods.SURVEY, (voter, caller) -> voter.host.handleSurvey(caller));
+    log.registerMethod(VoterMethods.SEAL, (voter, request) -> voter.host.handleSeal(request));
+    log.registerMethod(VoterMethods.INSTALL, (voter, chunk) -> voter.host.handleInstall(chunk));
     log.registerMethod(
-        VoterMethods.REBUILD, (_, addresses) -> log.rebuilder.join().handleRebuild(addresses));
+        VoterMethods.JOIN,
+        (voter, request) -> {
+          voter.client.checkNotOverruled(request.history());
+          return voter.host.handleJoin(request);
+        });
+    log.registerMethod(VoterMethods.VERIFY, (voter, request) -> voter.host.handleVerify(request));
     log.registerMethod(
-        VoterMethods.CHECK_SOLE_VOTER, (_, _) -> log.rebuilder.join().isSoleVoterRefused());
-    log.registerMethod(VoterMethods.RAFT, VoterHost::handleRaftMessage);
-    log.registerMethod(VoterMethods.REPORT_CONFLICT, (_, address) -> log.checkConflict(address));
+        VoterMethods.RECOVER, (voter, request) -> voter.coordinator.handleRecover(request));
+    log.registerMethod(VoterMethods.DETACH, (voter, rebuilt) -> voter.host.handleDetach(rebuilt));
+    log.registerMethod(
+        VoterMethods.REBUILD, (voter, addresses) -> voter.rebuilder.handleRebuild(addresses));
+    log.registerMethod(
+        VoterMethods.CHECK_SOLE_VOTER, (voter, _) -> voter.client.isSoleVoterRefused());
+    log.registerMethod(
+        VoterMethods.RAFT, (voter, message) -> voter.host.handleRaftMessage(message));
     Thread.ofPlatform()
         .name("voter")
         .daemon()
@@ -164,19 +188,6 @@ public final class RatisLog implements ReplicatedLog {
               endpoint.getAddress(),
               settings.getLeaderTimeout());
     }
-  }
-
-  @Override
-  public List<String> listPeerAddresses() {
-    List<String> contacts =
-        loadedHost.state() == Future.State.SUCCESS
-            ? loadedHost.resultNow().listContactAddresses()
-            : List.of();
-    return Stream.concat(
-            knownState.seedAddresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT),
-            contacts.stream())
-        .distinct()
-        .toList();
   }
 
   @Override
@@ -227,15 +238,30 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public RecoveryPlan recoverLog(@Nullable String recoveryId) {
+    return Futures.awaitResult(loadedVoter).coordinator.requestRecovery(recoveryId);
+  }
+
+  @Override
+  public boolean reportLostCommits(Consumer<String> reporter) {
+    try {
+      return loadedVoter.isCompletedExceptionally()
+          || Futures.awaitResult(loadedVoter).host.reportLostCommits(reporter);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
   public Rebuild rebuildLog(boolean dryRun) {
-    return Futures.awaitResult(loadedHost.thenCompose(_ -> rebuilder)).rebuildLog(dryRun);
+    return Futures.awaitResult(loadedVoter).rebuilder.rebuildLog(dryRun);
   }
 
   @Override
   public void close() {
     closeSignal.countDown();
     try {
-      Futures.awaitResult(loadedHost).closeHost();
+      Futures.awaitResult(loadedVoter).host.closeHost();
     } catch (IOException | DeltaspanException failure) {
       LOG.warn("the log at {} did not close cleanly", endpoint.getAddress(), failure);
     }
@@ -247,18 +273,23 @@ public final class RatisLog implements ReplicatedLog {
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
       host = new VoterHost(store, endpoint, state, events, settings, knownState, stalls);
-      loadedHost.complete(host);
+
     } catch (RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
       refusalReason = failure.toString();
-      loadedHost.completeExceptionally(failure);
+      loadedVoter.completeExceptionally(failure);
       return;
     }
     VoterClient client = new VoterClient(host, endpoint, knownState, settings);
-    rebuilder.complete(new LogRebuilder(host, endpoint, client));
+
     RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings);
+    loadedVoter.complete(
+        new Voter(host, client, coordinator, new LogRebuilder(host, endpoint, client)));
     try {
       do {
+        if (!host.hasVoterRole()) {
+          refusalReason = "";
+        }
         host.awaitVoterRole();
         runRound(host, coordinator);
       } while (!closeSignal.await(settings.getPollInterval().toNanos(), TimeUnit.NANOSECONDS));
@@ -273,9 +304,7 @@ public final class RatisLog implements ReplicatedLog {
         host.maintainMember();
       }
       events.stopLeadingUnless(() -> findLeader().isPresent());
-      if (findLeader().isEmpty()) {
-        membership.clearConflicts();
-      }
+
       RaftMember member = host.findMember().orElse(null);
       if (member != null) {
         member.checkFlushProgress();
@@ -286,8 +315,7 @@ public final class RatisLog implements ReplicatedLog {
       if (findLeaderAddress().isPresent()) {
         writeFailure = "";
       }
-      coordinator.runRound();
-      refusalReason = coordinator.getRefusalReason();
+      refusalReason = coordinator.runRound();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       if (closeSignal.getCount() > 0) {
         LOG.warn(
@@ -322,10 +350,6 @@ public final class RatisLog implements ReplicatedLog {
     }
   }
 
-  private boolean checkConflict(String address) {
-    return findLeader().map(leader -> membership.checkConflict(leader, address)).orElse(false);
-  }
-
   private <T> CompletableFuture<T> callLeader(Function<RaftMember, CompletableFuture<T>> call) {
     RaftMember leader = findLeader().orElse(null);
     if (leader == null) {
@@ -334,10 +358,7 @@ public final class RatisLog implements ReplicatedLog {
           ErrorCode.UNAVAILABLE,
           endpoint.getAddress() + " is not the leader" + (reason.isEmpty() ? "" : ": " + reason));
     }
-    Optional<String> conflict = membership.findConflict();
-    return conflict.isPresent()
-        ? createFailure(ErrorCode.DATA_LOST, conflict.get())
-        : call.apply(leader);
+    return call.apply(leader);
   }
 
   private Optional<RaftMember> findLeader() {
@@ -345,8 +366,8 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private Optional<RaftMember> findMember() {
-    return loadedHost.state() == Future.State.SUCCESS
-        ? loadedHost.resultNow().findMember()
+    return loadedVoter.state() == Future.State.SUCCESS
+        ? loadedVoter.resultNow().host.findMember()
         : Optional.empty();
   }
 
@@ -355,7 +376,7 @@ public final class RatisLog implements ReplicatedLog {
         method,
         request -> {
           try {
-            return handler.handleRequest(Futures.awaitResult(loadedHost), request);
+            return handler.handleRequest(Futures.awaitResult(loadedVoter), request);
           } catch (IOException failure) {
             if (method.equals(VoterMethods.SEAL) || method.equals(VoterMethods.INSTALL)) {
               writeFailure = endpoint.getAddress() + " cannot write its log: " + failure;

@@ -1,11 +1,17 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.RecoveryWait;
+import io.deltaspan.consensus.RecoveryRules.Decision;
 import io.deltaspan.consensus.RecoveryRules.FollowLeader;
 import io.deltaspan.consensus.RecoveryRules.Recover;
 import io.deltaspan.consensus.RecoveryRules.Refuse;
+import io.deltaspan.consensus.ReplicatedLog.RecoveryPlan;
 import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterMethods.RecoverRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
-import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,15 +19,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Surveys the voters while this node has no leader, and carries out {@link RecoveryRules}. */
 final class RecoveryCoordinator {
-  private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
+  /**
+   * The result of one survey.
+   *
+   * @param responses by the address that was called
+   * @param reports those that count in a recovery of the local cluster
+   */
+  private record Survey(Map<String, VoterReport> responses, List<VoterReport> reports) {}
 
-  /** Refusals are normal while nodes start, so only one that repeats this often is logged. */
-  private static final int LOGGED_REFUSAL_COUNT = 20;
+  private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
   private final VoterHost host;
   private final RpcEndpoint endpoint;
@@ -29,8 +42,9 @@ final class RecoveryCoordinator {
   private final LogSettings settings;
   private Duration recoverableTime = Duration.ZERO;
   private long previousRoundNanos = System.nanoTime();
+  private long refusedAtNanos = System.nanoTime();
   private String refusalReason = "";
-  private long refusalCount;
+  private boolean isRefusalLogged;
   private boolean failed;
 
   RecoveryCoordinator(
@@ -41,49 +55,120 @@ final class RecoveryCoordinator {
     this.settings = settings;
   }
 
-  /** Returns why the last survey allowed no recovery, or an empty string. */
-  String getRefusalReason() {
-    return refusalReason;
-  }
-
-  void runRound() throws IOException {
+  /**
+   * Runs one survey, and the recovery that it allows. Returns why it allows none, or an empty
+   * string. A wait for absent voters is normal while nodes start, and is returned once it lasts.
+   */
+  String runRound() throws IOException {
     VoterReport local = host.createReport();
     if (local.server() != null && local.server().leaderActive()) {
       failed = false;
       resetDelay("");
-      return;
+    } else if (host.isBootstrapPending()) {
+      bootstrapCluster(local, client.surveyNodes(local));
+    } else {
+      Survey survey = surveyCluster(local);
+      host.checkLogs(RecoveryRules.streamServers(survey.reports).toList());
+      switch (RecoveryRules.proposeRecovery(survey.reports, local.address())) {
+        case FollowLeader _ -> resetDelay("");
+        case Refuse refusal -> resetDelay(refusal.reason());
+        case Recover recovery when recovery.needsConfirmation() ->
+            resetDelay(RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses())));
+        case Recover recovery -> recoverAfterDelay(recovery, local, survey);
+      }
     }
+    return isRefusalLogged || !RecoveryWait.matchesMessage(refusalReason) ? refusalReason : "";
+  }
+
+  /** Passes {@link #handleRecover} to the node with the best log. */
+  RecoveryPlan requestRecovery(@Nullable String recoveryId) {
+    Recover recovery = findWaitingRecovery(surveyCluster(host.createReport()));
+    return Futures.awaitResult(
+        endpoint.call(
+            recovery.source().member().address(),
+            VoterMethods.RECOVER,
+            new RecoverRequest(recoveryId),
+            VoterMethods.OPERATOR_TIMEOUT));
+  }
+
+  /** A confirmation is only an argument of this call, so it cannot apply to a later recovery. */
+  RecoveryPlan handleRecover(RecoverRequest request) throws IOException {
+    Survey survey = surveyCluster(host.createReport());
+    Recover recovery = findWaitingRecovery(survey);
+    RecoveryPlan plan =
+        new RecoveryPlan(recovery.computeId(), host.describeNodes(recovery.absentAddresses()));
+    if (request.recoveryId() == null) {
+      return plan;
+    }
+    if (!request.recoveryId().equals(plan.recoveryId())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "recovery_id %s is outdated: the cluster now waits for the voters %s; check them, and plan the recovery again"
+              .formatted(request.recoveryId(), plan.absentVoters()));
+    }
+    LOG.warn("an operator accepts a recovery without the voters {}", plan.absentVoters());
+    if (!recoverCluster(recovery, survey)) {
+      throw new IOException("the voters changed during the recovery");
+    }
+    return plan;
+  }
+
+  private static Recover findWaitingRecovery(Survey survey) {
+    Decision decision = RecoveryRules.proposeRecovery(survey.reports, "");
+    if (decision instanceof Recover recovery && recovery.needsConfirmation()) {
+      return recovery;
+    }
+    throw new DeltaspanException(
+        ErrorCode.CONFLICT,
+        decision instanceof Refuse refusal
+            ? "a confirmation is not enough: " + refusal.reason() + "; see docs/voter-recovery.md"
+            : "the cluster waits for no absent voter: it has a leader, or recovers by itself");
+  }
+
+  private Survey surveyCluster(VoterReport local) {
     Map<String, VoterReport> responses = client.surveyNodes(local);
-    if (host.isBootstrapPending()) {
-      bootstrapCluster(local, responses);
-      return;
-    }
     List<VoterReport> reports =
         VoterClient.listReports(responses).stream()
             .filter(report -> RecoveryRules.isSameCluster(local, report))
             .toList();
-    for (ServerStatus server : RecoveryRules.streamServers(reports).toList()) {
-      host.releaseIfRemoved(server);
-      if (RecoveryRules.findConflict(server.history(), local.logs().stream()).isPresent()) {
-        // A former voter gets no other request from the leader.
-        client.callNodes(
-            List.of(server.member().address()),
-            VoterMethods.REPORT_CONFLICT,
-            local.address(),
-            settings.getLeaderTimeout());
-      }
+    return new Survey(responses, RecoveryRules.omitOverruledNodes(reports));
+  }
+
+  private void recoverAfterDelay(Recover proposal, VoterReport local, Survey survey)
+      throws IOException {
+    Optional<String> refusal = checkSoleVoter(proposal, local, survey.responses);
+    refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
+    if (refusal.isEmpty() && isDue(proposal, survey.reports)) {
+      recoverAutomatically(proposal, survey);
+      return;
     }
-    switch (RecoveryRules.proposeRecovery(reports, local.address())) {
-      case FollowLeader _ -> resetDelay("");
-      case Refuse refusal -> resetDelay(refusal.reason());
-      case Recover recovery -> {
-        Optional<String> refusal = checkSoleVoter(recovery, local, responses);
-        refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
-        if (refusal.isEmpty() && findLocalSource(recovery, reports).isPresent()) {
-          recoverCluster(recovery, reports);
-        } else {
-          recoverWithoutStalledNodes(recovery, reports);
-        }
+    // A node can answer surveys and yet start no recovery, as when it cannot open connections.
+    // After a timeout for each, the nodes with longer logs count as absent, and are not sealed.
+    List<VoterReport> remaining = RecoveryRules.omitLongerLogs(survey.reports, local.address());
+    int stalledCount = survey.reports.size() - remaining.size();
+    if (stalledCount > 0
+        && recoverableTime.compareTo(settings.getCoordinatorTimeout().multipliedBy(stalledCount))
+            > 0
+        && RecoveryRules.decideRecovery(remaining) instanceof Recover fallback
+        && !fallback.hasSoleVoter()
+        && !fallback.needsConfirmation()
+        && fallback.source().configuration().equals(proposal.source().configuration())
+        && isDue(fallback, remaining)) {
+      recoverAutomatically(fallback, new Survey(survey.responses, remaining));
+    }
+  }
+
+  private void recoverAutomatically(Recover proposal, Survey survey) throws IOException {
+    boolean isInstallAttempted = true;
+    try {
+      isInstallAttempted = recoverCluster(proposal, survey);
+      failed = false;
+    } catch (IOException | RuntimeException failure) {
+      failed = true;
+      throw failure;
+    } finally {
+      if (isInstallAttempted) {
+        resetDelay("");
       }
     }
   }
@@ -102,28 +187,9 @@ final class RecoveryCoordinator {
         : Optional.empty();
   }
 
-  /**
-   * A node can answer surveys and yet start no recovery, as when it cannot open connections. After
-   * a timeout for each, the nodes with longer logs count as absent, and are not sealed.
-   */
-  private void recoverWithoutStalledNodes(Recover proposal, List<VoterReport> reports)
-      throws IOException {
-    List<VoterReport> remaining = RecoveryRules.omitLongerLogs(reports, endpoint.getAddress());
-    int stalledCount = reports.size() - remaining.size();
-    if (stalledCount > 0
-        && recoverableTime.compareTo(settings.getCoordinatorTimeout().multipliedBy(stalledCount))
-            > 0
-        && RecoveryRules.decideRecovery(remaining) instanceof Recover fallback
-        && !fallback.hasSoleVoter()
-        && fallback.source().configuration().equals(proposal.source().configuration())
-        && findLocalSource(fallback, remaining).isPresent()) {
-      recoverCluster(fallback, remaining);
-    }
-  }
-
   private void bootstrapCluster(VoterReport local, Map<String, VoterReport> responses)
       throws IOException {
-    if (RecoveryRules.streamAllLogs(responses.values()).findAny().isPresent()) {
+    if (responses.values().stream().anyMatch(VoterReport::hasLog)) {
       LOG.warn("not forming a new cluster: a seed node already belongs to one");
       host.cancelBootstrap();
       return;
@@ -139,26 +205,34 @@ final class RecoveryCoordinator {
     }
   }
 
-  private void recoverCluster(Recover proposal, List<VoterReport> reports) throws IOException {
+  /**
+   * Seals the voters and installs a generation, unless their second reports forbid it or another
+   * node has the best log then. An operator has confirmed {@code proposal} if it needs that.
+   */
+  private boolean recoverCluster(Recover proposal, Survey survey) throws IOException {
     boolean mayLackCommits =
-        proposal.reliesOnCopies()
-            || !RecoveryRules.listReportsWithLaterLeader(proposal.source(), reports).isEmpty();
-    long generation =
-        mayLackCommits
-            ? RecoveryRules.chooseGenerationAfterLoss(reports, System.currentTimeMillis())
-            : RecoveryRules.chooseGeneration(reports);
-    List<String> voters = proposal.source().configuration().listAddresses();
+        proposal.needsConfirmation()
+            || !RecoveryRules.listReportsWithLaterLeader(proposal.source(), survey.reports)
+                .isEmpty();
+    long generation = RecoveryRules.chooseGeneration(survey.responses.values());
+    if (mayLackCommits) {
+      // The random part tells apart two histories that start from one backup.
+      generation +=
+          ThreadLocalRandom.current()
+              .nextLong(ReplicatedLog.LOST_HISTORY_GAP, RecoveryRules.MAX_GENERATION_JUMP);
+    }
+    List<String> voters =
+        proposal.source().configuration().streamAllMembers().map(Member::address).toList();
     List<String> participants =
-        reports.stream()
+        survey.reports.stream()
             .map(VoterReport::address)
             .filter(address -> voters.contains(address) || address.equals(endpoint.getAddress()))
             .toList();
     List<VoterReport> sealed =
         client.sealNodes(
-            participants,
-            new SealRequest(proposal.source().history().clusterId(), generation, false));
-    RecoveryRules.Decision decision = RecoveryRules.decideRecovery(sealed);
-    if (decision instanceof Refuse) {
+            participants, new SealRequest(proposal.source().history().clusterId(), generation));
+    Decision decision = RecoveryRules.decideRecovery(sealed);
+    if (decision instanceof Recover recovery && !recovery.isCoveredBy(proposal)) {
       List<String> unsealed = new ArrayList<>(participants);
       sealed.forEach(report -> unsealed.remove(report.address()));
       Map<String, VoterReport> responses =
@@ -166,65 +240,47 @@ final class RecoveryCoordinator {
               unsealed, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
       decision = RecoveryRules.decideRecovery(sealed, responses.values());
     }
-    if (decision instanceof Recover recovery) {
-      Optional<LogSummary> source = findLocalSource(recovery, sealed);
-      if (source.isPresent() && recovery.reliesOnCopies() && !mayLackCommits) {
-        // An original log could not be sealed, so a lost history may have used this generation.
-        recoverCluster(recovery, reports);
-      } else if (source.isPresent()) {
-        installGeneration(source.get(), generation, sealed, mayLackCommits);
-      }
+    LogSummary source =
+        decision instanceof Recover recovery && recovery.isCoveredBy(proposal)
+            ? findLocalSource(recovery, sealed).orElse(null)
+            : null;
+    if (source == null) {
+      return false;
     }
-  }
-
-  private void installGeneration(
-      LogSummary source, long generation, List<VoterReport> sealed, boolean mayLackCommits)
-      throws IOException {
     List<String> targets =
         sealed.stream()
             .map(VoterReport::address)
             .filter(source.configuration().listAddresses()::contains)
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
-    GenerationHistory history =
-        source
-            .history()
-            .addFork(
-                new GenerationHistory.Fork(
-                    generation, source.last(), false, null, mayLackCommits ? generation : null));
-    failed = true;
-    try {
-      client.installGeneration(
-          new Generation(history, source.configuration().members()),
-          targets,
-          source,
-          mayLackCommits ? ReplicatedState::recordRecoveryFromCopies : _ -> {});
-      failed = false;
-    } finally {
-      resetDelay("");
-    }
+    Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
+    GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm);
+    client.installGeneration(
+        new Generation(history, source.configuration().members()), targets, source, _ -> {});
+    return true;
   }
 
   /**
-   * Returns this node's best log if no other is better and the delay has elapsed. Of several equal
+   * Returns whether no log is better than this node's, and the delay has elapsed. Of several equal
    * logs, the one that the rules prefer starts first.
    */
-  private Optional<LogSummary> findLocalSource(Recover recovery, List<VoterReport> reports) {
-    LogSummary best = recovery.source();
-    Duration delay = settings.getRecoveryDelay(recovery);
-    if (!best.member().address().equals(endpoint.getAddress())) {
+  private boolean isDue(Recover recovery, List<VoterReport> reports) {
+    Duration delay =
+        settings.getRecoveryDelay(recovery.absentAddresses().size(), recovery.quorumRunning());
+    if (!recovery.source().member().address().equals(endpoint.getAddress())) {
       delay = delay.plus(settings.getLeaderTimeout().multipliedBy(2));
     }
     if (failed) {
       // The others waited while this node replayed its log, and get the next turn.
       delay = delay.plus(settings.getLeaderTimeout().multipliedBy(4));
     }
-    if (recoverableTime.compareTo(delay) < 0) {
-      return Optional.empty();
-    }
+    return recoverableTime.compareTo(delay) >= 0 && findLocalSource(recovery, reports).isPresent();
+  }
+
+  private Optional<LogSummary> findLocalSource(Recover recovery, List<VoterReport> reports) {
     return RecoveryRules.streamLogs(reports)
         .filter(log -> log.member().address().equals(endpoint.getAddress()))
-        .filter(log -> log.last().equals(best.last()))
+        .filter(log -> log.last().equals(recovery.source().last()))
         .findFirst();
   }
 
@@ -237,13 +293,19 @@ final class RecoveryCoordinator {
     refusalReason = "";
   }
 
+  /** Refusals are normal while nodes start, so only one that lasts is logged. */
   private void resetDelay(String reason) {
-    refusalCount = reason.equals(refusalReason) ? refusalCount + 1 : 0;
-    if (!reason.isEmpty() && refusalCount == LOGGED_REFUSAL_COUNT) {
-      LOG.error("{} has no leader: {}; see docs/voter-recovery.md", endpoint.getAddress(), reason);
-    }
-    refusalReason = reason;
     recoverableTime = Duration.ZERO;
     previousRoundNanos = System.nanoTime();
+    if (!reason.equals(refusalReason)) {
+      refusalReason = reason;
+      refusedAtNanos = previousRoundNanos;
+      isRefusalLogged = false;
+    } else if (!reason.isEmpty()
+        && !isRefusalLogged
+        && previousRoundNanos - refusedAtNanos > settings.absentVoterDelay().toNanos()) {
+      LOG.error("{} has no leader: {}; see docs/voter-recovery.md", endpoint.getAddress(), reason);
+      isRefusalLogged = true;
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.consensus.VoterReport.ServerStatus;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.UUID;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,11 +26,11 @@ import java.util.stream.Stream;
  * voters (phase 1: each stops its server and durably promises the generation), surveys them again,
  * and installs its own state on them (phase 2). The generation is chosen once it elects a leader.
  *
- * <p>Every commit is on a majority of a configuration. If at most two voters are absent or stale, a
- * survey of five includes a current copy, and the best log contains every commit. Staleness cannot
- * be observed, so each absent voter delays the recovery, and while one is absent, a log that was
- * copied does not count. A log that later proves a forgotten commit stops the cluster. See
- * docs/voter-recovery.md and journal/voter-rejoin.md.
+ * <p>Every commit is on a majority of a configuration, but one of those disks may have been rolled
+ * back, which no file shows. So a recovery needs logs that intersect every majority twice, or once
+ * in a process that has kept running, or a response from every voter. With fewer, but with a
+ * majority, an operator must confirm that the absent voters are gone. See docs/voter-recovery.md,
+ * journal/voter-rejoin.md and journal/recovery-confirmation.md.
  */
 final class RecoveryRules {
   /** The result of a survey. */
@@ -43,19 +45,37 @@ final class RecoveryRules {
   /**
    * The holder of {@code source} may start a generation, after a delay that depends on the rest.
    *
-   * @param absentCount the voters that did not respond
+   * @param absentAddresses the voters that did not respond, or whose latest log is unknown
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
-   * @param reliesOnCopies whether the original logs alone are no majority
+   * @param needsConfirmation whether one old disk could hide a commit of the absent voters
    */
-  record Recover(LogSummary source, int absentCount, boolean quorumRunning, boolean reliesOnCopies)
+  record Recover(
+      LogSummary source,
+      List<String> absentAddresses,
+      boolean quorumRunning,
+      boolean needsConfirmation)
       implements Decision {
+    /** Identifies the outage, since every leader advances the best log. */
+    String computeId() {
+      String outage =
+          List.of(source.history().clusterId(), source.last(), absentAddresses).toString();
+      return UUID.nameUUIDFromBytes(outage.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+
+    /** Returns whether this needs no confirmation beyond that which {@code proposal} has. */
+    boolean isCoveredBy(Recover proposal) {
+      return !needsConfirmation
+          || (proposal.needsConfirmation && proposal.absentAddresses.containsAll(absentAddresses));
+    }
+
     /** Returns whether {@link #checkSoleVoter} must also allow the only voter of the source. */
     boolean hasSoleVoter() {
       return source.configuration().members().size() == 1;
     }
   }
 
-  private static final long CLOCK_OFFSET_RANGE = 1_000_000;
+  /** A recovery that may lack commits skips a random number of generations below this one. */
+  static final long MAX_GENERATION_JUMP = 1_000_000;
 
   /** Orders logs by their last entry; the lowest address wins a tie. */
   private static final Comparator<LogSummary> LOG_ORDER =
@@ -70,7 +90,7 @@ final class RecoveryRules {
 
   /**
    * Decides after the seal. The {@code unsealed} nodes, as on a read-only disk, were surveyed after
-   * it. They hold no log for the majority, but show that the copies among those logs are current.
+   * it. They hold no log for the majority, but show that the best log lacks none of their entries.
    */
   static Decision decideRecovery(
       Collection<VoterReport> reports, Collection<VoterReport> unsealed) {
@@ -83,12 +103,6 @@ final class RecoveryRules {
       return new Refuse(
           "no node has a readable log that was written at its address" + describeDamage(reports));
     }
-    Optional<String> conflict = findConflict(best.history(), streamLogs(reports));
-    if (conflict.isPresent()) {
-      return new Refuse(
-          "the latest generation is on %s, but %s"
-              .formatted(best.member().address(), conflict.get()));
-    }
     List<String> damaged = listLogsWithLaterCommits(best, streamLogs(reports));
     if (!damaged.isEmpty()) {
       return new Refuse(
@@ -97,54 +111,83 @@ final class RecoveryRules {
     }
     Configuration configuration = best.configuration();
     List<String> voters = configuration.listAddresses();
-    List<VoterReport> responses =
-        reports.stream().filter(report -> voters.contains(report.address())).toList();
-    List<String> holders = listHolders(responses, configuration, _ -> true);
+    List<String> holders =
+        listHolders(reports, configuration.streamAllMembers().toList()).stream()
+            .filter(voters::contains)
+            .toList();
     if (2 * holders.size() <= voters.size()) {
       return new Refuse(
           "recovery needs the logs of %d of the voters %s, and found those of %s%s"
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
-    List<String> originalHolders = listHolders(responses, configuration, log -> !log.copied());
-    long witnessCount =
+    Stream<VoterReport> coveredUnsealed =
         unsealed.stream()
-            .filter(report -> voters.contains(report.address()))
             .filter(report -> report.server() == null && !report.replaying())
-            .filter(report -> !report.logUnreadable())
             .filter(
                 report ->
                     report.logs().stream()
                         .noneMatch(
                             log ->
                                 log.last().isAfter(best.last())
-                                    || log.committed().isAfter(best.last())))
-            .count();
-    boolean reliesOnCopies = 2 * originalHolders.size() <= voters.size();
-    int readableCount = responses.size() - listUnreadableNodes(responses).size();
-    if (readableCount + witnessCount < voters.size() && reliesOnCopies) {
-      return new Refuse(
-          ("the logs of %s are copies and may lack commits, so recovery needs all of the voters %s,"
-                      + " or the original logs of %d")
-                  .formatted(
-                      holders.stream().filter(holder -> !originalHolders.contains(holder)).toList(),
-                      voters,
-                      voters.size() / 2 + 1)
-              + describeDamage(reports));
-    }
-    List<String> superseded = listNodesWithLaterRebuild(best, responses);
-    if (!superseded.isEmpty() && holders.size() < voters.size()) {
-      return new Refuse(
-          ("%s took part in a rebuild, whose source may have later commits; start that source,"
-                  + " or run 'deltaspan cluster rebuild' again")
-              .formatted(superseded));
-    }
+                                    || log.committed().isAfter(best.last())));
+    List<VoterReport> responses =
+        Stream.concat(reports.stream(), coveredUnsealed)
+            .filter(report -> !report.logUnreadable())
+            .toList();
+    boolean needsConfirmation =
+        !excludesHiddenCommit(responses, configuration.members())
+            || !excludesHiddenCommit(responses, configuration.previousMembers());
     List<Member> running =
         streamServers(reports)
             .filter(server -> server.history().equals(best.history()))
             .map(ServerStatus::member)
             .toList();
     return new Recover(
-        best, voters.size() - responses.size(), configuration.hasQuorum(running), reliesOnCopies);
+        best,
+        listAbsentAddresses(responses, configuration.streamAllMembers()),
+        configuration.hasQuorum(running),
+        needsConfirmation);
+  }
+
+  /** Returns whether {@code responses} have each commit of {@code members}, despite an old disk. */
+  static boolean excludesHiddenCommit(List<VoterReport> responses, List<Member> members) {
+    int minority = (members.size() - 1) / 2;
+    long currentCount =
+        responses.stream()
+            .filter(report -> report.currentMembers().stream().anyMatch(members::contains))
+            .count();
+    return currentCount > minority
+        || listHolders(responses, members).size() > minority + 1
+        || listAbsentAddresses(responses, members.stream()).isEmpty();
+  }
+
+  private static List<String> listAbsentAddresses(
+      List<VoterReport> responses, Stream<Member> members) {
+    List<String> addresses = responses.stream().map(VoterReport::address).toList();
+    return members
+        .map(Member::address)
+        .filter(address -> !addresses.contains(address))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Omits the nodes with a log that {@link #isOverruled}, so that they cannot stop the others. */
+  static List<VoterReport> omitOverruledNodes(List<VoterReport> reports) {
+    return reports.stream()
+        .filter(
+            report -> report.logs().stream().noneMatch(log -> isOverruled(log.history(), reports)))
+        .toList();
+  }
+
+  /**
+   * Returns whether a majority of some voters has a commit that {@code history} lacks. It then
+   * stems from several old disks, or from a confirmation of voters that were only cut off.
+   */
+  static boolean isOverruled(GenerationHistory history, Collection<VoterReport> reports) {
+    List<LogSummary> logs = streamLogs(reports).filter(history::lacksCommit).toList();
+    List<Member> members = logs.stream().map(LogSummary::member).toList();
+    return logs.stream().anyMatch(log -> log.configuration().hasQuorum(members));
   }
 
   /**
@@ -160,18 +203,24 @@ final class RecoveryRules {
       return decision;
     }
     List<VoterReport> writable = reports.stream().filter(report -> !report.sealFailed()).toList();
-    if (decideRecovery(writable, unwritable) instanceof Recover fallback
-        && listLogsWithLaterCommits(fallback.source(), streamLogs(unwritable)).isEmpty()) {
+    Recover fallback =
+        decideRecovery(writable, unwritable) instanceof Recover candidate
+                && listLogsWithLaterCommits(candidate.source(), streamLogs(unwritable)).isEmpty()
+            ? candidate
+            : null;
+    if (fallback != null && !fallback.needsConfirmation()) {
       return fallback;
     }
     // The holders of the best log retry, since only a seal shows that a disk accepts writes again.
     LogSummary best = recovery.source();
-    return streamLogs(reports)
-            .anyMatch(
-                log ->
-                    log.member().address().equals(localAddress) && log.last().equals(best.last()))
-        ? decision
-        : new Refuse(best.member().address() + " cannot write its log, which the recovery needs");
+    if (streamLogs(reports)
+        .anyMatch(
+            log -> log.member().address().equals(localAddress) && log.last().equals(best.last()))) {
+      return decision;
+    }
+    return Objects.requireNonNullElse(
+        fallback,
+        new Refuse(best.member().address() + " cannot write its log, which the recovery needs"));
   }
 
   /**
@@ -192,7 +241,7 @@ final class RecoveryRules {
                   .formatted(
                       report.address(),
                       recovery.source().member().address(),
-                      report.listKnownVoters()));
+                      report.knownVoters()));
         }
       }
     }
@@ -206,17 +255,6 @@ final class RecoveryRules {
   }
 
   /**
-   * Returns the nodes that a rebuild after {@code log} has sealed. Its source commits alone, so no
-   * majority of the former voters need have its commits.
-   */
-  static List<String> listNodesWithLaterRebuild(LogSummary log, Collection<VoterReport> reports) {
-    return reports.stream()
-        .filter(report -> report.rebuildGeneration() > log.last().generation())
-        .map(VoterReport::address)
-        .toList();
-  }
-
-  /**
    * Returns {@code reports} as if the nodes with a longer log than that of {@code localAddress}
    * were absent. It omits none if a log has a later generation, or records a commit that the local
    * one lacks.
@@ -224,7 +262,7 @@ final class RecoveryRules {
   static List<VoterReport> omitLongerLogs(List<VoterReport> reports, String localAddress) {
     return findBestLog(
             streamLogs(reports).filter(log -> log.member().address().equals(localAddress)))
-        .filter(local -> listLogsWithLaterCommits(local, streamAllLogs(reports)).isEmpty())
+        .filter(local -> listLogsWithLaterCommits(local, streamAttachedLogs(reports)).isEmpty())
         .map(LogSummary::last)
         .filter(
             last ->
@@ -256,7 +294,21 @@ final class RecoveryRules {
             .map(VoterReport::address)
             .toList();
     List<String> unreadable = listUnreadableNodes(reports);
-    return (addresses.isEmpty() ? "" : "; the logs of " + addresses + " are damaged")
+    List<String> movedAddresses =
+        reports.stream()
+            .filter(
+                report ->
+                    report.logs().isEmpty()
+                        && report.hasLog()
+                        && !addresses.contains(report.address()))
+            .map(VoterReport::address)
+            .toList();
+    return (movedAddresses.isEmpty()
+            ? ""
+            : "; the logs of "
+                + movedAddresses
+                + " are detached or from other addresses, and need 'deltaspan cluster rebuild'")
+        + (addresses.isEmpty() ? "" : "; the logs of " + addresses + " are damaged")
         + (unreadable.isEmpty() ? "" : "; " + unreadable + " cannot read their logs, and retry");
   }
 
@@ -282,35 +334,21 @@ final class RecoveryRules {
           "the first voter waits until %d of the nodes %s or others respond, and only %s do"
               .formatted(neededCount, seeds, responses.keySet()));
     }
-    Optional<LogSummary> rebuiltLog =
-        findBestLog(local.logs().stream()).filter(log -> log.history().hasRebuildAfter(0));
-    boolean isRebuilt = rebuiltLog.filter(log -> !log.copied()).isPresent();
     // If most of those voters respond, their logs decide.
     List<String> readable =
         responses.entrySet().stream()
             .filter(response -> !response.getValue().logUnreadable())
             .map(Map.Entry::getKey)
             .toList();
-    Optional<String> objection =
-        responses.values().stream()
-            .filter(report -> !report.address().equals(local.address()))
-            .filter(report -> !report.listKnownVoters().isEmpty())
-            // Voters that include this node predate its rebuild, or its log would have them too.
-            .filter(report -> !(isRebuilt && report.listKnownVoters().contains(local.address())))
-            .filter(report -> local.logs().isEmpty() || !report.hasVoterMajorityIn(readable))
-            .findFirst()
-            .map(
-                report ->
-                    "%s belongs to a cluster with the voters %s, so this node forms no other"
-                        .formatted(report.address(), report.listKnownVoters()));
-    if (objection.isEmpty() && faultTolerance > 0 && rebuiltLog.isPresent()) {
-      // A later rebuild needs none of the nodes that respond, so they cannot rule it out.
-      return Optional.of(
-          ("%s was rebuilt with fault tolerance %d and stopped before it had added a voter; start"
-                  + " the nodes of any later rebuild, or run 'deltaspan cluster rebuild' again")
-              .formatted(local.address(), faultTolerance));
-    }
-    return objection;
+    return responses.values().stream()
+        .filter(report -> !report.address().equals(local.address()))
+        .filter(report -> !report.knownVoters().isEmpty())
+        .filter(report -> local.logs().isEmpty() || !report.hasVoterMajorityIn(readable))
+        .findFirst()
+        .map(
+            report ->
+                "%s belongs to a cluster with the voters %s, so this node forms no other"
+                    .formatted(report.address(), report.knownVoters()));
   }
 
   /** Returns a generation above every promise and every log in {@code reports}. */
@@ -318,21 +356,15 @@ final class RecoveryRules {
     return 1 + reports.stream().mapToLong(RecoveryRules::findHighestGeneration).max().orElse(0);
   }
 
-  /**
-   * Returns the generation, and first term, of a history that may replace a lost one. Only the
-   * clock orders it after one that no report knows. Behind the known numbers, the clock still
-   * varies the gap, so that two histories from one backup differ.
-   */
-  static long chooseGenerationAfterLoss(Collection<VoterReport> reports, long nowMillis) {
-    long known = chooseGeneration(reports);
-    for (LogSummary log : streamAllLogs(reports).toList()) {
-      known = Math.max(known, Math.max(log.last().generation(), log.last().term()));
-    }
-    for (VoterReport report : reports) {
-      known = Math.max(known, report.knownLeader() == null ? 0 : report.knownLeader().term());
-    }
-    long offset = nowMillis < known ? Math.floorMod(nowMillis, CLOCK_OFFSET_RANGE) : 0;
-    return Math.max(known + GenerationHistory.REBUILD_GAP + offset, nowMillis);
+  /** Returns a term above those that a lost history is known or likely to have used. */
+  static long chooseFirstTerm(Collection<VoterReport> reports) {
+    LongStream knownTerms =
+        reports.stream()
+            .map(VoterReport::knownLeader)
+            .filter(Objects::nonNull)
+            .mapToLong(KnownClusterState.KnownLeader::term);
+    LongStream logTerms = streamAllLogs(reports).mapToLong(log -> log.last().term());
+    return LongStream.concat(knownTerms, logTerms).max().orElse(0) + ReplicatedLog.LOST_HISTORY_GAP;
   }
 
   /** Each generation is promised once, so two coordinators cannot both obtain a majority. */
@@ -365,7 +397,7 @@ final class RecoveryRules {
       return false;
     }
     // After the loss of node.json, a node may register beside an unusable log of another cluster.
-    Stream<LogSummary> logs = isSameCatalog ? streamLogs(both) : streamAllLogs(both);
+    Stream<LogSummary> logs = isSameCatalog ? streamLogs(both) : streamAttachedLogs(both);
     Stream<GenerationHistory> histories =
         Stream.concat(
             logs.map(LogSummary::history), streamServers(both).map(ServerStatus::history));
@@ -380,8 +412,7 @@ final class RecoveryRules {
             .streamAllMembers()
             .noneMatch(member -> member.address().equals(local.address()))
         && local.logs().stream().noneMatch(log -> log.last().isAfter(remote.applied()))
-        && local.logs().stream().noneMatch(log -> mayBeStaged(log, remote))
-        && findConflict(remote.history(), local.logs().stream()).isEmpty();
+        && local.logs().stream().noneMatch(log -> mayBeStaged(log, remote));
   }
 
   /**
@@ -396,22 +427,6 @@ final class RecoveryRules {
         && log.configuration().previousMembers().isEmpty();
   }
 
-  /**
-   * Describes a committed entry of {@code logs} that {@code history} has forgotten. An operator who
-   * rebuilds the log accepts the loss of earlier entries.
-   */
-  static Optional<String> findConflict(GenerationHistory history, Stream<LogSummary> logs) {
-    return logs.filter(log -> history.omitsEntry(log.committed()))
-        .filter(log -> !history.hasRebuildAfter(log.committed().generation()))
-        .findFirst()
-        .map(
-            log ->
-                ("node %s has the committed entry %s, which generation %d lacks: too many"
-                        + " voters were absent or stale in a recovery; see docs/voter-recovery.md")
-                    .formatted(
-                        log.member().address(), log.committed(), history.computeGeneration()));
-  }
-
   static Optional<LogSummary> findBestLog(Stream<LogSummary> logs) {
     return logs.max(LOG_ORDER);
   }
@@ -421,26 +436,24 @@ final class RecoveryRules {
   }
 
   /** Includes the damaged logs and those from other addresses, which only a rebuild uses. */
-  static Stream<LogSummary> streamAllLogs(Collection<VoterReport> reports) {
+  static Stream<LogSummary> streamAttachedLogs(Collection<VoterReport> reports) {
     return Stream.concat(
         streamLogs(reports), reports.stream().flatMap(report -> report.movedLogs().stream()));
+  }
+
+  static Stream<LogSummary> streamAllLogs(Collection<VoterReport> reports) {
+    return reports.stream().flatMap(VoterReport::streamAllLogs);
   }
 
   static Stream<ServerStatus> streamServers(Collection<VoterReport> reports) {
     return reports.stream().map(VoterReport::server).filter(Objects::nonNull);
   }
 
-  /** Returns the nodes with a log of a member of {@code configuration} that passes the filter. */
-  private static List<String> listHolders(
-      List<VoterReport> reports, Configuration configuration, Predicate<LogSummary> logFilter) {
-    List<Member> members = configuration.streamAllMembers().toList();
+  /** Returns the nodes with a usable log of one of {@code members}. */
+  private static List<String> listHolders(Collection<VoterReport> reports, List<Member> members) {
     return reports.stream()
         .filter(report -> !report.logUnreadable())
-        .filter(
-            report ->
-                report.logs().stream()
-                    .filter(logFilter)
-                    .anyMatch(log -> members.contains(log.member())))
+        .filter(report -> report.logs().stream().anyMatch(log -> members.contains(log.member())))
         .map(VoterReport::address)
         .toList();
   }

@@ -3,6 +3,8 @@ package io.deltaspan.consensus;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's access to the Raft group. Every node has one; only voters run a Raft server. Calls that
@@ -38,11 +40,20 @@ public interface ReplicatedLog extends AutoCloseable {
    *
    * @param sourceAddress the node with the best log, which becomes the first voter
    * @param logAddresses all nodes that were found with a log
-   * @param complete whether a majority of the voters has intact original logs, so no commit is lost
    * @param generation that of the best log's last entry
    */
-  record Rebuild(
-      String sourceAddress, List<String> logAddresses, boolean complete, long generation) {}
+  record Rebuild(String sourceAddress, List<String> logAddresses, long generation) {}
+
+  /**
+   * A recovery that waits for an operator.
+   *
+   * @param recoveryId differs for each outage, and for other absent voters
+   * @param absentVoters as {@link ReplicatedState#describeNode} names them
+   */
+  record RecoveryPlan(String recoveryId, List<String> absentVoters) {}
+
+  /** A history that may replace a lost one skips at least this many terms and generations. */
+  long LOST_HISTORY_GAP = 1000;
 
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);
@@ -58,9 +69,6 @@ public interface ReplicatedLog extends AutoCloseable {
 
   /** Makes a few seeds include this node in their surveys. Does not block. */
   void contactSeeds();
-
-  /** Returns this node's seeds, which can be aliases, and the nodes that recently contacted it. */
-  List<String> listPeerAddresses();
 
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();
@@ -86,9 +94,21 @@ public interface ReplicatedLog extends AutoCloseable {
   CompletableFuture<VoterCheck> checkVoters();
 
   /**
-   * The last resort, on any node: starts the log again from the best copy that remains, and keeps
-   * all old copies. Fails with {@code CONFLICT} unless recovery is impossible. If the copy may lack
-   * commits, the new state has seen {@link ReplicatedState#recordPossibleLoss}.
+   * On any node: carries out the recovery {@code recoveryId}, or only plans it if that is null.
+   * Fails with {@code CONFLICT} unless the cluster waits for absent voters in that recovery.
+   */
+  RecoveryPlan recoverLog(@Nullable String recoveryId);
+
+  /**
+   * Passes each local log with a commit that the cluster lacks to {@code reporter}, until that has
+   * returned once for it. Returns false while a local log is not yet compared with a leader's.
+   */
+  boolean reportLostCommits(Consumer<String> reporter);
+
+  /**
+   * The last resort, on any node: starts a new cluster on the responding nodes, from the best log
+   * that remains, and keeps all old logs. Fails with {@code CONFLICT} unless recovery is
+   * impossible.
    */
   Rebuild rebuildLog(boolean dryRun);
 

@@ -23,19 +23,15 @@ public interface ReplicatedState {
   void restoreSnapshot(InputStream input) throws IOException;
 
   /**
-   * Called once, before the state is saved, when it is rebuilt from a log that may lack commits. It
-   * runs on one node only, so it need not be deterministic.
+   * Called once, before the state becomes that of the new cluster {@code clusterId}, from a log
+   * that may lack commits. It runs on one node only, so it need not be deterministic.
    */
-  default void recordPossibleLoss() {}
+  default void recordRebuild(String clusterId) {}
 
-  /** Called instead of {@link #recordPossibleLoss} if the log has every commit. */
-  default void recordLosslessRebuild() {}
-
-  /**
-   * Called like {@link #recordPossibleLoss}, when a recovery without an operator has relied on
-   * copies of logs. They may be current, or backups that lack commits.
-   */
-  default void recordRecoveryFromCopies() {}
+  /** Names the node at {@code address} for an operator. Any thread may call it. */
+  default String describeNode(String address) {
+    return address;
+  }
 
   /** Returns the machines that the cluster may lose, once that is set. Any thread may call it. */
   default Optional<Integer> findFaultTolerance() {

@@ -36,8 +36,7 @@ final class StoredLog {
       throws IOException {
     this.directory = directory;
     this.state = state;
-    // A copy of a running voter's files may have a sync mark that is newer than its segments.
-    long syncedIndex = directory.isCopy() ? 0 : CommitMark.createSyncMark(directory).readIndex();
+    long syncedIndex = CommitMark.createSyncMark(directory).readIndex();
     requiredIndex = Math.max(new CommitMark(directory).readIndex(), syncedIndex);
     PageCache.evictFile(snapshot.file());
     configuration =
@@ -149,7 +148,6 @@ final class StoredLog {
         last,
         Objects.requireNonNullElse(directory.committed(), committed),
         configuration,
-        last.index() < requiredIndex,
-        directory.isCopy());
+        last.index() < requiredIndex);
   }
 }

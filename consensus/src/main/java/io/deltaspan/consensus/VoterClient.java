@@ -1,6 +1,8 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
@@ -115,6 +117,24 @@ final class VoterClient {
     Set<String> addresses = new TreeSet<>(knownState.seedAddresses().get());
     addresses.add(local.address());
     return RecoveryRules.checkSoleVoter(local, addresses, responses, host.loadFaultTolerance());
+  }
+
+  /** Returns whether this node refuses to start as the only voter. */
+  boolean isSoleVoterRefused() throws IOException {
+    VoterReport local = host.createReport();
+    return checkSoleVoter(local, surveyNodes(local)).isPresent();
+  }
+
+  /** Fails if this node is among a majority with commits that {@code history} lacks. */
+  void checkNotOverruled(GenerationHistory history) {
+    VoterReport local = host.createReport();
+    if (local.logs().stream().anyMatch(history::lacksCommit)
+        && RecoveryRules.isOverruled(history, surveyNodes(local).values())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "generation %d lacks a commit of a majority of the voters"
+              .formatted(history.computeGeneration()));
+    }
   }
 
   /**

@@ -13,13 +13,17 @@ import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -46,15 +50,24 @@ final class VoterHost {
   private final LeadershipListener listener;
   private final LogSettings settings;
   private final KnownClusterState knownState;
-  private final LeaderVerifier verifier;
+
   private final StallDetector stalls;
   private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
+
+  /** The logs that this process has written, each as its member and generation. */
+  private final Set<Map.Entry<Member, Long>> writtenLogs = new HashSet<>();
+
   private volatile @Nullable RaftMember member;
   private @Nullable Installation installation;
   private @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
   private boolean sealFailed;
+  private boolean isStateLoaded;
   private boolean hasObsoleteLogs;
+
+  /** Whether the logs were compared with a leader's history since this node last knew no leader. */
+  private boolean areLogsChecked;
+
   private boolean closed;
 
   VoterHost(
@@ -72,21 +85,19 @@ final class VoterHost {
     this.settings = settings;
     this.knownState = knownState;
     this.stalls = stalls;
-    verifier = new LeaderVerifier(endpoint, knownState, settings);
   }
 
   Optional<RaftMember> findMember() {
     return Optional.ofNullable(member);
   }
 
-  /** Blocks while this node has no server, no log, no unreadable file and no bootstrap marker. */
+  /** Returns whether this node has a server, a log, an unreadable file or a bootstrap marker. */
+  synchronized boolean hasVoterRole() {
+    return member != null || store.hasLog() || store.needsRetry() || store.isBootstrapPending();
+  }
+
   synchronized void awaitVoterRole() throws InterruptedException {
-    while (!closed
-        && member == null
-        && store.getStoppedLogs().isEmpty()
-        && store.getMovedLogs().isEmpty()
-        && !store.needsRetry()
-        && !store.isBootstrapPending()) {
+    while (!closed && !hasVoterRole()) {
       wait();
     }
   }
@@ -104,6 +115,11 @@ final class VoterHost {
           endpoint.getAddress(),
           logs,
           List.copyOf(store.getMovedLogs().values()),
+          List.copyOf(store.getDetachedLogs().values()),
+          logs.stream()
+              .filter(log -> writtenLogs.contains(Map.entry(log.member(), log.last().generation())))
+              .map(LogSummary::member)
+              .toList(),
           store.getPromisedGeneration(),
           sealedGeneration,
           replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
@@ -111,7 +127,6 @@ final class VoterHost {
           List.copyOf(contactAddresses),
           knownState.knownVoters().get(),
           sealFailed,
-          store.getRebuildGeneration(),
           knownState.knownLeader().get().orElse(null),
           store.isLatestLogUnreadable());
     }
@@ -153,25 +168,22 @@ final class VoterHost {
     provideSpace();
     sealFailed = true;
     store.promiseGeneration(request.generation());
-    if (request.rebuild()) {
-      store.promiseRebuild(request.generation());
-    }
     sealFailed = false;
     sealedGeneration = request.generation();
     return true;
   }
 
-  synchronized VoterReport handleCheckWrite() throws IOException {
+  /** Stops the server, and leaves the cluster for {@code rebuilt}. */
+  synchronized boolean handleDetach(KnownClusterState.RebuiltCluster rebuilt) throws IOException {
     checkOpen();
+    checkNotReplaying();
+    stopMember();
+    discardInstallation();
     provideSpace();
-    try {
-      store.rewritePromise();
-      sealFailed = false;
-    } catch (IOException failure) {
-      LOG.warn("cannot write the promise: {}", failure.toString());
-      sealFailed = true;
-    }
-    return createReport();
+    sealedGeneration = 0;
+    store.detachLogs();
+    knownState.detachHandler().accept(rebuilt);
+    return true;
   }
 
   synchronized boolean handleInstall(InstallRequest request) throws IOException {
@@ -183,16 +195,15 @@ final class VoterHost {
     return true;
   }
 
-  Member handleJoin(JoinRequest request) throws IOException {
+  synchronized Member handleJoin(JoinRequest request) throws IOException {
     retryFailures();
-    // This may survey other nodes, so it must not hold the lock that their surveys need.
-    verifier.verifyJoin(request, createReport());
-    return joinLeader(request);
-  }
-
-  private synchronized Member joinLeader(JoinRequest request) throws IOException {
     GenerationHistory history = request.history();
     checkCluster(history.clusterId());
+    if (request.catalogId() != null
+        && !knownState.findCatalogId().orElse(request.catalogId()).equals(request.catalogId())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT, endpoint.getAddress() + " belongs to another cluster");
+    }
     RaftMember running = member;
     if (running == null || !isReusable(running, request)) {
       checkNotReplaying();
@@ -200,6 +211,7 @@ final class VoterHost {
       stopMember();
       checkSuccessor(history);
       provideSpace();
+      retainDivergedLogs(history);
       Member joining = Member.createAt(endpoint.getAddress());
       running = startMember(store.createMember(joining, history), List.of());
     }
@@ -266,7 +278,7 @@ final class VoterHost {
       throws IOException {
     checkNotReplaying();
     MemberDirectory directory =
-        Stream.of(store.getStoppedLogs(), store.getMovedLogs())
+        Stream.of(store.getStoppedLogs(), store.getDetachedLogs())
             .flatMap(logs -> logs.entrySet().stream())
             .filter(stopped -> sealedGeneration == generation && stopped.getValue().equals(source))
             .map(Map.Entry::getKey)
@@ -288,8 +300,24 @@ final class VoterHost {
 
   /** Returns the cluster's fault tolerance, and replays the best log if only that has it. */
   synchronized int loadFaultTolerance() throws IOException {
-    Optional<Integer> known = knownState.knownFaultTolerance().get().or(state::findFaultTolerance);
-    if (known.isEmpty() && member == null && !store.getStoppedLogs().isEmpty()) {
+    Optional<Integer> known = knownState.knownFaultTolerance().get();
+    if (known.isEmpty()) {
+      loadState();
+    }
+    return known.or(state::findFaultTolerance).orElse(knownState.faultToleranceOption());
+  }
+
+  synchronized List<String> describeNodes(List<String> addresses) throws IOException {
+    loadState();
+    return addresses.stream().map(state::describeNode).toList();
+  }
+
+  /** Replays the best log, once, if no server has filled the state. */
+  private void loadState() throws IOException {
+    if (!isStateLoaded
+        && state.findFaultTolerance().isEmpty()
+        && member == null
+        && !store.getStoppedLogs().isEmpty()) {
       checkNotReplaying();
       MemberDirectory directory =
           Collections.max(
@@ -299,27 +327,61 @@ final class VoterHost {
       store.cancelRestore();
       try {
         var _ = StoredLog.readLog(directory, state);
+        isStateLoaded = true;
       } catch (IOException failure) {
         store.loadLog(directory.path());
         throw failure;
       }
     }
-    return known.or(state::findFaultTolerance).orElse(knownState.faultToleranceOption());
+  }
+
+  /** Compares the local logs with the {@code servers} that a node without a leader has found. */
+  synchronized void checkLogs(List<ServerStatus> servers) throws IOException {
+    areLogsChecked = false;
+    if (replayDeadlineNanos != null) {
+      return;
+    }
+    for (ServerStatus server : servers) {
+      if (server.leaderActive() && server.applied().isAfter(LogPosition.ORIGIN)) {
+        retainDivergedLogs(server.history());
+        store.retainMovedLogs();
+      }
+      releaseIfRemoved(server);
+    }
+  }
+
+  /** Sets aside the logs with a commit that {@code history}, which has had a leader, lacks. */
+  private void retainDivergedLogs(GenerationHistory history) throws IOException {
+    if (findMember().flatMap(RaftMember::summarizeLog).filter(history::lacksCommit).isPresent()) {
+      stopMember();
+    }
+    store.retainDivergedLogs(history);
+    areLogsChecked = true;
+  }
+
+  /** See {@link ReplicatedLog#reportLostCommits}; {@code reporter} runs without the lock. */
+  boolean reportLostCommits(Consumer<String> reporter) throws IOException {
+    boolean isChecked;
+    List<Path> directories;
+    synchronized (this) {
+      isChecked = areLogsChecked || !hasVoterRole();
+      directories = store.listDivergedDirectories();
+    }
+    for (Path directory : directories) {
+      Path retained = VoterStore.getRetainedPath(directory);
+      reporter.accept(retained.toString());
+      Files.move(directory, retained);
+    }
+    return isChecked;
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */
-  synchronized void releaseIfRemoved(ServerStatus remote) throws IOException {
+  private void releaseIfRemoved(ServerStatus remote) throws IOException {
     VoterReport local = createReport();
     boolean isLeaderless =
         local.server() == null
             ? !local.logs().isEmpty() && !local.logUnreadable()
             : !local.server().leaderActive();
-    if (replayDeadlineNanos != null) {
-      return;
-    }
-    if (remote.leaderActive() && remote.applied().isAfter(LogPosition.ORIGIN)) {
-      store.retainMovedLogs();
-    }
     // A sole voter adds several members at once, and has no quorum if they stop just before that.
     boolean mayBeAdded =
         member != null && hasObsoleteLogs && remote.appliedConfiguration().members().size() == 1;
@@ -336,6 +398,12 @@ final class VoterHost {
   /** Releases a server that failed, and removes the logs that the running member replaced. */
   synchronized void maintainMember() throws IOException {
     RaftMember running = member;
+    if (running != null
+        && !areLogsChecked
+        && running.getStatus().applied().isAfter(LogPosition.ORIGIN)
+        && running.getStatus().leaderActive()) {
+      retainDivergedLogs(running.getDirectory().history());
+    }
     if (running != null && !running.isAlive()) {
       stopMember();
     } else if (running != null && hasObsoleteLogs) {
@@ -427,6 +495,7 @@ final class VoterHost {
       RaftMember started =
           new RaftMember(directory, initialMembers, endpoint, state, listener, settings, stalls);
       member = started;
+      writtenLogs.add(Map.entry(directory.member(), directory.history().computeGeneration()));
       sealFailed = false;
       hasObsoleteLogs = true;
       LOG.info(
@@ -455,10 +524,6 @@ final class VoterHost {
   /** Throws unless {@code history} supersedes or continues every local log. */
   private void checkSuccessor(GenerationHistory history) {
     List<LogSummary> logs = createReport().logs();
-    Optional<String> conflict = RecoveryRules.findConflict(history, logs.stream());
-    if (conflict.isPresent()) {
-      throw new DeltaspanException(ErrorCode.DATA_LOST, conflict.get());
-    }
     if (logs.stream().anyMatch(log -> log.last().generation() > history.computeGeneration())
         || store.hasUnreadableLogAfter(history.computeGeneration())) {
       throw new DeltaspanException(
@@ -468,7 +533,7 @@ final class VoterHost {
 
   private void checkCluster(String clusterId) throws IOException {
     checkOpen();
-    if (RecoveryRules.streamAllLogs(List.of(createReport()))
+    if (RecoveryRules.streamAttachedLogs(List.of(createReport()))
         .anyMatch(log -> !log.history().clusterId().equals(clusterId))) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, endpoint.getAddress() + " is a voter of another cluster");
@@ -484,12 +549,6 @@ final class VoterHost {
   private void checkOpen() throws IOException {
     if (closed) {
       throw new IOException("the log at " + endpoint.getAddress() + " is closed");
-    }
-  }
-
-  List<String> listContactAddresses() {
-    synchronized (contactAddresses) {
-      return List.copyOf(contactAddresses);
     }
   }
 

@@ -3,18 +3,24 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Json;
+import io.deltaspan.consensus.KnownClusterState.RebuiltCluster;
 import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.rpc.RpcMethod.Codec;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The remote calls between voters. */
 final class VoterMethods {
   /** Asks a node to stop its server and to promise {@code generation}. */
-  record SealRequest(String clusterId, long generation, boolean rebuild) {}
+  record SealRequest(String clusterId, long generation) {}
+
+  /** Confirms the recovery {@code recoveryId}; without one, only asks for the plan. */
+  record RecoverRequest(@Nullable String recoveryId) {}
 
   /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
-  record JoinRequest(GenerationHistory history, long term, @Nullable Member voter) {}
+  record JoinRequest(
+      GenerationHistory history, long term, @Nullable Member voter, @Nullable String catalogId) {}
 
   /** The members of a new generation. */
   record Generation(GenerationHistory history, List<Member> members) {}
@@ -70,6 +76,9 @@ final class VoterMethods {
     }
   }
 
+  /** For an operator's request, which may replay and send a large state. */
+  static final Duration OPERATOR_TIMEOUT = Duration.ofHours(1);
+
   /** The request is the caller's address. */
   static final RpcMethod<String, VoterReport> SURVEY =
       RpcMethod.forJson("consensus.survey", String.class, VoterReport.class);
@@ -77,9 +86,14 @@ final class VoterMethods {
   static final RpcMethod<SealRequest, Boolean> SEAL =
       RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);
 
-  /** Updates {@link VoterReport#sealFailed} without a new promise; the request is the caller. */
-  static final RpcMethod<String, VoterReport> CHECK_WRITE =
-      RpcMethod.forJson("consensus.check_write", String.class, VoterReport.class);
+  /** Sent to the holder of the best log. */
+  static final RpcMethod<RecoverRequest, ReplicatedLog.RecoveryPlan> RECOVER =
+      RpcMethod.forJson(
+          "consensus.recover", RecoverRequest.class, ReplicatedLog.RecoveryPlan.class);
+
+  /** Makes a node leave its cluster for that of a rebuild. */
+  static final RpcMethod<RebuiltCluster, Boolean> DETACH =
+      RpcMethod.forJson("consensus.detach", RebuiltCluster.class, Boolean.class);
 
   static final RpcMethod<InstallRequest, Boolean> INSTALL =
       new RpcMethod<>(
@@ -103,10 +117,6 @@ final class VoterMethods {
    */
   static final RpcMethod<String, Boolean> CHECK_SOLE_VOTER =
       RpcMethod.forJson("consensus.check_sole_voter", String.class, Boolean.class);
-
-  /** Tells a server that the node at the request's address has a commit that the server lacks. */
-  static final RpcMethod<String, Boolean> REPORT_CONFLICT =
-      RpcMethod.forJson("consensus.conflict", String.class, Boolean.class);
 
   /** Fails with {@code NOT_FOUND} if the node does not run the addressed member. */
   static final RpcMethod<RaftMessage, byte[]> RAFT =

@@ -3,22 +3,24 @@ package io.deltaspan.consensus;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node's response to a survey.
  *
- * @param logs the node's readable logs; there are several while it changes its member id
+ * @param logs the node's usable logs; there are several while it changes its member id
  * @param movedLogs the logs that only a rebuild may use: from another address, or damaged
+ * @param detachedLogs those of a cluster that the node has left, which only a rebuild may use too
+ * @param currentMembers the members of the {@code logs} that this process wrote, which therefore
+ *     cannot have been rolled back
  * @param promisedGeneration the highest generation for which the node was ever sealed
  * @param sealedGeneration the generation for which it is still sealed in this process, or 0
  * @param replaying whether it is replaying its log for a new generation
  * @param server the node's running Raft server
  * @param contactAddresses nodes that recently treated this node as a voter
- * @param knownVoters the voters that a leader last named to it; null from an earlier release
+ * @param knownVoters the voters that a leader last named to it
  * @param sealFailed whether it could not write its latest promise, and has run no server since
- * @param rebuildGeneration the latest rebuild that sealed the node since it last set its logs
- *     aside, or 0
  * @param knownLeader the leader that named {@code knownVoters}
  * @param logUnreadable whether an I/O error hides a log that may be later than {@code logs}
  */
@@ -26,26 +28,27 @@ record VoterReport(
     String address,
     List<LogSummary> logs,
     List<LogSummary> movedLogs,
+    List<LogSummary> detachedLogs,
+    List<Member> currentMembers,
     long promisedGeneration,
     long sealedGeneration,
     boolean replaying,
     @Nullable ServerStatus server,
     List<String> contactAddresses,
-    @Nullable List<String> knownVoters,
+    List<String> knownVoters,
     boolean sealFailed,
-    long rebuildGeneration,
     KnownClusterState.@Nullable KnownLeader knownLeader,
     boolean logUnreadable) {
+  Stream<LogSummary> streamAllLogs() {
+    return Stream.of(logs, movedLogs, detachedLogs).flatMap(List::stream);
+  }
+
   boolean hasLog() {
-    return !logs.isEmpty() || !movedLogs.isEmpty();
+    return streamAllLogs().findAny().isPresent();
   }
 
   Optional<String> findCatalogId() {
     return Optional.ofNullable(knownLeader).map(KnownClusterState.KnownLeader::catalogId);
-  }
-
-  List<String> listKnownVoters() {
-    return knownVoters == null ? List.of() : knownVoters;
   }
 
   boolean knowsLeaderAfter(long term) {
@@ -54,8 +57,7 @@ record VoterReport(
 
   /** Returns whether {@code addresses} includes a majority of the known voters. */
   boolean hasVoterMajorityIn(Collection<String> addresses) {
-    List<String> voters = listKnownVoters();
-    return 2 * voters.stream().filter(addresses::contains).count() > voters.size();
+    return 2 * knownVoters.stream().filter(addresses::contains).count() > knownVoters.size();
   }
 
   /**

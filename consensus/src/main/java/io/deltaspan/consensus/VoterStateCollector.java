@@ -69,25 +69,27 @@ final class VoterStateCollector {
   private static void removeForeignWorkers(Collection<VoterReport> reports) {
     List<String> catalogIds =
         reports.stream()
-            .filter(VoterReport::hasLog)
+            .filter(report -> !report.logs().isEmpty() || !report.movedLogs().isEmpty())
             .flatMap(report -> report.findCatalogId().stream())
             .toList();
     if (!catalogIds.isEmpty()) {
       reports.removeIf(
           report ->
               report.server() == null
+                  && !report.hasLog()
                   && report.findCatalogId().filter(id -> !catalogIds.contains(id)).isPresent());
     }
   }
 
+  /** Omits the voters of detached logs, which may be those of a live cluster beside its copy. */
   private static Stream<String> streamMentionedAddresses(Collection<VoterReport> reports) {
     return Stream.concat(
         reports.stream()
             .flatMap(
                 report ->
                     Stream.concat(
-                        report.contactAddresses().stream(), report.listKnownVoters().stream())),
-        RecoveryRules.streamAllLogs(reports)
+                        report.contactAddresses().stream(), report.knownVoters().stream())),
+        RecoveryRules.streamAttachedLogs(reports)
             .flatMap(log -> log.configuration().streamAllMembers())
             .map(Member::address));
   }
@@ -104,7 +106,10 @@ final class VoterStateCollector {
           try {
             responses.put(address, Futures.awaitResult(call));
           } catch (DeltaspanException failure) {
-            Level level = method.equals(VoterMethods.INSTALL) ? Level.WARN : Level.DEBUG;
+            Level level =
+                method.equals(VoterMethods.INSTALL) || method.equals(VoterMethods.DETACH)
+                    ? Level.WARN
+                    : Level.DEBUG;
             LOG.atLevel(level)
                 .log("{} at {} failed: {}", method.name(), address, failure.getMessage());
           }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * A node's consensus directory: its promises, the bootstrap marker and its member directories. An
+ * A node's consensus directory: its promise, the bootstrap marker and its member directories. An
  * I/O error proves nothing about a file, which stays unknown until {@link #retryFailures} reads it.
  */
 final class VoterStore {
@@ -32,10 +33,13 @@ final class VoterStore {
   private static final Logger LOG = LoggerFactory.getLogger(VoterStore.class);
   private static final String BOOTSTRAP_FILE = "bootstrap";
   private static final String PROMISE_FILE = "promise";
-  private static final String REBUILD_PROMISE_FILE = "rebuild-promise";
+
   private static final String MEMBER_PREFIX = "member-";
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
   private static final String RETAINED_PREFIX = "retained-";
+
+  /** Precedes the name of a retained directory until the catalog has recorded its lost commit. */
+  private static final String UNREPORTED_PREFIX = "unreported-";
 
   /** With a member directory's name, the marker that retains it if it cannot be moved. */
   private static final String UNUSED_PREFIX = "unused-";
@@ -49,8 +53,8 @@ final class VoterStore {
   private final String address;
   private final Map<MemberDirectory, LogSummary> stoppedLogs = new LinkedHashMap<>();
   private final Map<MemberDirectory, LogSummary> movedLogs = new LinkedHashMap<>();
+  private final Map<MemberDirectory, LogSummary> detachedLogs = new LinkedHashMap<>();
   private final PromiseFile promise;
-  private final PromiseFile rebuildPromise;
   private final Set<Path> unreadablePaths = new HashSet<>();
 
   /**
@@ -72,11 +76,11 @@ final class VoterStore {
     this.root = root;
     this.address = address;
     promise = new PromiseFile(root, PROMISE_FILE);
-    rebuildPromise = new PromiseFile(root, REBUILD_PROMISE_FILE);
+
     loadRoot();
   }
 
-  /** Reads the unknown promises, and the logs after the first successful listing. */
+  /** Reads the unknown promise, and the logs after the first successful listing. */
   private void loadRoot() {
     try {
       List<Path> files = MemberDirectory.listFiles(root);
@@ -85,12 +89,8 @@ final class VoterStore {
         selectMemberPaths(files).forEach(this::loadLog);
         listed = true;
       }
-      try {
-        promise.loadGeneration(files);
-        replaceLostPromise(files);
-      } finally {
-        rebuildPromise.loadGeneration(files);
-      }
+      promise.loadGeneration(files);
+      replaceLostPromise(files);
     } catch (IOException failure) {
       LOG.atLevel(failureLevel).log("the read of {} will be retried: {}", root, failure.toString());
     }
@@ -107,16 +107,12 @@ final class VoterStore {
             .max()
             .orElse(0);
     if (promise.getGeneration() < logGeneration) {
-      promise.assumeGeneration(logGeneration + GenerationHistory.REBUILD_GAP);
+      promise.assumeGeneration(logGeneration + 1000 * RecoveryRules.MAX_GENERATION_JUMP);
     }
   }
 
   boolean needsRetry() {
-    return !arePromisesKnown() || !unreadablePaths.isEmpty() || pendingRestore != null;
-  }
-
-  private boolean arePromisesKnown() {
-    return promise.isKnown() && rebuildPromise.isKnown();
+    return !promise.isKnown() || !unreadablePaths.isEmpty() || pendingRestore != null;
   }
 
   /** Repeats the reads, and the restore from memory, that failed with an I/O error. */
@@ -129,7 +125,7 @@ final class VoterStore {
     try {
       List.copyOf(unreadablePaths).forEach(this::loadLog);
       restoreLog();
-      if (!arePromisesKnown()) {
+      if (!promise.isKnown()) {
         loadRoot();
       }
     } finally {
@@ -185,34 +181,30 @@ final class VoterStore {
   }
 
   void promiseGeneration(long generation) throws IOException {
-    checkPromiseKnown();
+    if (!promise.isKnown()) {
+      throw new IOException("cannot read " + root.resolve(PROMISE_FILE));
+    }
     if (generation > promise.getGeneration()) {
       promise.writeGeneration(generation);
     }
   }
 
-  void rewritePromise() throws IOException {
-    checkPromiseKnown();
-    promise.writeGeneration(promise.getGeneration());
-  }
-
-  private void checkPromiseKnown() throws IOException {
-    if (!promise.isKnown()) {
-      throw new IOException("cannot read " + root.resolve(PROMISE_FILE));
+  /** Leaves the logs under {@code root} only to a rebuild, and cancels a bootstrap. */
+  static void markDetached(Path root) throws IOException {
+    for (Path path : listMemberPaths(root)) {
+      DurableFiles.writeFile(path.resolve(MemberDirectory.DETACHED_FILE));
     }
+    Files.deleteIfExists(root.resolve(BOOTSTRAP_FILE));
   }
 
-  /** Returns an upper bound if the file exists but is unreadable or damaged. */
-  long getRebuildGeneration() {
-    if ((rebuildPromise.isKnown() && !rebuildPromise.isDamaged()) || !listed) {
-      return rebuildPromise.getGeneration();
+  /** No server may run. */
+  void detachLogs() throws IOException {
+    markDetached(root);
+    hasBootstrapMarker = false;
+    for (Map<MemberDirectory, LogSummary> logs : List.of(stoppedLogs, movedLogs)) {
+      detachedLogs.putAll(logs);
+      logs.clear();
     }
-    return promise.isKnown() ? promise.getGeneration() : Long.MAX_VALUE;
-  }
-
-  /** Records, until {@link #removeMembers}, that a rebuild may have superseded the logs. */
-  void promiseRebuild(long generation) throws IOException {
-    rebuildPromise.writeGeneration(generation);
   }
 
   /** Frees the padding of the stopped logs if the disk has less than {@code minFreeBytes}. */
@@ -236,12 +228,19 @@ final class VoterStore {
 
   void scrubPromise() {
     promise.scrubFile();
-    rebuildPromise.scrubFile();
   }
 
   /** Returns the logs that only a rebuild may use: from another address, or damaged. */
   Map<MemberDirectory, LogSummary> getMovedLogs() {
     return Collections.unmodifiableMap(movedLogs);
+  }
+
+  Map<MemberDirectory, LogSummary> getDetachedLogs() {
+    return Collections.unmodifiableMap(detachedLogs);
+  }
+
+  boolean hasLog() {
+    return !stoppedLogs.isEmpty() || !movedLogs.isEmpty() || !detachedLogs.isEmpty();
   }
 
   Map<MemberDirectory, LogSummary> getStoppedLogs() {
@@ -295,7 +294,9 @@ final class VoterStore {
             path,
             log.last().index());
       }
-      if (log != null) {
+      if (log != null && FileStatus.isPresent(path.resolve(MemberDirectory.DETACHED_FILE))) {
+        detachedLogs.put(directory, log);
+      } else if (log != null) {
         (moved || log.damaged() ? movedLogs : stoppedLogs).put(directory, log);
       }
     } catch (IOException failure) {
@@ -367,34 +368,26 @@ final class VoterStore {
 
   /**
    * Removes every member directory except {@code running}. One that is damaged or unreadable, or
-   * was written at another address or before a rebuild in {@code history}, may hold commits that
+   * was detached, written at another address or superseded by an operator, may hold commits that
    * were lost, and is only set aside.
    */
   void removeMembers(@Nullable Path running, GenerationHistory history) throws IOException {
+    retainDivergedLogs(history);
     retainMovedLogs();
-    stoppedLogs.forEach(
-        (directory, log) -> {
-          if (history.omitsEntry(log.committed())) {
-            LOG.warn(
-                "{} has the committed entry {}, which the rebuilt catalog lacks",
-                directory.path(),
-                log.committed());
-          }
-        });
     stoppedLogs.clear();
     cancelRestore();
     uncheckedPaths.addAll(unreadablePaths);
     unreadablePaths.clear();
     for (Path path : listMemberPaths(root)) {
       if (uncheckedPaths.contains(path)
-          || parseGeneration(path).filter(history::hasRebuildAfter).isPresent()) {
-        retainMember(path);
+          || parseGeneration(path).filter(history::mayLackCommitsOf).isPresent()) {
+        retainMember(path, RETAINED_PREFIX);
       } else if (!path.equals(running)) {
         MemberDirectory.deleteDirectory(path);
       }
     }
     uncheckedPaths.clear();
-    rebuildPromise.deleteFile();
+
     if (!promise.isKnown()) {
       loadRoot();
     }
@@ -405,14 +398,40 @@ final class VoterStore {
   }
 
   void retainMovedLogs() throws IOException {
-    for (MemberDirectory directory : List.copyOf(movedLogs.keySet())) {
-      movedLogs.remove(directory);
-      retainMember(directory.path());
+    retainLogs(movedLogs, _ -> true, RETAINED_PREFIX);
+    retainLogs(detachedLogs, _ -> true, RETAINED_PREFIX);
+  }
+
+  /** Sets aside the logs with a commit that {@code history} lacks, marked as unreported. */
+  void retainDivergedLogs(GenerationHistory history) throws IOException {
+    retainLogs(stoppedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
+    retainLogs(movedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
+  }
+
+  List<Path> listDivergedDirectories() throws IOException {
+    return MemberDirectory.listFiles(root).stream()
+        .filter(path -> String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX))
+        .toList();
+  }
+
+  static Path getRetainedPath(Path divergedDirectory) {
+    return divergedDirectory.resolveSibling(
+        String.valueOf(divergedDirectory.getFileName()).substring(UNREPORTED_PREFIX.length()));
+  }
+
+  private void retainLogs(
+      Map<MemberDirectory, LogSummary> logs, Predicate<LogSummary> filter, String prefix)
+      throws IOException {
+    for (Map.Entry<MemberDirectory, LogSummary> log : Map.copyOf(logs).entrySet()) {
+      if (filter.test(log.getValue())) {
+        retainMember(log.getKey().path(), prefix);
+        logs.remove(log.getKey());
+      }
     }
   }
 
-  private void retainMember(Path path) throws IOException {
-    Path directory = Files.createTempDirectory(root, RETAINED_PREFIX);
+  private void retainMember(Path path, String prefix) throws IOException {
+    Path directory = Files.createTempDirectory(root, prefix);
     Path target = directory.resolve(path.getFileName());
     try {
       Files.move(path, target);
@@ -428,6 +447,7 @@ final class VoterStore {
     unreadablePaths.remove(path);
     stoppedLogs.keySet().removeIf(directory -> directory.path().equals(path));
     movedLogs.keySet().removeIf(directory -> directory.path().equals(path));
+    detachedLogs.keySet().removeIf(directory -> directory.path().equals(path));
   }
 
   private static List<Path> listMemberPaths(Path root) throws IOException {

@@ -70,7 +70,8 @@ final class ClusterFormationTest {
     Configuration sole = Configuration.of(List.of(voter));
     Configuration enlarged = Configuration.of(List.of(voter, Member.createAt(getAddress(2))));
     LogPosition last = new LogPosition(1, 2, 5);
-    LogSummary log = new LogSummary(Member.createAt(getAddress(1)), history, last, last, sole);
+    LogSummary log =
+        new LogSummary(Member.createAt(getAddress(1)), history, last, last, sole, false);
     BiPredicate<LogPosition, Configuration> mayBeStaged =
         (applied, configuration) ->
             RecoveryRules.mayBeStaged(

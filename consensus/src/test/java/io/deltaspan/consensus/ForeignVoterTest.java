@@ -32,7 +32,7 @@ final class ForeignVoterTest extends FormedClusterTest {
     assertRecovery();
   }
 
-  /** A leader gives its log to any node without one that starts at a voter's address. */
+  /** An earlier release gave its log to any node without one at a voter's address. */
   @Test
   void workerOfAnotherClusterAtTheAddressOfAVoterDoesNotBlockARecovery() {
     cluster.awaitEqualStates(VOTERS);
@@ -66,6 +66,15 @@ final class ForeignVoterTest extends FormedClusterTest {
 
     cluster.rememberLeader(10);
     cluster.changeVoters(0, 1, 2, 3, 4, 10);
+  }
+
+  @Test
+  void workerOfAnotherClusterBecomesNoVoter() {
+    IntStream.of(VOTERS).forEach(cluster::rememberLeader);
+    rememberForeignLeader(5);
+    assertThatThrownBy(
+            () -> cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 5)).join())
+        .hasMessageContaining("belongs to another cluster");
   }
 
   private void createForeignVoter() throws IOException {

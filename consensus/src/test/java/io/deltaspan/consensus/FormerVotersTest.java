@@ -22,11 +22,14 @@ final class FormerVotersTest extends FormedClusterTest {
             RecoveryRules.decideRecovery(
                 IntStream.range(0, 5).mapToObj(cluster::surveyNode).toList());
     Duration contactInterval = Duration.ofSeconds(1);
-    assertThat(LogSettings.DEFAULT.getRecoveryDelay(recovery)).isGreaterThan(contactInterval);
+    assertThat(
+            LogSettings.DEFAULT.getRecoveryDelay(
+                recovery.absentAddresses().size(), recovery.quorumRunning()))
+        .isGreaterThan(contactInterval);
   }
 
   @Test
-  void formNoSecondClusterWithARecognizedCopy() throws IOException {
+  void formNoSecondClusterWithAnOldDisk() throws IOException {
     cluster.awaitEqualStates(0, 1, 2, 3, 4);
     Path backup = cluster.backUpDisk(2);
     cluster.killNodes(0, 1);

@@ -9,7 +9,6 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +26,7 @@ final class LostPromiseTest extends FormedClusterTest {
           }
         });
     cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
     waitUntil("node 4 installs a generation", () -> cluster.surveyNode(4).logs().size() > 1);
     cluster.killNodes(2, 3);
     long promisedGeneration = cluster.surveyNode(4).promisedGeneration();
@@ -40,27 +40,11 @@ final class LostPromiseTest extends FormedClusterTest {
     }
 
     cluster.startNodes(0, 1, 2);
+    cluster.acceptAbsentVoters(0);
     cluster.commitCommands(3);
     assertThat(cluster.surveyNode(0).promisedGeneration()).isGreaterThan(promisedGeneration);
     cluster.close();
     cluster.startNodes(0, 1, 2, 3, 4);
-    cluster.assertNoCommandLost();
-  }
-
-  @Test
-  void damagedRebuildPromiseCompletesNoMajorityOfFormerVoters() throws IOException {
-    cluster.awaitVoters(0, 1, 2, 3, 4);
-    cluster.close();
-    Path directory = cluster.getDirectory(1);
-    VoterStore store = new VoterStore(directory, getAddress(1));
-    long generation = store.getPromisedGeneration() + GenerationHistory.REBUILD_GAP;
-    store.promiseGeneration(generation);
-    store.promiseRebuild(generation);
-    corruptFile(directory.resolve("rebuild-promise"));
-
-    cluster.startNodes(1, 2, 3);
-    cluster.assertRefusal(2, "[host1:7000] took part in a rebuild");
-    cluster.startNodes(0, 4);
     cluster.assertNoCommandLost();
   }
 

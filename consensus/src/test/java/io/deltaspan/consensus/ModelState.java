@@ -37,8 +37,22 @@ final class ModelState {
     ROLLED_BACK
   }
 
-  /** {@code backups} holds every earlier content of the disk. */
-  record Node(Disk disk, Role role, long sealedGeneration, Damage damage, Set<Disk> backups) {
+  /**
+   * {@code backups} holds every earlier content of the disk, and {@code writtenLogCount} counts the
+   * logs at its end that the running process has created.
+   */
+  record Node(
+      Disk disk,
+      Role role,
+      long sealedGeneration,
+      Damage damage,
+      Set<Disk> backups,
+      int writtenLogCount) {
+    /** A node deletes its earlier logs once the one that its process wrote counts. */
+    boolean hasRestartedSinceCommit() {
+      return writtenLogCount == 0 || writtenLogCount < disk.logs().size() || damage != Damage.NONE;
+    }
+
     Log getLog() {
       return disk.logs().getLast();
     }
@@ -69,7 +83,7 @@ final class ModelState {
         IntStream.range(0, 5).mapToObj(index -> new Member("first", getAddress(index))).toList();
     LogPosition position = new LogPosition(1, 2, 2);
     nodes = new Node[CLUSTER_SIZE];
-    Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of()));
+    Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of(), 0));
     for (int index = 0; index < members.size(); index++) {
       LogSummary summary =
           new LogSummary(
@@ -77,10 +91,11 @@ final class ModelState {
               GenerationHistory.createCluster("model"),
               position,
               position,
-              Configuration.of(members));
+              Configuration.of(members),
+              false);
       Disk disk = new Disk(List.of(new Log(summary, 2, List.of())), 1);
       nodes[index] =
-          new Node(disk, index == 0 ? Role.LEADER : Role.FOLLOWER, 0, Damage.NONE, Set.of());
+          new Node(disk, index == 0 ? Role.LEADER : Role.FOLLOWER, 0, Damage.NONE, Set.of(), 1);
     }
   }
 
@@ -122,18 +137,23 @@ final class ModelState {
         .sum();
   }
 
-  /** Returns whether at most two voters are damaged or outside {@code respondingMask}. */
-  boolean isWithinTwoFailures(int respondingMask) {
-    return Integer.bitCount(voterMask & ~(respondingMask & findDamaged(Damage.NONE))) <= 2;
+  /** Counts the voters that are damaged or outside {@code respondingMask}. */
+  int countFailures(int respondingMask) {
+    return Integer.bitCount(voterMask & ~(respondingMask & findDamaged(Damage.NONE)));
   }
 
   /** Reports no server, which is the case for every node after a seal or a power loss. */
   VoterReport createReport(int index) {
     Node node = nodes[index];
+    List<LogSummary> logs = node.disk().logs().stream().map(Log::summary).toList();
     return new VoterReport(
         getAddress(index),
-        node.disk().logs().stream().map(Log::summary).toList(),
+        logs,
         List.of(),
+        List.of(),
+        logs.subList(logs.size() - node.writtenLogCount(), logs.size()).stream()
+            .map(LogSummary::member)
+            .toList(),
         node.disk().promisedGeneration(),
         node.sealedGeneration(),
         false,
@@ -141,7 +161,6 @@ final class ModelState {
         List.of(),
         List.of(),
         false,
-        0,
         null,
         false);
   }
@@ -154,7 +173,20 @@ final class ModelState {
     Set<Disk> backups = new LinkedHashSet<>(nodes[index].backups());
     backups.add(nodes[index].disk());
     backups.remove(disk);
-    nodes[index] = new Node(disk, role, sealedGeneration, damage, backups);
+    int writtenLogCount = Math.min(nodes[index].writtenLogCount(), disk.logs().size());
+    nodes[index] = new Node(disk, role, sealedGeneration, damage, backups, writtenLogCount);
+  }
+
+  void setWrittenLogCount(int index, int count) {
+    Node node = nodes[index];
+    nodes[index] =
+        new Node(
+            node.disk(),
+            node.role(),
+            node.sealedGeneration(),
+            node.damage(),
+            node.backups(),
+            count);
   }
 
   /** Replaces the log of a running server. */
@@ -171,6 +203,7 @@ final class ModelState {
     List<Log> logs = Stream.concat(disk.logs().stream(), Stream.of(log)).toList();
     long promise = Math.max(disk.promisedGeneration(), log.summary().last().generation());
     updateNode(index, new Disk(logs, promise), Role.FOLLOWER, 0, damage);
+    setWrittenLogCount(index, nodes[index].writtenLogCount() + 1);
   }
 
   /** Returns a value that is equal for equal states, whatever their traces. */

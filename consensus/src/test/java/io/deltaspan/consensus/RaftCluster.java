@@ -18,7 +18,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,19 +54,19 @@ final class RaftCluster implements AutoCloseable {
 
     private final Duration restoreDelay;
     private long[] commandIds = new long[0];
-    private boolean possibleLoss;
+    private boolean rebuilt;
 
     CommandList(Duration restoreDelay) {
       this.restoreDelay = restoreDelay;
     }
 
-    synchronized boolean hasPossibleLoss() {
-      return possibleLoss;
+    synchronized boolean isRebuilt() {
+      return rebuilt;
     }
 
     @Override
-    public synchronized void recordPossibleLoss() {
-      possibleLoss = true;
+    public synchronized void recordRebuild(String clusterId) {
+      rebuilt = true;
     }
 
     synchronized List<Long> getCommandIds() {
@@ -83,7 +85,7 @@ final class RaftCluster implements AutoCloseable {
     public synchronized void saveSnapshot(OutputStream output) throws IOException {
       ByteBuffer buffer = ByteBuffer.allocate(commandIds.length * Long.BYTES);
       buffer.asLongBuffer().put(commandIds);
-      output.write(possibleLoss ? 1 : 0);
+      output.write(rebuilt ? 1 : 0);
       output.write(new byte[PADDING_BYTES]);
       output.write(buffer.array());
     }
@@ -91,7 +93,7 @@ final class RaftCluster implements AutoCloseable {
     @Override
     public synchronized void restoreSnapshot(InputStream input) throws IOException {
       LockSupport.parkNanos(restoreDelay.toNanos());
-      possibleLoss = input.read() == 1;
+      rebuilt = input.read() == 1;
       input.skipNBytes(input.available() == 0 ? 0 : PADDING_BYTES);
       byte[] snapshot = input.readAllBytes();
       commandIds = new long[snapshot.length / Long.BYTES];
@@ -203,7 +205,11 @@ final class RaftCluster implements AutoCloseable {
                   () -> knownVoters.getOrDefault(index, List.of()),
                   () -> Optional.ofNullable(knownLeaders.get(index)),
                   () -> Optional.of(faultTolerance),
-                  faultTolerance),
+                  faultTolerance,
+                  _ -> {
+                    knownVoters.remove(index);
+                    knownLeaders.remove(index);
+                  }),
               state,
               listener,
               settings.scaleTimeouts(endpoint::getTimeoutScale));
@@ -260,18 +266,6 @@ final class RaftCluster implements AutoCloseable {
     }
   }
 
-  /** Restores a stopped node's disk as a volume snapshot does: no file shows that it is a copy. */
-  void rollBackVolume(int index, Path backup) throws IOException {
-    restoreDisk(index, backup);
-    for (Path file : listFiles(index)) {
-      // Unlike a volume snapshot, the backup is not atomic, so its sync mark may be too new.
-      if (file.endsWith(MemberDirectory.CREATION_TIME_FILE)
-          || file.endsWith(CommitMark.SYNC_MARK_FILE)) {
-        Files.delete(file);
-      }
-    }
-  }
-
   /** Replaces a stopped node's promise with a directory, so that every seal of it fails. */
   Path blockPromise(int index) throws IOException {
     Path promise = getDirectory(index).resolve("promise");
@@ -290,6 +284,17 @@ final class RaftCluster implements AutoCloseable {
     try (Stream<Path> files = Files.walk(getDirectory(index))) {
       return files.filter(Files::isRegularFile).sorted().toList();
     }
+  }
+
+  List<LogSummary> listRetainedLogs(int index) throws IOException {
+    List<LogSummary> logs = new ArrayList<>();
+    for (Path directory : MemberDirectory.listFiles(getDirectory(index))) {
+      if (directory.getFileName().toString().startsWith("retained-")) {
+        Path path = MemberDirectory.listFiles(directory).getFirst();
+        StoredLog.readLog(MemberDirectory.openDirectory(path), null).ifPresent(logs::add);
+      }
+    }
+    return logs;
   }
 
   VoterReport surveyNode(int index) {
@@ -324,6 +329,19 @@ final class RaftCluster implements AutoCloseable {
     return hasLeader.get();
   }
 
+  void awaitRefusal(int index, String expectedText) {
+    waitUntil(
+        "the voter refuses with: " + expectedText,
+        () -> getNode(index).log().getRefusalReason().contains(expectedText));
+  }
+
+  /** Waits until the node asks for an operator's confirmation, and gives it. */
+  void acceptAbsentVoters(int index) {
+    awaitRefusal(index, "cluster recover --accept-absent-voters");
+    ReplicatedLog log = getNode(index).log();
+    log.recoverLog(log.recoverLog(null).recoveryId());
+  }
+
   /** Asserts that the node refuses to recover with {@code expectedText}, and that no node leads. */
   void assertRefusal(int index, String expectedText) {
     waitUntil(
@@ -354,6 +372,7 @@ final class RaftCluster implements AutoCloseable {
     return server != null
         && server.leaderActive()
         && report.logs().size() == 1
+        && report.detachedLogs().isEmpty()
         && server.applied().isAfter(LogPosition.ORIGIN)
         && server.appliedConfiguration().previousMembers().isEmpty()
         && server.appliedConfiguration().members().contains(server.member());
@@ -432,7 +451,8 @@ final class RaftCluster implements AutoCloseable {
       return;
     }
     try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
+      // As in a volume snapshot, no mark may be newer than the segments of its log.
+      for (Path file : files.sorted(Comparator.comparingInt(Path::getNameCount)).toList()) {
         Files.copy(
             file, target.resolve(source.relativize(file)), StandardCopyOption.REPLACE_EXISTING);
       }

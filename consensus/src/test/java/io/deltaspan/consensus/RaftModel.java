@@ -90,7 +90,8 @@ final class RaftModel {
     LogPosition position =
         new LogPosition(old.last().generation(), previous.currentTerm(), old.last().index() + 1);
     LogSummary summary =
-        new LogSummary(old.member(), old.history(), position, old.committed(), configuration);
+        new LogSummary(
+            old.member(), old.history(), position, old.committed(), configuration, false);
     List<LogPosition> entries =
         Stream.concat(previous.entries().stream(), Stream.of(position)).toList();
     Log log = new Log(summary, previous.currentTerm(), entries);
@@ -125,7 +126,8 @@ final class RaftModel {
               old.history(),
               old.last(),
               index == leader ? old.last() : old.committed(),
-              configuration);
+              configuration,
+              false);
       List<Log> logs = new ArrayList<>(node.disk().logs());
       logs.removeLast();
       if (configuration.previousMembers().isEmpty()) {
@@ -177,7 +179,8 @@ final class RaftModel {
   private static Log copyLog(Log log, Member member) {
     LogSummary old = log.summary();
     return new Log(
-        new LogSummary(member, old.history(), old.last(), old.committed(), old.configuration()),
+        new LogSummary(
+            member, old.history(), old.last(), old.committed(), old.configuration(), false),
         log.currentTerm(),
         log.entries());
   }

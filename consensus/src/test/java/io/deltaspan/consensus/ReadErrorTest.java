@@ -45,7 +45,7 @@ final class ReadErrorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"identity", "log_inprogress", "sync-mark", "creation-time"})
+  @ValueSource(strings = {"identity", "log_inprogress", "sync-mark"})
   void logsCountOnlyOnceTheyAreReadable(String name) throws IOException {
     formAndStopCluster();
     for (int index : VOTERS) {
@@ -66,19 +66,17 @@ final class ReadErrorTest {
     cluster.assertRefusal(1, "recovery needs the logs of 3");
     assertRebuildRefused();
     resumeReads();
+    cluster.acceptAbsentVoters(1);
     cluster.assertNoCommandLost();
   }
 
   @Test
-  void unreadableLogsDoNotShowThatCopiesAreCurrent() throws IOException {
+  void votersWithUnreadableLogsCountAsAbsent() throws IOException {
     formAndStopCluster();
-    for (int index = 0; index < 3; index++) {
-      cluster.restoreDisk(index, cluster.backUpDisk(index));
-    }
     failReads(3, "identity");
     failReads(4, "identity");
     cluster.startNodes(VOTERS);
-    cluster.assertRefusal(0, "original logs of 3; " + getAddresses(3, 4) + " cannot read");
+    cluster.assertRefusal(0, "waits for the voters host3:7000, host4:7000");
     resumeReads();
     cluster.assertNoCommandLost();
   }
@@ -94,21 +92,23 @@ final class ReadErrorTest {
     cluster.killNodes(VOTERS);
     assertThat(cluster.listFiles(4)).anyMatch(file -> file.toString().contains("/retained-"));
     cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
     cluster.assertNoCommandLost();
   }
 
   @Test
-  void runningVoterReplacesALogWithAnUnreadableCreationTime() throws IOException {
+  void runningVoterReplacesALogWithAnUnreadableMark() throws IOException {
     cluster.formCluster(VOTERS.length);
     cluster.commitCommands(5);
     waitUntil("redundancy is full", cluster::hasFullRedundancy);
-    failReads(4, "creation-time");
+    failReads(4, CommitMark.COMMIT_MARK_FILE);
     waitUntil(
         "the unreadable file is out of use",
         () -> hiddenFilesByPath.keySet().stream().noneMatch(Files::isSymbolicLink));
     waitUntil("redundancy is full", cluster::hasFullRedundancy);
     cluster.killNodes(VOTERS);
     cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
     cluster.assertNoCommandLost();
   }
 
@@ -130,20 +130,19 @@ final class ReadErrorTest {
   }
 
   @Test
-  void unreadablePromisesAreNeitherForgottenNorLowered() throws IOException {
+  void unreadablePromiseIsNeitherForgottenNorLowered() throws IOException {
     VoterStore previous = openStore();
     previous.promiseGeneration(7);
-    previous.promiseRebuild(6);
+
     failReads(0, "promise");
-    failReads(0, "rebuild-promise");
+
     VoterStore store = openStore();
-    assertThat(store.getRebuildGeneration()).isGreaterThanOrEqualTo(6);
+
     assertThatThrownBy(() -> store.promiseGeneration(3)).hasMessageContaining("cannot read");
-    assertThatThrownBy(store::rewritePromise).hasMessageContaining("cannot read");
+
     resumeReads();
     store.retryFailures();
     assertThat(store.getPromisedGeneration()).isEqualTo(7);
-    assertThat(store.getRebuildGeneration()).isEqualTo(6);
   }
 
   @Test

@@ -27,8 +27,9 @@ import java.util.stream.IntStream;
  * The faults and the recovery steps of the model. Every decision is that of {@link RecoveryRules},
  * except for the one that {@code defect} removes.
  *
- * <p>The fault assumption: while any disk is rolled back, a recovery proceeds only with at most two
- * voters absent, wiped or rolled back. Otherwise any number may be absent or wiped.
+ * <p>The fault assumption: if no disk is rolled back, any number of voters may be absent or wiped.
+ * Otherwise at most two may be absent, wiped or rolled back; or, in a recovery that no operator
+ * confirms, one is rolled back, one more may be wiped, and any number are absent.
  */
 record RecoveryModel(Defect defect) {
   enum Defect {
@@ -44,7 +45,13 @@ record RecoveryModel(Defect defect) {
     /** A report from the time of the seal is trusted. */
     NO_SECOND_SURVEY,
     /** A promise is not stored. */
-    NO_PROMISE
+    NO_PROMISE,
+    /** A majority of logs recovers without an operator. */
+    NO_CONFIRMATION,
+    /** A restarted process counts as one that has kept running. */
+    NO_RESTART_CHECK,
+    /** During a change of members, the previous ones need not be covered. */
+    NO_JOINT_CHECK
   }
 
   /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
@@ -60,6 +67,8 @@ record RecoveryModel(Defect defect) {
         boolean reopens = defect == Defect.NO_GATE && !disk.getKey().logs().isEmpty();
         next.updateNode(
             index, disk.getKey(), reopens ? Role.FOLLOWER : Role.STOPPED, 0, disk.getValue());
+        next.setWrittenLogCount(
+            index, defect == Defect.NO_RESTART_CHECK ? disk.getKey().logs().size() : 0);
         successors.accept(next);
       }
     }
@@ -118,17 +127,29 @@ record RecoveryModel(Defect defect) {
     }
   }
 
-  /** Asserts that every survey after a power loss keeps all commits, and succeeds if it must. */
+  /**
+   * Asserts that every survey keeps all commits. It must succeed with two failures, and without an
+   * operator if there is only one, if all voters respond, or if the others have kept running.
+   */
   void checkSurveys(ModelState state) {
     for (int mask : listSurveys(state)) {
-      Optional<Log> source = findSource(state, state.createReports(mask), mask);
-      if (source.isEmpty() && defect == Defect.NONE && state.isWithinTwoFailures(mask)) {
+      List<VoterReport> reports = state.createReports(mask);
+      findSource(state, reports, mask);
+      if (defect != Defect.NONE || state.countFailures(mask) > 2) {
+        continue;
+      }
+      RecoveryRules.Decision decision = RecoveryRules.decideRecovery(reports);
+      // The status counts at most four voters during a change, so two losses then exceed it.
+      boolean mayWait =
+          state.countFailures(mask) == 2
+              && (state.voterMask & ~mask) != 0
+              && (RecoveryRules.streamLogs(reports)
+                      .anyMatch(log -> !log.configuration().previousMembers().isEmpty())
+                  || Arrays.stream(listIndexes(mask & state.voterMask))
+                      .anyMatch(index -> state.nodes[index].hasRestartedSinceCommit()));
+      if (!(decision instanceof Recover recovery) || (recovery.needsConfirmation() && !mayWait)) {
         throw new AssertionError(
-            "recovery is refused by "
-                + formatMask(mask)
-                + ": "
-                + RecoveryRules.decideRecovery(state.createReports(mask))
-                + state.trace);
+            "recovery is refused by " + formatMask(mask) + ": " + decision + state.trace);
       }
     }
   }
@@ -158,7 +179,7 @@ record RecoveryModel(Defect defect) {
           .ifPresent(
               source -> {
                 LogSummary log = source.summary();
-                GenerationHistory history = log.history().addFork(generation, log.last());
+                GenerationHistory history = log.history().addFork(generation, log.last(), null);
                 next.pendingInstall =
                     new PendingInstall(
                         new Generation(history, log.configuration().members()), source.entries());
@@ -174,6 +195,7 @@ record RecoveryModel(Defect defect) {
         defect == Defect.NO_MAJORITY
             ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(reports))
             : RecoveryRules.decideRecovery(reports) instanceof Recover recovery
+                    && (!needsConfirmation(recovery, reports) || isConfirmable(state, mask))
                 ? Optional.of(recovery.source())
                 : Optional.empty();
     if (summary.isPresent() && defect == Defect.NO_BEST_LOG) {
@@ -220,7 +242,7 @@ record RecoveryModel(Defect defect) {
       if (member.isPresent()
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
         LogSummary summary =
-            new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration);
+            new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration, false);
         List<LogPosition> entries = state.pendingInstall.entries();
         Damage damage =
             entries.containsAll(state.committedEntries) ? Damage.NONE : next.nodes[index].damage();
@@ -242,7 +264,23 @@ record RecoveryModel(Defect defect) {
         .toArray();
   }
 
+  private boolean needsConfirmation(Recover recovery, List<VoterReport> reports) {
+    return switch (defect) {
+      case NO_CONFIRMATION -> false;
+      case NO_JOINT_CHECK ->
+          !RecoveryRules.excludesHiddenCommit(reports, recovery.source().configuration().members());
+      default -> recovery.needsConfirmation();
+    };
+  }
+
+  /** Returns whether an operator's confirmation must lose nothing. */
+  private static boolean isConfirmable(ModelState state, int respondingMask) {
+    return state.findDamaged(Damage.ROLLED_BACK) == 0 || state.countFailures(respondingMask) <= 2;
+  }
+
   private static boolean isAssumed(ModelState state, int respondingMask) {
-    return state.findDamaged(Damage.ROLLED_BACK) == 0 || state.isWithinTwoFailures(respondingMask);
+    return isConfirmable(state, respondingMask)
+        || (Integer.bitCount(state.findDamaged(Damage.ROLLED_BACK)) == 1
+            && Integer.bitCount(state.findDamaged(Damage.WIPED)) <= 1);
   }
 }

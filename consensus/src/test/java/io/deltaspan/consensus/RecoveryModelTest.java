@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,7 @@ final class RecoveryModelTest {
   @ParameterizedTest
   @MethodSource("listSchedules")
   void noScheduleLosesCommitOrRefusesRecovery(String schedule) {
-    int stateCount = exploreSchedule(new RecoveryModel(Defect.NONE), schedule);
+    int stateCount = exploreSchedule(new RecoveryModel(Defect.NONE), schedule, _ -> true);
     System.out.printf("schedule %s: %d states%n", schedule, stateCount);
     assertThat(stateCount).isGreaterThan(100);
   }
@@ -45,11 +46,30 @@ final class RecoveryModelTest {
     "NO_BEST_LOG, A",
     "NO_MAJORITY, A",
     "NO_STOP, CA",
-    "NO_SECOND_SURVEY, SMEC",
-    "NO_PROMISE, CCCE"
+    "NO_CONFIRMATION, AR",
+    "NO_RESTART_CHECK, AR"
   })
   void searchFindsTheLossWhenRuleIsRemoved(Defect defect, String schedule) {
-    assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule))
+    assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule, _ -> true))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageStartingWith("a commit is lost");
+  }
+
+  /** The full search takes minutes to find these executions, so it follows only their steps. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          NO_SECOND_SURVEY | SMEC | 1 is sealed for 2;0 gives a new id to 1;joint;commit on [0, 2, 3];[0, 1, 2] elect 0;commit on [0, 1, 2];[1, 3, 4] are sealed for 2
+          NO_PROMISE | CCCE | [0, 1, 2] are sealed for 2;[0] install 2;[0, 1, 2] are sealed for 3;[0] install 3;[1, 2, 3] are sealed for 2;[1, 2, 3] install 2;[1, 2, 3] elect 1;commit on [1, 2, 3]
+          NO_JOINT_CHECK | MER | 0 gives a new id to 5;joint;[1, 2, 3] elect 1;commit on [0, 1, 2];0 restarts with damage ROLLED_BACK
+          """)
+  void executionLosesCommitOnlyWhenRuleIsRemoved(Defect defect, String schedule, String steps) {
+    Predicate<ModelState> filter =
+        state -> ("\n" + steps.replace(';', '\n')).startsWith(state.trace);
+    exploreSchedule(new RecoveryModel(Defect.NONE), schedule, filter);
+    assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule, filter))
         .isInstanceOf(AssertionError.class)
         .hasMessageStartingWith("a commit is lost");
   }
@@ -79,9 +99,10 @@ final class RecoveryModelTest {
     return state.committedEntries.size();
   }
 
-  private static int exploreSchedule(RecoveryModel model, String schedule) {
+  private static int exploreSchedule(
+      RecoveryModel model, String schedule, Predicate<ModelState> filter) {
     Map<List<Object>, Integer> remainingStepCounts = new HashMap<>();
-    exploreState(model, new ModelState(), schedule, remainingStepCounts);
+    exploreState(model, new ModelState(), schedule, filter, remainingStepCounts);
     return remainingStepCounts.size();
   }
 
@@ -90,7 +111,11 @@ final class RecoveryModelTest {
       RecoveryModel model,
       ModelState state,
       String schedule,
+      Predicate<ModelState> filter,
       Map<List<Object>, Integer> remainingStepCounts) {
+    if (!filter.test(state)) {
+      return;
+    }
     List<Object> key = state.createKey();
     Integer explored = remainingStepCounts.get(key);
     if (explored == null) {
@@ -105,7 +130,7 @@ final class RecoveryModelTest {
           model,
           schedule.charAt(index),
           state,
-          next -> exploreState(model, next, remaining, remainingStepCounts));
+          next -> exploreState(model, next, remaining, filter, remainingStepCounts));
     }
   }
 

@@ -5,14 +5,12 @@ import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.consensus.VoterMethods.RaftMessage;
-import io.deltaspan.testing.HostRequirements;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,29 +65,6 @@ final class TornWriteTest {
   }
 
   @Test
-  void incrementalRestoreThatKeepsTheIdentityIsACopy() throws IOException {
-    StoppedLog log = new StoppedLog(1);
-    assertThat(log.readSummary().copied()).isFalse();
-    HostRequirements.requireFeature(
-        !Files.getAttribute(log.segment, "creationTime")
-            .equals(Files.getLastModifiedTime(log.segment)),
-        "the file system has creation times");
-    // rsync renames a new file over each one that has changed.
-    for (Path file :
-        List.of(log.segment, log.directory.path().resolve(CommitMark.SYNC_MARK_FILE))) {
-      Path copy = Files.copy(file, file.resolveSibling("copy"), StandardCopyOption.COPY_ATTRIBUTES);
-      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
-    }
-    assertThat(log.readSummary().copied()).isTrue();
-    Path mark = log.directory.path().resolve(CommitMark.SYNC_MARK_FILE);
-    Files.setAttribute(mark, "lastModifiedTime", Files.getAttribute(mark, "creationTime"));
-    assertThat(log.readSummary().copied()).as("a copy without preserved times").isTrue();
-
-    Files.delete(log.directory.path().resolve(MemberDirectory.CREATION_TIME_FILE));
-    assertThat(log.readSummary().copied()).as("a copy that is declared current").isFalse();
-  }
-
-  @Test
   void anyLostSectorOfTheLastWriteEndsTheLog() throws IOException {
     StoppedLog log = new StoppedLog(1);
     long syncedIndex = log.readSummary().last().index();
@@ -138,7 +113,7 @@ final class TornWriteTest {
     String expected = "the logs of " + getAddresses(VOTERS) + " are damaged";
     waitUntil(expected, () -> cluster.getNode(0).log().getRefusalReason().contains(expected));
     assertThat(cluster.findLeader()).isEmpty();
-    assertThat(cluster.getNode(0).log().rebuildLog(true).complete()).isFalse();
+    assertThat(cluster.getNode(0).log().rebuildLog(true).logAddresses()).hasSize(5);
   }
 
   /** The power fails before the commit marks, or any log, have recorded the last commit. */

@@ -30,7 +30,7 @@ class VoterClientTest {
     network.redirectAliasCalls(addresses.getFirst(), addresses.getLast());
 
     new VoterClient(null, network.openEndpoint("caller:1"), null, LogSettings.DEFAULT)
-        .sealNodes(addresses, new VoterMethods.SealRequest("cluster", 1, false));
+        .sealNodes(addresses, new VoterMethods.SealRequest("cluster", 1));
 
     assertThat(surveyedAddresses).containsExactlyInAnyOrderElementsOf(addresses);
   }

@@ -126,6 +126,7 @@ final class VoterRecoveryTest {
   void recoversWithTwoAbsentVotersWhichRejoinLater() throws IOException {
     commitOnlyOnLastThreeVoters();
     cluster.startNodes(0, 1, 2);
+    cluster.acceptAbsentVoters(0);
     cluster.commitCommands(3);
     cluster.assertNoCommandLost();
     cluster.startNodes(3, 4);
@@ -149,36 +150,6 @@ final class VoterRecoveryTest {
     cluster.restoreDisk(4, backup);
     cluster.startNodes(4);
     assertRecovered();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void forgottenCommitStopsTheClusterUntilItsLogIsDeleted(boolean replaced) throws IOException {
-    cluster.rollBackVolume(2, commitOnlyOnLastThreeVoters().getFirst());
-    cluster.startNodes(0, 1, 2);
-    if (replaced) {
-      cluster.changeVoters(0, 1, 2, 5, 6);
-    }
-    int leader = cluster.awaitLeader().index();
-    List<Path> files = cluster.listFiles(4);
-    cluster.startNodes(4);
-    waitUntil("the cluster refuses requests", () -> cluster.findLeader().isEmpty());
-    awaitFailure(leader, "too many voters were absent or stale");
-    assertThat(cluster.listFiles(4)).isEqualTo(files);
-    cluster.killNodes(4);
-    cluster.wipeDisk(4);
-    cluster.startNodes(4);
-    cluster.commitCommands(1);
-  }
-
-  @Test
-  void restoredLogDoesNotCountWhileVotersAreAbsent() throws IOException {
-    cluster.restoreDisk(2, commitOnlyOnLastThreeVoters().getFirst());
-    cluster.startNodes(0, 1, 2);
-    awaitFailure(0, "the logs of [host2:7000] are copies");
-    assertThat(cluster.getNode(0).log().rebuildLog(true).complete()).isFalse();
-    cluster.startNodes(4);
-    cluster.assertNoCommandLost();
   }
 
   @Test

@@ -115,6 +115,7 @@ final class VoterRedundancyTest {
       cluster.killNodes(order[2], order[3], 5);
       // The replaced voter returns with its old log and configuration.
       cluster.startNodes(order[4], order[2], order[3], 5);
+      cluster.acceptAbsentVoters(5);
     }
     cluster.commitCommands(1);
     cluster.assertNoCommandLost();

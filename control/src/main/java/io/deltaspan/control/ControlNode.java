@@ -151,6 +151,12 @@ public final class ControlNode implements AutoCloseable {
     RatisLog.formatCluster(dataDirectory.resolve(LOG_DIRECTORY));
   }
 
+  /** Takes the stopped node of {@code dataDirectory} out of its cluster, and keeps its data. */
+  public static void detachNode(Path dataDirectory) {
+    RatisLog.detachLogs(dataDirectory.resolve(LOG_DIRECTORY));
+    new NodeIdentity(dataDirectory.resolve(IDENTITY_FILE)).resetCluster(null);
+  }
+
   /**
    * Starts the node without blocking.
    *
@@ -177,6 +183,11 @@ public final class ControlNode implements AutoCloseable {
 
   public ControlPlane getControlPlane() {
     return controlPlane;
+  }
+
+  /** See {@link ReplicatedLog#recoverLog}. */
+  public ReplicatedLog.RecoveryPlan recoverCluster(@Nullable String recoveryId) {
+    return log.recoverLog(recoveryId);
   }
 
   /** The last resort when too few voters remain to elect a leader; see docs/voter-recovery.md. */

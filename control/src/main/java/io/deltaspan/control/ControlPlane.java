@@ -138,7 +138,7 @@ public interface ControlPlane {
   /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
   void drainNode(int nodeId);
 
-  /** Lets jobs and garbage collection continue after a rebuild from too few voters. */
+  /** Lets jobs and garbage collection continue after a rebuild or a lost commit. */
   void resumeCluster();
 
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */

@@ -17,6 +17,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.testing.ExpectedFailure;
@@ -33,8 +34,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loss of a majority of the voters: prevented across zones, and otherwise repaired. */
 class VoterLossTest {
@@ -86,7 +85,7 @@ class VoterLossTest {
       }
       Files.move(oldLog, cluster.getDirectory(2).resolve("raft"));
       IntStream.range(0, 3).forEach(cluster::startNode);
-      assertThat(cluster.getNode(0).control().rebuildCatalog(false).complete()).isFalse();
+      cluster.getNode(0).control().rebuildCatalog(false);
       awaitVoters(cluster);
       IntStream.range(0, 3).forEach(cluster::killNode);
       IntStream.range(0, 3).forEach(cluster::startNode);
@@ -122,7 +121,8 @@ class VoterLossTest {
       IntStream.range(0, 3).forEach(cluster::startNode);
       ControlNode survivor = cluster.getNode(2).control();
       waitUntil("the log is found", () -> countLogs(survivor) == 1);
-      assertThat(survivor.rebuildCatalog(false).complete()).isFalse();
+      survivor.rebuildCatalog(false);
+      awaitVoters(cluster);
       assertThat(survivor.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
 
       ControlPlane control = survivor.getControlPlane();
@@ -171,9 +171,8 @@ class VoterLossTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void runningWorkerAcceptsTheLeaderOfRestoredVoters(boolean isVolumeSnapshot) throws IOException {
+  @Test
+  void runningWorkerAcceptsTheLeaderOfRestoredVoters() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path log = cluster.getDirectory(0).resolve("raft");
       Path backup = directory.resolve("backup");
@@ -193,16 +192,6 @@ class VoterLossTest {
                   .findKnownLeader()
                   .filter(leader -> leader.term() > 0)
                   .isPresent());
-      if (isVolumeSnapshot) {
-        try (var files = Files.walk(backup)) {
-          for (Path file :
-              files
-                  .filter(each -> each.endsWith("creation-time") || each.endsWith("sync-mark"))
-                  .toList()) {
-            Files.delete(file);
-          }
-        }
-      }
       Files.move(log, directory.resolve("lost"));
       Files.move(backup, log);
       cluster.startNode(0);
@@ -219,17 +208,6 @@ class VoterLossTest {
   }
 
   @Test
-  void rebuiltSoleVoterWaitsWhateverItsOwnFaultToleranceIs() {
-    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
-      rebuildFromOneOfThreeVoters(cluster);
-      cluster.killNode(0);
-      cluster.startNode(0, 0);
-      // A node that would lead by itself refuses this request.
-      assertThat(cluster.getNode(0).control().rebuildCatalog(true).complete()).isFalse();
-    }
-  }
-
-  @Test
   void rebuiltSoleVoterWaitsAfterTheLossOfItsIdentity() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       rebuildFromOneOfThreeVoters(cluster);
@@ -239,76 +217,107 @@ class VoterLossTest {
       assertThat(findsLeaderBeforeRefusal(cluster, 0, "the first voter waits until"))
           .as("the rebuilt voter leads alone")
           .isFalse();
-      cluster.killNode(0);
-      Files.delete(cluster.getDirectory(0).resolve("node.json"));
-      // With this seed, a majority of the join addresses responds.
-      cluster.wipeNode(1);
-      cluster.startNode(1);
-      cluster.startNode(0, 0);
-      assertThat(findsLeaderBeforeRefusal(cluster, 0, "was rebuilt"))
-          .as("the rebuilt voter leads")
-          .isFalse();
     }
   }
 
   @Test
-  void formerVotersWaitBesideAWorkerThatIsNoSeedAndKnowsARebuild() {
-    try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
-      replaceVotersAndStop(cluster);
-      IntStream.of(5, 1, 2).forEach(cluster::startNode);
-      assertThat(findsLeaderBeforeRefusal(cluster, 1, "node5:1 remembers a later leader"))
-          .as("a former voter leads")
-          .isFalse();
-    }
-  }
-
-  @Test
-  void workerThatKnowsARebuildStopsTheLeaderOfFormerVoters() {
+  void nodesOfARebuiltClusterAndItsFormerVotersIgnoreEachOther() {
     try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
       replaceVotersAndStop(cluster);
       var expectedLeader = readIdentity(cluster, 5).findKnownLeader();
       IntStream.of(1, 2).forEach(cluster::startNode);
-      ControlPlane former = cluster.getControlPlane();
+      ControlNode formerVoter = cluster.getNode(1).control();
+      waitUntil(
+          "the former voters wait",
+          () -> catchThrowable(() -> formerVoter.recoverCluster(null)) == null);
+      formerVoter.recoverCluster(formerVoter.recoverCluster(null).recoveryId());
+      ControlPlane former = formerVoter.getControlPlane();
+      waitUntil("the former voters lead", () -> catchThrowable(formerVoter::checkReady) == null);
       former.createToken("ana", "hash", Role.ANALYST, false, null);
 
       cluster.startNode(5);
       ControlNode worker = cluster.getNode(5).control();
-      waitUntil(
-          "the worker registers or the leader refuses requests",
-          () ->
-              catchThrowable(worker::getNodeId) == null
-                  || catchThrowable(former::listTokens) != null);
+      awaitRepeatedCalls(cluster, LeaderProtocol.REGISTER_NODE);
       assertFails(ErrorCode.UNAVAILABLE, "has not registered", worker::getNodeId);
-      assertFails(ErrorCode.DATA_LOST, "node5:1 remembers a later leader", former::listTokens);
       assertThat(readIdentity(cluster, 5).findKnownLeader()).isEqualTo(expectedLeader);
 
-      IntStream.of(1, 2).forEach(cluster::killNode);
       IntStream.of(0, 3, 4).forEach(cluster::startNode);
+      waitUntil("the worker registers", () -> catchThrowable(worker::checkReady) == null);
       assertThat(worker.getControlPlane().listTokens()).isEmpty();
+      assertThat(former.listTokens()).hasSize(1);
     }
   }
 
   @Test
-  void lateWorkerFollowsTheVotersThatDiscardedItsTerm() throws IOException {
-    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
-      Path original = directory.resolve("original");
-      cluster.killNode(0);
-      Files.move(cluster.getDirectory(0), original);
-      copyTree(original, cluster.getDirectory(0));
-      IntStream.of(0, 1).forEach(cluster::startNode);
-      waitUntil("the term is stored", () -> !fetchHint(cluster, 1).voterAddresses().isEmpty());
-      IntStream.of(0, 1).forEach(cluster::killNode);
-      cluster.wipeNode(0);
-      Files.move(original, cluster.getDirectory(0));
-      cluster.startNode(0);
-      cluster.waitUntilHealthy();
+  void nodeThatWasCutOffDuringARebuildJoinsOnlyOnceItIsDetached() {
+    try (ControlCluster cluster = ControlCluster.start(directory, 4, 1, TIMINGS)) {
+      cluster.loadSnapshot("roads");
+      List<String> voters = cluster.getControlPlane().getClusterView().voterAddresses();
+      int late =
+          IntStream.range(0, 4)
+              .filter(index -> !voters.contains(ControlCluster.getAddress(index)))
+              .findAny()
+              .orElseThrow();
+      int[] voterIndexes = voters.stream().mapToInt(ControlCluster::getIndex).toArray();
+      ControlNode lateNode = cluster.getNode(late).control();
+      int expectedId = lateNode.getNodeId();
+      for (String voter : voters) {
+        cluster.network.cutLink(voter, ControlCluster.getAddress(late));
+        cluster.network.cutLink(ControlCluster.getAddress(late), voter);
+      }
+      IntStream.of(voterIndexes).forEach(cluster::killNode);
+      cluster.startNode(voterIndexes[0]);
+      ControlNode source = cluster.getNode(voterIndexes[0]).control();
+      source.rebuildCatalog(false);
+      waitUntil("the source leads", () -> catchThrowable(source::checkReady) == null);
+      cluster.network.healLinks();
+      CompletableFuture<?> read =
+          CompletableFuture.supplyAsync(
+              lateNode.getControlPlane()::listTokens, Thread::startVirtualThread);
+      awaitRepeatedCalls(cluster, LeaderProtocol.LIST_TOKENS);
+      assertThat(read).as("a read of the other cluster's catalog").isNotDone();
 
-      cluster.startNode(1);
-      waitUntil(
-          "the worker stores the term of the original log",
-          () -> readIdentity(cluster, 1).findKnownLeader().orElseThrow().term() < 1000);
-      cluster.waitUntilHealthy();
+      cluster.killNode(late);
+      ControlNode.detachNode(cluster.getDirectory(late));
+      cluster.startNode(late);
+      ControlNode detached = cluster.getNode(late).control();
+      waitUntil("the node registers", () -> catchThrowable(detached::checkReady) == null);
+      assertThat(detached.getNodeId()).isEqualTo(expectedId);
     }
+  }
+
+  @Test
+  void runningWorkerFollowsRestoredVotersThatMissedItsTerm() throws IOException {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
+      Path backup = directory.resolve("backup");
+      cluster.killNode(0);
+      copyTree(cluster.getDirectory(0), backup);
+      cluster.startNode(1);
+      for (int restartCount = 0; restartCount < 3; restartCount++) {
+        cluster.startNode(0);
+        cluster.waitUntilHealthy();
+        cluster.killNode(0);
+      }
+      cluster.wipeNode(0);
+      Files.move(backup, cluster.getDirectory(0));
+      cluster.network.cutLink(ControlCluster.getAddress(0), ControlCluster.getAddress(1));
+      cluster.network.cutLink(ControlCluster.getAddress(1), ControlCluster.getAddress(0));
+      cluster.startNode(0);
+      waitUntil(
+          "the voter leads",
+          () -> catchThrowable(cluster.getNode(0).control()::checkReady) == null);
+
+      cluster.network.healLinks();
+      cluster.waitUntilHealthy();
+      cluster.loadSnapshot("roads");
+    }
+  }
+
+  private static void awaitRepeatedCalls(ControlCluster cluster, RpcMethod<?, ?> method) {
+    AtomicLong callCount = new AtomicLong();
+    cluster.network.setDeliveryHook(
+        (_, name) -> callCount.addAndGet(name.equals(method.name()) ? 1 : 0));
+    waitUntil(method.name() + " is repeated", () -> callCount.get() >= 3);
   }
 
   /** Replaces the voters 1 and 2 with 3 and 4 by a rebuild, which the worker 5 remembers. */
@@ -405,6 +414,8 @@ class VoterLossTest {
       ControlNode seed = cluster.getNode(0).control();
       waitUntil("both logs are found", () -> countLogs(seed) == 2);
       seed.rebuildCatalog(false);
+      awaitVoters(cluster);
+      seed.getControlPlane().resumeCluster();
       cluster.waitUntilHealthy();
       assertThat(seed.getControlPlane().getSnapshot("roads").load().artifactId())
           .isEqualTo(snapshot.load().artifactId());

@@ -62,6 +62,15 @@ public final class DataDirectory implements AutoCloseable {
     FileModes.restrictNewFiles();
     Path path = config.dataDirectory();
     DurableFiles.createDirectories(path);
+    FileChannel lockFile = lockDirectory(path);
+    LOG.info("deltaspan {} opens the data directory {}", Release.VERSION, path);
+    restrictModes(path);
+    syncStoredFiles(path);
+    return new DataDirectory(path, lockFile);
+  }
+
+  /** Returns the channel that holds the lock. */
+  static FileChannel lockDirectory(Path path) throws IOException {
     FileChannel lockFile =
         FileChannel.open(
             path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -70,10 +79,7 @@ public final class DataDirectory implements AutoCloseable {
       throw new DeltaspanException(
           ErrorCode.CONFLICT, "another node is using the data directory " + path);
     }
-    LOG.info("deltaspan {} opens the data directory {}", Release.VERSION, path);
-    restrictModes(path);
-    syncStoredFiles(path);
-    return new DataDirectory(path, lockFile);
+    return lockFile;
   }
 
   private static void restrictModes(Path path) {

@@ -3,6 +3,8 @@ package io.deltaspan.server;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.FileModes;
+import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PeriodicTask;
@@ -93,6 +95,20 @@ public final class NodeServer implements AutoCloseable {
   /** Marks {@code dataDirectory} as the first voter of a new cluster. Call it once per cluster. */
   public static void formatCluster(Path dataDirectory) {
     ControlNode.formatCluster(dataDirectory);
+  }
+
+  /** Takes the stopped node of {@code dataDirectory} out of its cluster, and keeps its data. */
+  public static void detachNode(Path dataDirectory) throws IOException {
+    if (!FileStatus.isPresent(dataDirectory.resolve(ControlNode.IDENTITY_FILE))) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "%s is not a node's data directory: it has no %s"
+              .formatted(dataDirectory, ControlNode.IDENTITY_FILE));
+    }
+    FileModes.restrictNewFiles();
+    try (var _ = DataDirectory.lockDirectory(dataDirectory)) {
+      ControlNode.detachNode(dataDirectory);
+    }
   }
 
   /** Starts a node, which joins its cluster in the background. */

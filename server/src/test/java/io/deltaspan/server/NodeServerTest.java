@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.UploadProtocol;
@@ -69,7 +70,11 @@ class NodeServerTest {
       waitUntil(
           "all nodes and voters are known",
           () ->
-              peer.call(leader, LeaderProtocol.GET_CLUSTER_VIEW, true, TIMEOUT)
+              peer.call(
+                      leader,
+                      ClusterRequest.wrapMethod(LeaderProtocol.GET_CLUSTER_VIEW),
+                      new ClusterRequest<>("", true),
+                      TIMEOUT)
                   .handle(
                       (view, _) ->
                           view != null

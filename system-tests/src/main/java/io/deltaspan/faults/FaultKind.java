@@ -33,7 +33,8 @@ enum FaultKind {
   LIMITED_BANDWIDTH,
   PACKET_LOSS,
   DROPPED_CONNECTIONS,
-  PARTIAL_ISOLATION;
+  PARTIAL_ISOLATION,
+  RESTART_AFTER_LOSSES;
 
   /** Returns all kinds, without {@link #FULL_DISK} on a host that lacks prlimit(1). */
   static List<FaultKind> listSupportedKinds() {
@@ -50,6 +51,7 @@ enum FaultKind {
   boolean isTimed() {
     return this == LOSS_AFTER_LOST_LOG
         || this == LOSS_AFTER_VOTER_CHANGE
-        || this == LOSS_DURING_MOVE;
+        || this == LOSS_DURING_MOVE
+        || this == RESTART_AFTER_LOSSES;
   }
 }

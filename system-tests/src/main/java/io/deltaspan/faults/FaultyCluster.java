@@ -9,6 +9,7 @@ import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.RecoveryWait;
 import io.deltaspan.server.NodeServer;
 import io.deltaspan.storage.DiskMonitor;
 import java.io.IOException;
@@ -236,6 +237,22 @@ final class FaultyCluster implements AutoCloseable {
         throw failure;
       }
       return Optional.empty();
+    }
+  }
+
+  /** Waits until the cluster asks for an operator's confirmation, and gives it. */
+  void acceptAbsentVoters() {
+    awaitValue("a wait for absent voters", () -> findRecoveryWait(statusClient));
+    statusClient.acceptAbsentVoters(statusClient.planRecovery());
+  }
+
+  /** Returns the error of a status request, if it says that the cluster waits for absent voters. */
+  static Optional<String> findRecoveryWait(DeltaspanClient client) {
+    try {
+      client.getClusterStatus();
+      return Optional.empty();
+    } catch (DeltaspanException failure) {
+      return Optional.of(failure.getMessage()).filter(RecoveryWait::matchesMessage);
     }
   }
 

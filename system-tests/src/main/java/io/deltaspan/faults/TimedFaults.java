@@ -40,6 +40,7 @@ record TimedFaults(FaultyCluster cluster, History history, SplittableRandom rand
         history.recordMarker(Operation.FAULT, kind.name(), source.getMachine());
         cluster.replaceNode(source, () -> interruptMove(source));
       }
+      case RESTART_AFTER_LOSSES -> restartAfterLosses();
       default -> throw new IllegalArgumentException(kind + " is not a timed fault");
     }
   }
@@ -66,6 +67,21 @@ record TimedFaults(FaultyCluster cluster, History history, SplittableRandom rand
     Threads.sleepMillis(OUTAGE_MILLIS);
     FaultyCluster.awaitValue(
         "a leader after the loss of " + machines.subList(0, 2), cluster::findStatus);
+    cluster.listNodes().forEach(cluster::startNode);
+  }
+
+  /** The one fault that needs an operator: a third voter restarts beside two lost ones. */
+  private void restartAfterLosses() {
+    List<String> machines =
+        new ArrayList<>(
+            FaultyCluster.awaitValue("'redundancy full'", cluster::findVotersAtFullRedundancy));
+    Collections.shuffle(machines, random);
+    history.recordMarker(
+        Operation.FAULT, FaultKind.RESTART_AFTER_LOSSES.name(), machines.subList(0, 3).toString());
+    destroyMachines(machines.subList(0, 2));
+    cluster.restartNodes(cluster.listNodes(machines.get(2)), _ -> {}, () -> {});
+    cluster.acceptAbsentVoters();
+    FaultyCluster.awaitValue("a leader after the confirmation", cluster::findStatus);
     cluster.listNodes().forEach(cluster::startNode);
   }
 

@@ -3,18 +3,13 @@ package io.deltaspan.system;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.Redundancy;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
-import io.deltaspan.cli.launcher.LoopbackPorts;
 import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.client.ClientConfig;
-import io.deltaspan.common.Json;
-import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -22,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,7 +52,8 @@ class CatalogLossTest {
     List<Path> smallFiles = new ArrayList<>(List.of(launcher.getCredentialsFile()));
     for (LocalNode node : launcher.getNodes()) {
       smallFiles.add(node.getDataDirectory().resolve("node.json"));
-      listFiles(node.getDataDirectory().resolve("raft")).forEach(file -> file.toFile().delete());
+      ProcessCluster.listFiles(node.getDataDirectory().resolve("raft"))
+          .forEach(file -> file.toFile().delete());
     }
     byte[] garbage = {1, 2, 3};
     for (Path file : smallFiles) {
@@ -89,7 +84,7 @@ class CatalogLossTest {
     for (LocalNode node : oldNodes.subList(0, 4)) {
       TemporaryCluster.deleteRecursively(node.getDataDirectory().resolve("raft"));
     }
-    LocalNode survivor = startAtNewAddresses().getLast();
+    LocalNode survivor = cluster.startAtNewAddresses().getLast();
 
     waitUntil(
         "the log is found", () -> cluster.run("cluster", "rebuild", "--dry-run").exitCode() == 0);
@@ -128,7 +123,7 @@ class CatalogLossTest {
     cluster.run("job", "show", lostJob.jobId()).requireFailure(2, "does not exist");
     cluster.run("mst", snapshot).requireFailure(2, "suspended");
     assertThat(listBlobs()).containsAll(filesBefore);
-    assertThat(listFiles(survivor.getDataDirectory()))
+    assertThat(ProcessCluster.listFiles(survivor.getDataDirectory()))
         .anyMatch(file -> file.toString().contains("retained-"));
 
     cluster.run("cluster", "resume").requireSuccess();
@@ -137,19 +132,6 @@ class CatalogLossTest {
     assertThat(cluster.exportLines(newJob)).isEqualTo(expectedLines);
     waitUntil("garbage is collected", () -> !filesBefore.stream().allMatch(Files::exists));
     awaitFullRedundancy();
-  }
-
-  private List<LocalNode> startAtNewAddresses() throws IOException {
-    Path settingsFile = cluster.getLauncher().getDirectory().resolve("cluster.json");
-    ObjectNode settings = Json.decode(Files.readAllBytes(settingsFile), ObjectNode.class);
-    Files.write(
-        settingsFile, Json.encode(settings.put("base_port", LoopbackPorts.findFreeRange(10))));
-    LocalCluster launcher = cluster.getLauncher();
-    List<String> addresses = launcher.getNodes().stream().map(LocalNode::getHttpAddress).toList();
-    new ClientConfig(addresses, cluster.getClientConfig().token(), null)
-        .write(launcher.getClientConfigFile());
-    launcher.getNodes().forEach(launcher::startNode);
-    return launcher.getNodes();
   }
 
   private ClusterStatus awaitFullRedundancy() {
@@ -164,16 +146,8 @@ class CatalogLossTest {
   private List<Path> listBlobs() {
     List<Path> blobs = new ArrayList<>();
     for (LocalNode node : cluster.getLauncher().getNodes()) {
-      blobs.addAll(listFiles(node.getDataDirectory().resolve("blobs")));
+      blobs.addAll(ProcessCluster.listFiles(node.getDataDirectory().resolve("blobs")));
     }
     return blobs;
-  }
-
-  /** Skips the files that a node renames or deletes meanwhile, and unfinished ones. */
-  private static List<Path> listFiles(Path path) {
-    File[] children = path.toFile().listFiles();
-    return children == null
-        ? Stream.of(path).filter(file -> !file.toString().endsWith(".tmp")).toList()
-        : Stream.of(children).flatMap(child -> listFiles(child.toPath()).stream()).toList();
   }
 }

@@ -205,6 +205,8 @@ class OpenApiTest {
     callOperation(
         204, "DELETE /v1/snapshots/described-generated" + createIdQuery("described-generated"), "");
     callOperation(404, "POST /v1/nodes/999/drain", "");
+    callOperation(409, "GET /v1/cluster/recover", "");
+    callOperation(409, "POST /v1/cluster/recover?recovery_id=outdated", "");
     callOperation(409, "GET /v1/cluster/rebuild", "");
     callOperation(409, "POST /v1/cluster/rebuild?generation=0", "");
     callOperation(204, "POST /v1/cluster/resume", "");

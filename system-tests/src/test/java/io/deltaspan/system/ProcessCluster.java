@@ -2,17 +2,22 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.LoopbackPorts;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
+import io.deltaspan.common.Json;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.testing.TestGraph;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -21,6 +26,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,6 +182,37 @@ final class ProcessCluster implements AutoCloseable {
         .map(node -> ProcessHandle.of(node.findPid().orElseThrow()).orElseThrow())
         .map(process -> process.info().totalCpuDuration().orElseThrow())
         .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Skips the files that a node renames or deletes meanwhile, and unfinished ones. */
+  static List<Path> listFiles(Path path) {
+    File[] children = path.toFile().listFiles();
+    return children == null
+        ? Stream.of(path).filter(file -> !file.toString().endsWith(".tmp")).toList()
+        : Stream.of(children).flatMap(child -> listFiles(child.toPath()).stream()).toList();
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, target.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  /** Starts the stopped nodes on other ports, and waits for no leader. */
+  List<LocalNode> startAtNewAddresses() throws IOException {
+    Path settingsFile = directory.resolve("cluster.json");
+    ObjectNode settings = Json.decode(Files.readAllBytes(settingsFile), ObjectNode.class);
+    Files.write(
+        settingsFile, Json.encode(settings.put("base_port", LoopbackPorts.findFreeRange(10))));
+    LocalCluster launcher = getLauncher();
+    List<String> addresses = launcher.getNodes().stream().map(LocalNode::getHttpAddress).toList();
+    new ClientConfig(addresses, getClientConfig().token(), null)
+        .write(launcher.getClientConfigFile());
+    launcher.getNodes().forEach(launcher::startNode);
+    return launcher.getNodes();
   }
 
   Path getImportDirectory() {

@@ -2,6 +2,7 @@ package io.deltaspan.client;
 
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
+import io.deltaspan.api.ClusterRecovery;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
@@ -89,6 +90,12 @@ public final class DeltaspanClient {
     return this;
   }
 
+  /** Makes calls fail without further retries while the cluster waits for absent voters. */
+  public DeltaspanClient failOnRecoveryWait() {
+    transport.failOnRecoveryWait();
+    return this;
+  }
+
   public Identity getIdentity() {
     return get("/v1/identity", Identity.class);
   }
@@ -101,24 +108,38 @@ public final class DeltaspanClient {
     sendWithoutResponse("POST", "/v1/nodes/" + nodeId + "/drain");
   }
 
-  /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
-  public CatalogRebuild rebuildCatalog(boolean dryRun) {
-    CatalogRebuild plan = sendRebuild("GET", "");
-    return dryRun ? plan : sendRebuild("POST", "?generation=" + plan.generation());
+  /** Names the absent voters for which the cluster waits; fails with {@code CONFLICT} if none. */
+  public ClusterRecovery planRecovery() {
+    return sendRepair("GET", "/v1/cluster/recover", ClusterRecovery.class);
   }
 
-  private CatalogRebuild sendRebuild(String method, String query) {
+  /** Confirms that the voters of {@code plan} are gone for good, and recovers without them. */
+  public ClusterRecovery acceptAbsentVoters(ClusterRecovery plan) {
+    return sendRepair(
+        "POST", "/v1/cluster/recover?recovery_id=" + plan.recoveryId(), ClusterRecovery.class);
+  }
+
+  /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
+  public CatalogRebuild rebuildCatalog(boolean dryRun) {
+    CatalogRebuild plan = sendRepair("GET", "/v1/cluster/rebuild", CatalogRebuild.class);
+    return dryRun
+        ? plan
+        : sendRepair(
+            "POST", "/v1/cluster/rebuild?generation=" + plan.generation(), CatalogRebuild.class);
+  }
+
+  private <T> T sendRepair(String method, String path, Class<T> responseType) {
     return transport.send(
         new HttpCall<>(
             method,
-            "/v1/cluster/rebuild" + query,
+            path,
             null,
             null,
             HttpCall.DATA_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(CatalogRebuild.class)));
+            HttpCall.ResponseReader.decodeJson(responseType)));
   }
 
-  /** Lets jobs and garbage collection continue after a rebuild from too few voters. */
+  /** Lets jobs and garbage collection continue after a rebuild or a lost commit. */
   public void resumeCluster() {
     sendWithoutResponse("POST", "/v1/cluster/resume");
   }

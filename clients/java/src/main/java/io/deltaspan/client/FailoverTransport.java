@@ -2,6 +2,7 @@ package io.deltaspan.client;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.RecoveryWait;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class FailoverTransport {
   private final Map<String, Long> refusalNanosByAddress = new ConcurrentHashMap<>();
   private volatile boolean hasReachedCluster;
   private volatile Consumer<String> retryListener = _ -> {};
+  private volatile boolean failsOnRecoveryWait;
 
   FailoverTransport(ClientConfig config, Duration retryTimeout, String userName) {
     this.connector = new NodeConnector(config, userName);
@@ -44,6 +46,10 @@ final class FailoverTransport {
 
   void setRetryListener(Consumer<String> listener) {
     retryListener = listener;
+  }
+
+  void failOnRecoveryWait() {
+    failsOnRecoveryWait = true;
   }
 
   /** Treats {@code addresses} as responsive until they fail again. */
@@ -140,6 +146,10 @@ final class FailoverTransport {
       }
       if (uploadRefusal != null && !mayHaveRoom) {
         throw uploadRefusal;
+      }
+      if (failsOnRecoveryWait
+          && RecoveryWait.matchesMessage(attempts.describeOutage().getMessage())) {
+        throw attempts.describeOutage();
       }
       if (!hasReachedCluster) {
         requirePlausibleConfig(attempts);

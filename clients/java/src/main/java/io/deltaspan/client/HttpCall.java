@@ -31,7 +31,7 @@ record HttpCall<T>(
 
   /** The changes that have no idempotency key, other than deletions. */
   private static final Pattern ACTION_PATH =
-      Pattern.compile("[^?]*/(cancel|drain|rebuild|resume|server-export)(\\?.*)?");
+      Pattern.compile("[^?]*/(cancel|drain|rebuild|recover|resume|server-export)(\\?.*)?");
 
   /**
    * Returns how long the call is repeated while nodes answer {@code BUSY}. A submission or an

@@ -3,9 +3,12 @@ package io.deltaspan.control.agent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
+import io.deltaspan.common.Futures;
+import io.deltaspan.common.RecoveryWait;
 import io.deltaspan.consensus.KnownClusterState;
-import io.deltaspan.consensus.LeaderVerifier;
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
+import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -39,16 +43,19 @@ public final class LeaderClient {
   private final ControlTimings timings;
   private final TaskGroup tasks;
   private final KnownClusterState knownState;
-  private final LeaderVerifier verifier;
+
   private final Set<String> verifyingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal leaderChanges = new Signal();
   private final Object discardLock = new Object();
   private volatile Runnable discardListener = () -> {};
+  private volatile Runnable detachListener = () -> {};
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
 
   /** Why a voter said that it cannot recover, since the latest message from a leader. */
   private volatile String refusalSuffix = "";
+
+  private volatile long refusedAtNanos;
 
   /**
    * The leader's clocks as of their latest message, minus the monotonic time. Until then both are
@@ -57,9 +64,6 @@ public final class LeaderClient {
   private volatile LeaderTimes clockOffsets;
 
   private volatile boolean hasLeaderTimes;
-
-  /** The lowest term to accept below the stored one, whose history was then discarded. */
-  private long verifiedTerm = Long.MAX_VALUE;
 
   /** Null once a leader has accepted this process, which until then serves nothing of a catalog. */
   private volatile @Nullable String registrationFailure = "it is still trying";
@@ -86,8 +90,8 @@ public final class LeaderClient {
             identity::getVoterAddresses,
             identity::findKnownLeader,
             identity::findFaultTolerance,
-            faultToleranceOption);
-    verifier = new LeaderVerifier(endpoint, knownState);
+            faultToleranceOption,
+            this::detachNode);
     long offsetMillis = timings.getMillis() - getMonotonicMillis();
     clockOffsets = new LeaderTimes(offsetMillis, offsetMillis);
     discoveredAtNanos = System.nanoTime() - getDiscoveryTimeout().toNanos();
@@ -100,6 +104,25 @@ public final class LeaderClient {
   /** Runs {@code listener} before this process accepts a lower term than it has followed. */
   void setDiscardListener(Runnable listener) {
     discardListener = listener;
+  }
+
+  /** Runs {@code listener} when a rebuild has taken this node out of its cluster. */
+  void setDetachListener(Runnable listener) {
+    detachListener = listener;
+  }
+
+  private void detachNode(KnownClusterState.RebuiltCluster rebuilt) {
+    registrationFailure = "a rebuild has detached it";
+    detachListener.run();
+    identity.resetCluster(rebuilt.clusterId());
+    synchronized (discardLock) {
+      discardListener.run();
+      synchronized (this) {
+        leaderTerm = 0;
+        hintedVoterAddresses = List.of(rebuilt.sourceAddress());
+        setLeaderAddress(rebuilt.sourceAddress());
+      }
+    }
   }
 
   /** Returns addresses at which voters, or nodes that know them, may be found. */
@@ -144,9 +167,18 @@ public final class LeaderClient {
     return TimeUnit.NANOSECONDS.toMillis(timings.getNanos());
   }
 
-  /** Records a message from the leader of {@code term}; returns false if a later one is known. */
+  /** Records a message from the leader of {@code term}; returns false if it is not followed. */
   synchronized boolean recordLeader(long term, String address, LeaderTimes times) {
-    if (term < leaderTerm || term < Math.min(verifiedTerm, verifier.getKnownTerm())) {
+    if (term < leaderTerm) {
+      if (!isProbed()) {
+        long knownTerm = leaderTerm;
+        tasks.startExclusiveTask(
+            verifyingAddresses, address, () -> verifyLeader(address, knownTerm));
+      }
+      return false;
+    }
+    // A recovery that an operator confirmed must not take nodes from a leader that is still active.
+    if (term - leaderTerm >= ReplicatedLog.LOST_HISTORY_GAP && isProbed()) {
       return false;
     }
     leaderTerm = term;
@@ -171,7 +203,7 @@ public final class LeaderClient {
 
   LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
     try {
-      LeaderProtocol.Enrollment enrollment = callLeader(LeaderProtocol.REGISTER_NODE, request);
+      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, request);
       registrationFailure = null;
       leaderChanges.notifyChange();
       return enrollment;
@@ -179,23 +211,35 @@ public final class LeaderClient {
       if (registrationFailure != null) {
         registrationFailure = failure.getMessage();
       }
+      // The leader may be that of another cluster.
+      startDiscovery();
       throw failure;
     }
   }
 
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
   <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    return retryCall(ClusterRequest.wrapMethod(method), wrapRequest(request));
+  }
+
+  private <Q> ClusterRequest<Q> wrapRequest(Q request) {
+    return new ClusterRequest<>(Objects.requireNonNullElse(identity.getClusterId(), ""), request);
+  }
+
+  /** Only a registration goes on once a voter has said that it waits for absent ones. */
+  private <Q, R> R retryCall(RpcMethod<Q, R> method, Q request) {
+    boolean isRegistration = method.equals(LeaderProtocol.REGISTER_NODE);
+    long startNanos = System.nanoTime();
     ControlTimings scaled = timings.scaleBy(endpoint.getTimeoutScale());
     Duration callTimeout = scaled.callTimeout();
     // One lost message must not use up the whole call.
     Duration tryTimeout = scaled.probeTimeout().multipliedBy(3);
-    long deadlineNanos = System.nanoTime() + callTimeout.toNanos();
+    long deadlineNanos = startNanos + callTimeout.toNanos();
     String cause = "no node at " + getSeedAddresses() + " knows a leader";
     while (!tasks.isClosed() && deadlineNanos - System.nanoTime() > 0) {
       long seenVersion = leaderChanges.getVersion();
       String address = leaderAddress;
-      String failureReason =
-          method.equals(LeaderProtocol.REGISTER_NODE) ? null : registrationFailure;
+      String failureReason = isRegistration ? null : registrationFailure;
       if (address != null && failureReason != null) {
         cause = endpoint.getAddress() + " has not registered: " + failureReason;
       } else if (address != null) {
@@ -218,6 +262,12 @@ public final class LeaderClient {
           cause = failure.getMessage();
         }
       }
+      String refusal = refusalSuffix;
+      if (!isRegistration
+          && refusedAtNanos - startNanos > 0
+          && RecoveryWait.matchesMessage(refusal)) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "no leader is elected" + refusal);
+      }
       startDiscovery();
       leaderChanges.awaitChange(seenVersion, RETRY_DELAY);
     }
@@ -230,12 +280,16 @@ public final class LeaderClient {
   /** Abandons the call as soon as another leader is known, since a paused one never answers. */
   private <Q, R> R callWhileLeader(
       String address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    long startNanos = System.nanoTime();
     CompletableFuture<R> response = endpoint.call(address, method, request, timeout);
     while (address.equals(leaderAddress) && !tasks.isClosed()) {
       try {
         return response.get(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         startDiscovery();
+        if (refusedAtNanos - startNanos > 0 && RecoveryWait.matchesMessage(refusalSuffix)) {
+          break;
+        }
       } catch (ExecutionException failure) {
         throw DeltaspanException.from(failure);
       } catch (InterruptedException interruption) {
@@ -288,45 +342,29 @@ public final class LeaderClient {
       recordRefusal(hint.refusalReason());
     }
     String address = hint.leaderAddress();
-    if (address == null || isProbed()) {
-      return;
-    }
-    if (verifier.getKnownTerm() == 0) {
+    if (address != null && !isProbed()) {
       setLeaderAddress(address);
-    } else {
-      tasks.startExclusiveTask(verifyingAddresses, address, () -> verifyLeader(address));
     }
   }
 
-  private void verifyLeader(String address) {
-    try {
-      long knownTerm = verifier.getKnownTerm();
-      long term = verifier.verifyLeader(address);
-      if (term < knownTerm) {
-        discardTerm(knownTerm, term);
-      }
-      synchronized (this) {
-        if (!isProbed()) {
-          verifiedTerm = term;
-          setLeaderAddress(address);
-        }
-      }
-    } catch (DeltaspanException failure) {
-      if (failure.getCode() != ErrorCode.CONFLICT) {
-        throw failure;
-      }
-      recordRefusal(failure.getMessage());
-    }
-  }
-
-  /** Forgets what a restart would, if this process still follows {@code discardedTerm}. */
-  private void discardTerm(long discardedTerm, long term) {
-    // The listener takes the locks of steps, which may call the leader.
+  /**
+   * A leader whose quorum confirms a term below {@code knownTerm} has another history, as after a
+   * restore of all voters. The node then forgets what a restart would.
+   */
+  private void verifyLeader(String address, long knownTerm) {
+    long term =
+        Futures.awaitResult(
+            endpoint.call(
+                address,
+                ClusterRequest.wrapMethod(LeaderProtocol.CONFIRM_TERM),
+                wrapRequest(true),
+                timings.callTimeout()));
+    // The listener takes the locks of stages, which may call the leader.
     synchronized (discardLock) {
-      if (isLastUnprobedTerm(discardedTerm)) {
+      if (term < knownTerm && isLastUnprobedTerm(knownTerm)) {
         discardListener.run();
         synchronized (this) {
-          if (isLastUnprobedTerm(discardedTerm)) {
+          if (isLastUnprobedTerm(knownTerm)) {
             leaderTerm = term;
           }
         }
@@ -340,6 +378,7 @@ public final class LeaderClient {
 
   private void recordRefusal(String reason) {
     refusalSuffix = "; " + reason + "; see docs/voter-recovery.md";
+    refusedAtNanos = System.nanoTime();
   }
 
   private Duration getDiscoveryTimeout() {

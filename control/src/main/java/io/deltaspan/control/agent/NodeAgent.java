@@ -3,6 +3,7 @@ package io.deltaspan.control.agent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
+import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -33,6 +35,9 @@ public final class NodeAgent {
 
   /** The pause after a garbage collection, as a multiple of the time that it took. */
   private static final int COLLECTION_PAUSE_FACTOR = 4;
+
+  private static final NodeProtocol.Directory NO_DIRECTORY =
+      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
 
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
@@ -54,8 +59,7 @@ public final class NodeAgent {
   private volatile long tombstoneCount;
   private volatile boolean isStoreFailureLogged;
 
-  private volatile NodeProtocol.Directory directory =
-      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
+  private volatile NodeProtocol.Directory directory = NO_DIRECTORY;
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
   private List<NodeRecord> knownNodes = List.of();
   private @Nullable Long fetchFailedAtNanos;
@@ -91,9 +95,15 @@ public final class NodeAgent {
   public void start(ReplicatedLog log, TaskGroup tasks) {
     leader.setDiscardListener(
         () -> {
-          LOG.warn("the voters have discarded the history of the leader that this node followed");
+          LOG.warn("the history of the leader that this node followed has been discarded");
           steps.resetFence();
           blobs.resetEpoch();
+        });
+    leader.setDetachListener(
+        () -> {
+          nodeId = 0;
+          directory = NO_DIRECTORY;
+          registrationNeeded = true;
         });
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
@@ -126,7 +136,10 @@ public final class NodeAgent {
         () -> {
           identity.scrubFile();
           storeLeader();
-          collectGarbage();
+          // The blobs that a lost commit names may be garbage to the catalog.
+          if (nodeId != 0 && log.reportLostCommits(this::reportLostCommit)) {
+            collectGarbage();
+          }
         });
   }
 
@@ -187,8 +200,6 @@ public final class NodeAgent {
           "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
     }
     if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress(), probe.times())) {
-      // The later leader's history may have been discarded, which only a discovery verifies.
-      leader.startDiscovery();
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
     }
     probedAtNanos = System.nanoTime();
@@ -277,6 +288,11 @@ public final class NodeAgent {
       enrollment =
           leader.registerNode(new LeaderProtocol.RegistrationRequest(command, previousAddress));
     } catch (DeltaspanException failure) {
+      if (!Objects.equals(command.clusterId(), identity.getClusterId())) {
+        // A rebuild has adopted the node during the call.
+        registerNode();
+        return;
+      }
       LOG.warn("cannot register: {}", failure.getMessage());
       if (failure.getMessage().startsWith(LeaderProtocol.REPLACED_REASON)) {
         replacement.complete(true);
@@ -291,6 +307,18 @@ public final class NodeAgent {
     registrationNeeded = false;
     registeredAtNanos = System.nanoTime();
     LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());
+  }
+
+  private void reportLostCommit(String logDirectory) {
+    String notice =
+        ("machine %s returned with a commit that the cluster lacks, and retains that log in %s;"
+                + " garbage collection is suspended until 'deltaspan cluster resume'; see docs/voter-recovery.md")
+            .formatted(registration.machine(), logDirectory);
+    leader.callLeader(
+        LeaderProtocol.COMMIT_COMMAND,
+        new LeaderProtocol.TimedCommand(
+            new Command.RecordLostCommit(notice), ControlPlane.NO_DEADLINE));
+    LOG.error("{}", notice);
   }
 
   /**
@@ -311,7 +339,7 @@ public final class NodeAgent {
                 COLLECTION_PAUSE_FACTOR * collectionNanos, getTimings().probeTimeout().toNanos())
             : interval.toNanos();
     long startNanos = System.nanoTime();
-    if (nodeId != 0 && startNanos - collectedAtNanos > pauseNanos) {
+    if (startNanos - collectedAtNanos > pauseNanos) {
       blobs.collectGarbage(leader);
       collectionNanos = System.nanoTime() - startNanos;
       collectedTombstoneCount = latestCount;

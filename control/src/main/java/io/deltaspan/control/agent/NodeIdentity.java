@@ -127,6 +127,11 @@ public final class NodeIdentity extends FileScrubber {
             faultTolerance));
   }
 
+  /** Keeps only the disk's id. With a null {@code clusterId}, any cluster may register it. */
+  public synchronized void resetCluster(@Nullable String clusterId) {
+    updateContent(new Content(FORMAT_VERSION, content.diskId(), clusterId, List.of(), null, null));
+  }
+
   private void updateContent(Content updated) {
     if (!updated.equals(content)) {
       writeContent(updated);

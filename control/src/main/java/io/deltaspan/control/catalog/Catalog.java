@@ -200,9 +200,8 @@ public final class Catalog implements ReplicatedState {
   }
 
   @Override
-  public synchronized void recordPossibleLoss() {
-    nodes.setSuspended(true);
-    nodes.releaseAddresses();
+  public synchronized void recordRebuild(String clusterId) {
+    nodes.recordRebuild(clusterId);
     // A lost entry may have revoked any token.
     for (TokenRecord token : tokens.listTokens()) {
       LOG.warn(
@@ -212,11 +211,6 @@ public final class Catalog implements ReplicatedState {
           token.resolveMaxPriority());
     }
     tokens.revokeAllTokens();
-  }
-
-  @Override
-  public synchronized void recordLosslessRebuild() {
-    nodes.releaseAddresses();
   }
 
   /**
@@ -253,6 +247,15 @@ public final class Catalog implements ReplicatedState {
     return Optional.of(getSettings())
         .filter(settings -> !settings.clusterId().isEmpty())
         .map(ClusterSettings::faultTolerance);
+  }
+
+  @Override
+  public String describeNode(String address) {
+    return listNodes().stream()
+        .filter(node -> node.getAddress().equals(address))
+        .map(node -> node.getMachine() + " (" + address + ")")
+        .findAny()
+        .orElse(address);
   }
 
   /** Returns the nodes that were not replaced, by ascending id. */
@@ -468,7 +471,8 @@ public final class Catalog implements ReplicatedState {
     switch (command) {
       case Command.RegisterNode register -> value = nodes.registerNode(register);
       case Command.MarkFormed _ -> nodes.markFormed();
-      case Command.Resume _ -> nodes.setSuspended(false);
+      case Command.Resume _ -> nodes.resumeCluster();
+      case Command.RecordLostCommit record -> nodes.recordLostCommit(record.notice());
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RegisterNode.class, name = "register_node"),
   @JsonSubTypes.Type(value = Command.MarkFormed.class, name = "mark_formed"),
   @JsonSubTypes.Type(value = Command.Resume.class, name = "resume"),
+  @JsonSubTypes.Type(value = Command.RecordLostCommit.class, name = "record_lost_commit"),
   @JsonSubTypes.Type(value = Command.StartDrain.class, name = "start_drain"),
   @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
@@ -67,7 +68,10 @@ public sealed interface Command {
   /** Records that the full set of voters was in place, which enables submissions. */
   record MarkFormed() implements Command {}
 
-  /** Ends the suspension that follows a rebuild from too few voters. */
+  /** Suspends garbage collection, because a node's log has a commit that the catalog lacks. */
+  record RecordLostCommit(String notice) implements Command {}
+
+  /** Ends the suspension that follows a rebuild or a lost commit. */
   record Resume() implements Command {}
 
   record StartDrain(int nodeId) implements Command {}

@@ -48,22 +48,17 @@ final class NodeTable {
         .findAny();
   }
 
-  void releaseAddresses() {
-    movableIds.addAll(nodes.keySet());
-  }
-
   int registerNode(Command.RegisterNode command) {
     NodeEntry.Registration registration = command.registration();
-    if (command.clusterId() != null && !command.clusterId().equals(settings.clusterId())) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "data directory %s belongs to cluster %s, not to cluster %s"
-              .formatted(registration.dataDirectory(), command.clusterId(), settings.clusterId()));
-    }
+    settings.checkClusterId(command);
     if (nodes.isEmpty()) {
       settings =
           new ClusterSettings(
-              registration.incarnation(), command.faultTolerance(), false, settings.suspended());
+              registration.incarnation(),
+              command.faultTolerance(),
+              false,
+              settings.suspended(),
+              null);
     }
     int id = nodes.size() + 1;
     Lifecycle lifecycle = Lifecycle.ACTIVE;
@@ -90,13 +85,36 @@ final class NodeTable {
   void markFormed() {
     settings =
         new ClusterSettings(
-            settings.clusterId(), settings.faultTolerance(), true, settings.suspended());
+            settings.clusterId(),
+            settings.faultTolerance(),
+            true,
+            settings.suspended(),
+            settings.lostCommitNotice());
   }
 
-  void setSuspended(boolean suspended) {
+  /** Makes this the table of a new, suspended cluster, to which no node belongs yet. */
+  void recordRebuild(String clusterId) {
+    movableIds.addAll(nodes.keySet());
+    settings =
+        new ClusterSettings(clusterId, settings.faultTolerance(), settings.formed(), true, null);
+  }
+
+  void recordLostCommit(String notice) {
+    setSuspension(settings.suspended(), notice);
+  }
+
+  void resumeCluster() {
+    setSuspension(false, null);
+  }
+
+  private void setSuspension(boolean suspended, @Nullable String lostCommitNotice) {
     settings =
         new ClusterSettings(
-            settings.clusterId(), settings.faultTolerance(), settings.formed(), suspended);
+            settings.clusterId(),
+            settings.faultTolerance(),
+            settings.formed(),
+            suspended,
+            lostCommitNotice);
   }
 
   void startDrain(int nodeId) {

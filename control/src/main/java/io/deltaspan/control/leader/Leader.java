@@ -254,7 +254,8 @@ final class Leader implements AutoCloseable {
                 settings.countReplicas(),
                 reconciler.countParts(members).add(uploads.countChunks(members)),
                 disk.getStatus(),
-                Admission.findWriteRefusal(settings, members.values()).orElse(null)));
+                Admission.findWriteRefusal(settings, members.values()).orElse(null),
+                settings.lostCommitNotice()));
   }
 
   /** Discards the read if the term ended during it, since the log may then reset the catalog. */

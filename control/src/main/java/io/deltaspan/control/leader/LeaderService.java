@@ -16,6 +16,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
+import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
@@ -76,20 +77,21 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
         request ->
             new NodeRegistrar(getLeader().getContext())
                 .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress()));
-    endpoint.register(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
-    endpoint.register(LeaderProtocol.SUBMIT_JOB, timed -> getLeader().submitJob(timed));
-    endpoint.register(
+    registerCall(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
+    registerCall(LeaderProtocol.SUBMIT_JOB, timed -> getLeader().submitJob(timed));
+    registerCall(
         LeaderProtocol.COMMIT_COMMAND,
         timed -> getLeader().commitCommand(timed.command(), timed.deadlineMillis()));
-    endpoint.register(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
+    registerCall(LeaderProtocol.GET_JOB, query -> getLeader().awaitJob(query));
 
-    endpoint.register(
+    registerCall(
         LeaderProtocol.GET_CLUSTER_VIEW,
         confirmsNodes -> getLeader().getClusterView(confirmsNodes));
-    endpoint.register(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
-    endpoint.register(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
-    endpoint.register(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
+    registerCall(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
+    registerCall(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
+    registerCall(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().clock().readTimes());
+    registerRead(LeaderProtocol.CONFIRM_TERM, _ -> getLeader().getContext().term());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
@@ -116,13 +118,13 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
                 .filter(token -> token.hash().equals(hash))
                 .toArray(TokenRecord[]::new));
     // A tombstone is permanent, so even a deposed leader's answer is true.
-    endpoint.register(
+    registerCall(
         LeaderProtocol.LIST_TOMBSTONES,
         fromId ->
             getLeader()
                 .readCatalog(
                     () ->
-                        catalog.getSettings().suspended()
+                        catalog.getSettings().suspendsCollection()
                             ? new long[0][]
                             : catalog.listTombstones(fromId, LeaderProtocol.TOMBSTONE_PAGE_SIZE)));
     updateLeader();
@@ -180,8 +182,23 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     }
   }
 
-  private <Q, R> void registerRead(RpcMethod<Q, R> method, Function<Q, R> read) {
+  private <Q, R> void registerCall(RpcMethod<Q, R> method, Function<Q, R> handler) {
     endpoint.register(
+        ClusterRequest.wrapMethod(method),
+        wrapped -> {
+          String clusterId = getLeader().readCatalog(catalog::getSettings).clusterId();
+          if (!wrapped.clusterId().isEmpty() && !wrapped.clusterId().equals(clusterId)) {
+            throw new DeltaspanException(
+                ErrorCode.UNAVAILABLE,
+                "%s leads cluster %s, and this node belongs to cluster %s"
+                    .formatted(endpoint.getAddress(), clusterId, wrapped.clusterId()));
+          }
+          return handler.apply(wrapped.request());
+        });
+  }
+
+  private <Q, R> void registerRead(RpcMethod<Q, R> method, Function<Q, R> read) {
+    registerCall(
         method,
         request -> {
           Leader current = getLeader();

@@ -32,6 +32,8 @@ public final class NodeRegistrar {
   public LeaderProtocol.Enrollment registerNode(
       Command.RegisterNode command, @Nullable String previousAddress) {
     Registration registration = command.registration();
+    // A cluster and one that was rebuilt from it have the same disk ids, but are not copies.
+    catalog.getSettings().checkClusterId(command);
     if (isReplaced(registration)) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
@@ -112,7 +114,7 @@ public final class NodeRegistrar {
     return new DeltaspanException(
         ErrorCode.CONFLICT,
         ("%s: %s belongs to node %d at %s. To make a separate cluster from copies, use 'deltaspan"
-                + " cluster rebuild' (docs/voter-recovery.md). If the node has moved, stop it at"
+                + " cluster detach' and 'deltaspan cluster rebuild' (docs/voter-recovery.md). If the node has moved, stop it at"
                 + " that address, and pass --moved-from %s")
             .formatted(
                 LeaderProtocol.COPY_REASON,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults by node id; a faulty node is excluded unless too few machines would remain
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
+ * @param collectionSuspension names a lost commit that suspends garbage collection, or is null
  */
 public record ClusterView(
     List<NodeRecord> nodes,
@@ -21,4 +22,5 @@ public record ClusterView(
     int replicaCount,
     ReplicaHealth health,
     DiskStatus disk,
-    @Nullable String writeRefusal) {}
+    @Nullable String writeRefusal,
+    @Nullable String collectionSuspension) {}

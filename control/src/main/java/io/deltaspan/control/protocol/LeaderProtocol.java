@@ -129,6 +129,10 @@ public final class LeaderProtocol {
       RpcMethod.forJson("control.find_token", String.class, TokenRecord[].class);
 
   /** Returns the nodes as the leader sees them now; not linearizable. */
+  /** Returns the term once a quorum has confirmed it. */
+  public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
+      RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
+
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 

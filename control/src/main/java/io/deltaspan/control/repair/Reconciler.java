@@ -303,7 +303,7 @@ public final class Reconciler {
 
   private void deleteSurplus() {
     outdatedAttemptIds.retainAll(fences.getFence().artifactIds());
-    if (context.catalog().getSettings().suspended()
+    if (context.catalog().getSettings().suspendsCollection()
         || !deletionDue
         || !changedIds.isEmpty()
         || !outdatedAttemptIds.isEmpty()) {

@@ -203,7 +203,7 @@ public final class UploadReconciler {
   }
 
   private void reconcileChunks() {
-    if (repairChunks() && !context.catalog().getSettings().suspended()) {
+    if (repairChunks() && !context.catalog().getSettings().suspendsCollection()) {
       // A deposed leader does not know all jobs that name a chunk.
       context.confirmLeadership();
       markUnusedChunks();

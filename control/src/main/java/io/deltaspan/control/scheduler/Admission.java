@@ -57,7 +57,7 @@ public final class Admission {
       ClusterSettings settings, Collection<Member> members) {
     if (settings.suspended()) {
       return Optional.of(
-          "jobs and garbage collection are suspended, because the catalog was rebuilt from too few voters and may lack recent commits; check it, then run 'deltaspan cluster resume'");
+          "jobs and garbage collection are suspended, because the catalog was rebuilt and may lack recent commits; check it, then run 'deltaspan cluster resume'");
     }
     int registeredCount = Member.countMachines(members);
     int liveCount = Member.countMachines(members.stream().filter(Member::isUp).toList());

@@ -110,7 +110,7 @@ class CatalogTest {
   void repeatsNeitherAResumptionNorARefusedDrain() {
     Command resumption = new Command.RunOnce("resumption", new Command.Resume());
     apply(resumption);
-    catalog.recordPossibleLoss();
+    catalog.recordRebuild("rebuilt");
     apply(resumption);
     assertThat(catalog.getSettings().suspended()).isTrue();
 
@@ -152,7 +152,7 @@ class CatalogTest {
   @Test
   void bindsADiskToItsAddressAgainAtItsFirstRegistrationAfterARebuild() {
     assertThat(catalog.findBoundNode("disk1")).isPresent();
-    catalog.recordPossibleLoss();
+    catalog.recordRebuild("rebuilt");
     registerNode("disk1", "machine1", "new-address");
     assertThat(catalog.findBoundNode("disk1")).map(NodeEntry::getAddress).contains("new-address");
     assertThat(catalog.findBoundNode("disk2")).isEmpty();

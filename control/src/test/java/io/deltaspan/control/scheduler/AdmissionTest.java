@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private static final ClusterSettings SETTINGS = new ClusterSettings("cluster", 2, true, false);
+  private static final ClusterSettings SETTINGS =
+      new ClusterSettings("cluster", 2, true, false, null);
 
   @Test
   void refusesSubmissionsAtTheCatalogsLimit() {

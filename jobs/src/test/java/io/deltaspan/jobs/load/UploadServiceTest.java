@@ -88,6 +88,7 @@ class UploadServiceTest {
             3,
             new ReplicaHealth(0, 0, 0),
             new DiskStatus(1 << 30, headroomBytes, "delete job-1"),
+            null,
             null);
     return services
         .getFirst()

@@ -8,6 +8,7 @@ import static io.deltaspan.server.http.Route.declarePublic;
 
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.CatalogRebuild;
+import io.deltaspan.api.ClusterRecovery;
 import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Health;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that operate a cluster: health, tokens, metrics, traces and the dashboard. */
 public record OperationRoutes(ControlNode node, Authenticator authenticator, NodeMetrics metrics) {
@@ -72,6 +74,20 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .serve(ApiRequest::getIdentity),
         declare(
                 ADMIN,
+                "GET /v1/cluster/recover",
+                "planRecovery",
+                "The absent voters for which the cluster waits; changes nothing.")
+            .withResponse(ClusterRecovery.class)
+            .serve(_ -> recoverCluster(null)),
+        declare(
+                ADMIN,
+                "POST /v1/cluster/recover?recovery_id",
+                "acceptAbsentVoters",
+                "Confirms that the absent voters are gone for good, and recovers without them.")
+            .withResponse(ClusterRecovery.class)
+            .serve(this::acceptAbsentVoters),
+        declare(
+                ADMIN,
                 "GET /v1/cluster/rebuild",
                 "planRebuild",
                 "What a rebuild of the catalog would use; changes nothing.")
@@ -81,14 +97,14 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
                 ADMIN,
                 "POST /v1/cluster/rebuild?generation",
                 "rebuildCatalog",
-                "Rebuilds the catalog from the surviving voters, if no leader can be elected.")
+                "Forms a new cluster from the responding nodes and their best log, if no leader can be elected.")
             .withResponse(CatalogRebuild.class)
             .serve(this::rebuildGeneration),
         declare(
                 ADMIN,
                 "POST /v1/cluster/resume",
                 "resumeCluster",
-                "Lets jobs and garbage collection continue after a rebuild from too few voters.")
+                "Lets jobs and garbage collection continue after a rebuild or a lost commit.")
             .serveAction(request -> mutations.runAction(request, ControlPlane::resumeCluster)),
         declare(
                 ADMIN,
@@ -170,10 +186,20 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .serve(_ -> listScrapeTargets(control)));
   }
 
+  private ClusterRecovery acceptAbsentVoters(ApiRequest request) {
+    request.checkDeadline(node.getControlPlane()::estimateDeadlineClockMillis);
+    return recoverCluster(request.getTargetId("recovery_id", "GET /v1/cluster/recover"));
+  }
+
+  private ClusterRecovery recoverCluster(@Nullable String recoveryId) {
+    ReplicatedLog.RecoveryPlan plan = node.recoverCluster(recoveryId);
+    return new ClusterRecovery(plan.recoveryId(), plan.absentVoters());
+  }
+
   private CatalogRebuild rebuildCatalog(boolean dryRun) {
     ReplicatedLog.Rebuild rebuild = node.rebuildCatalog(dryRun);
     return new CatalogRebuild(
-        rebuild.sourceAddress(), rebuild.logAddresses(), !rebuild.complete(), rebuild.generation());
+        rebuild.sourceAddress(), rebuild.logAddresses(), true, rebuild.generation());
   }
 
   /** A delayed request must not rebuild the catalog again in a later outage. */

@@ -74,7 +74,8 @@ public final class CatalogViews {
         view.health().misplacedCount(),
         view.disk().capacityBytes(),
         view.disk().headroomBytes(),
-        view.writeRefusal());
+        view.writeRefusal(),
+        view.collectionSuspension());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {

@@ -1,0 +1,190 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.consensus.ReplicatedLog.RecoveryPlan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries beside absent voters: which ones wait for an operator, and what follows. */
+final class AbsentVoterTest extends FormedClusterTest {
+  private static final int[] VOTERS = {0, 1, 2, 3, 4};
+  private static final String WAIT = "waits for the voters host3:7000, host4:7000";
+
+  @Test
+  void oldDiskWaitsForTheVotersThatHaveItsCommits() throws IOException {
+    rollBackThirdVoter();
+    cluster.startNodes(0, 1, 2);
+    IntStream.range(0, 3).forEach(index -> cluster.assertRefusal(index, WAIT));
+    cluster.startNodes(4);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void restartBesideTwoLostVotersNeedsAConfirmationEachTime() {
+    cluster.killNodes(3, 4);
+    cluster.commitCommands(1);
+    cluster.killNodes(2);
+    cluster.startNodes(2);
+    cluster.assertRefusal(0, WAIT);
+    cluster.setSeeds(0);
+    RecoveryPlan plan = cluster.getNode(5).log().recoverLog(null);
+    assertThat(plan.absentVoters()).isEqualTo(getAddresses(3, 4));
+    cluster.getNode(5).log().recoverLog(plan.recoveryId());
+    cluster.commitCommands(1);
+    assertThatThrownBy(() -> cluster.getNode(5).log().recoverLog(plan.recoveryId()))
+        .hasMessageContaining("waits for no absent voter");
+
+    cluster.killNodes(2);
+    cluster.startNodes(2);
+    cluster.assertRefusal(0, WAIT);
+    assertThatThrownBy(() -> cluster.getNode(5).log().recoverLog(plan.recoveryId()))
+        .hasMessageContaining("is outdated");
+    cluster.acceptAbsentVoters(0);
+    cluster.startNodes(3, 4);
+    cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+    assertThat(collectLostCommits(3)).isEmpty();
+  }
+
+  @Test
+  void threeRunningVotersRecoverByThemselvesAfterOneHasLostItsFiles() throws IOException {
+    cluster.killNodes(3, 4);
+    cluster.commitCommands(1);
+    long generation = cluster.surveyNode(2).server().history().computeGeneration();
+    cluster.wipeDisk(2);
+    waitUntil("a generation starts", () -> cluster.surveyNode(0).promisedGeneration() > generation);
+    cluster.commitCommands(1);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void confirmationDoesNotReplaceAMajority() {
+    cluster.killNodes(VOTERS);
+    cluster.startNodes(0, 1);
+    assertThatThrownBy(() -> cluster.getNode(0).log().recoverLog(null))
+        .hasMessageContaining("a confirmation is not enough: recovery needs the logs of 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"voter", "replaced", "restarted"})
+  void returningVoterRetainsAndReportsItsCommitAndStopsNothing(String role) throws IOException {
+    rollBackThirdVoter();
+    cluster.startNodes(0, 1, 2);
+    cluster.acceptAbsentVoters(0);
+    cluster.commitCommands(1);
+    List<Long> expected = cluster.awaitLeader().state().getCommandIds();
+    if (role.equals("replaced")) {
+      cluster.changeVoters(0, 1, 2, 5, 6);
+    } else if (role.equals("restarted")) {
+      cluster.killNodes(0, 1, 2);
+      cluster.startNodes(0, 1, 2);
+    }
+    cluster.startNodes(4);
+    assertThat(collectLostCommits(4)).singleElement().asString().contains("/retained-");
+    assertThat(collectLostCommits(4)).as("a second report").isEmpty();
+    assertThat(cluster.listRetainedLogs(4)).singleElement().matches(log -> !log.damaged());
+    cluster.commitCommands(1);
+    assertThat(cluster.awaitLeader().state().getCommandIds()).containsSequence(expected);
+  }
+
+  @Test
+  void formerVotersWithAnOldDiskFormNoSecondCluster() throws IOException {
+    isolateThreeFormerVoters();
+    IntStream.range(0, 3).forEach(index -> cluster.awaitRefusal(index, WAIT));
+    cluster.commitCommands(1);
+    assertThat(cluster.leadingNodes).doesNotContain(0, 1, 2);
+    cluster.network.healLinks();
+    waitUntil(
+        "the former voters release their logs",
+        () -> IntStream.range(0, 3).allMatch(index -> cluster.surveyNode(index).logs().isEmpty()));
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void falseConfirmationDoesNotReplaceTheHistoryOfTheMajority() throws IOException {
+    isolateThreeFormerVoters();
+    cluster.acceptAbsentVoters(0);
+    cluster.awaitVoters(0, 1, 2);
+    // The second cluster now reaches two of its voters while they have no leader.
+    cluster.killNodes(3, 4, 5, 6, 7);
+    cluster.startNodes(3, 4, 5, 6, 7);
+    cluster.network.healLinks();
+    cluster.awaitVoters(3, 4, 5, 6, 7);
+    cluster.killNodes(0, 1, 2);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void diskOfAnUndoneRestoreDoesNotStopTheOriginalVoters() throws IOException {
+    cluster.killNodes(VOTERS);
+    List<Path> backups = backUpVoters();
+    cluster.startNodes(VOTERS);
+    cluster.commitCommands(3);
+    cluster.awaitVoters(VOTERS);
+    cluster.killNodes(VOTERS);
+    List<Path> originals = backUpVoters();
+    for (int index = 2; index < 5; index++) {
+      cluster.restoreDisk(index, backups.get(index));
+    }
+    cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
+    cluster.awaitVoters(2, 3, 4);
+    cluster.killNodes(VOTERS);
+    cluster.restoreDisk(2, originals.get(2));
+    cluster.restoreDisk(3, originals.get(3));
+    cluster.startNodes(VOTERS);
+    cluster.awaitVoters(VOTERS);
+    cluster.assertNoCommandLost();
+  }
+
+  private List<Path> backUpVoters() throws IOException {
+    List<Path> backups = new ArrayList<>();
+    for (int index : VOTERS) {
+      backups.add(cluster.backUpDisk(index));
+    }
+    return backups;
+  }
+
+  /** Stops all voters, with commits that only nodes 3 and 4 still have. */
+  private void rollBackThirdVoter() throws IOException {
+    Path backup = cluster.backUpDisk(2);
+    cluster.killNodes(0, 1);
+    cluster.commitCommands(20);
+    cluster.awaitEqualStates(4);
+    cluster.killNodes(2, 3, 4);
+    cluster.restoreDisk(2, backup);
+  }
+
+  /** Moves the votes of nodes 0 to 2, which then start cut off, the last one on an old disk. */
+  private void isolateThreeFormerVoters() throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    Path backup = cluster.backUpDisk(2);
+    cluster.killNodes(0, 1);
+    cluster.startNodes(7);
+    cluster.changeVoters(3, 4, 5, 6, 7);
+    cluster.commitCommands(1);
+    cluster.killNodes(2);
+    cluster.restoreDisk(2, backup);
+    cluster.isolateNodes(0, 1, 2);
+    cluster.startNodes(0, 1, 2);
+  }
+
+  /** Waits until the node has compared its logs with a leader's, and returns its reports. */
+  private List<String> collectLostCommits(int index) {
+    List<String> directories = new ArrayList<>();
+    waitUntil(
+        "the logs are checked",
+        () -> cluster.getNode(index).log().reportLostCommits(directories::add));
+    return directories;
+  }
+}

@@ -1,0 +1,78 @@
+package io.deltaspan.system;
+
+import static io.deltaspan.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.CatalogRebuild;
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
+import io.deltaspan.cli.Redundancy;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A cold copy of all data directories opens at new addresses, as a cluster of its own. */
+@Timeout(400)
+class RebuiltCopyTest {
+  @Test
+  void opensBesideTheRunningOriginal() throws IOException {
+    Path directory = Path.of("target", "clusters", "rebuilt-copy").toAbsolutePath();
+    TemporaryCluster.deleteRecursively(directory);
+    try (ProcessCluster original = new ProcessCluster("rebuilt-original");
+        ProcessCluster copy = new ProcessCluster(directory)) {
+      String snapshot = original.loadText("1,2,3\n2,3,4\n", "--undirected", "--wait-for-index");
+      Job job = original.runJob("sssp", snapshot, "--source", 1);
+      List<String> expectedLines = original.exportLines(job);
+      original.getLauncher().kill();
+      ProcessCluster.copyDirectory(original.getLauncher().getDirectory(), directory);
+      original.startNodes();
+      Job laterJob = original.runJob("mst", snapshot);
+      List<ClusterStatus.Node> expectedNodes = awaitFullRedundancy(original);
+      detachNodes(original).requireFailure(2, "another node is using the data directory");
+
+      detachNodes(copy).requireSuccess();
+      rebuildAtNewAddresses(copy);
+      assertThat(copy.exportLines(job)).isEqualTo(expectedLines);
+      copy.run("job", "show", laterJob.jobId()).requireFailure(2, "does not exist");
+      copy.run("job", "delete", job.jobId()).requireSuccess();
+      assertThat(copy.exportLines(copy.runJob("sssp", snapshot, "--source", 1)))
+          .isEqualTo(expectedLines);
+
+      assertThat(original.exportLines(job)).isEqualTo(expectedLines);
+      assertThat(awaitFullRedundancy(original))
+          .usingRecursiveFieldByFieldElementComparatorOnFields("id", "address", "pid", "state")
+          .isEqualTo(expectedNodes);
+    }
+  }
+
+  static CommandResult detachNodes(ProcessCluster cluster) {
+    Stream<Path> directories =
+        cluster.getLauncher().getNodes().stream().map(LocalNode::getDataDirectory);
+    return cluster.run(Stream.concat(Stream.of("cluster", "detach"), directories).toArray());
+  }
+
+  /** Starts the stopped nodes on other ports, and waits until they are one resumed cluster. */
+  static void rebuildAtNewAddresses(ProcessCluster cluster) throws IOException {
+    cluster.startAtNewAddresses();
+    waitUntil(
+        "all logs are found",
+        () -> {
+          CommandResult plan = cluster.run("cluster", "rebuild", "--dry-run", "--json");
+          return plan.exitCode() == 0
+              && plan.decodeJson(CatalogRebuild.class).logAddresses().size() == 5;
+        });
+    cluster.run("cluster", "rebuild").requireSuccess();
+    cluster.run("cluster", "resume").requireSuccess();
+    awaitFullRedundancy(cluster);
+  }
+
+  private static List<ClusterStatus.Node> awaitFullRedundancy(ProcessCluster cluster) {
+    waitUntil("redundancy is full", () -> Redundancy.findDeficit(cluster.getStatus()).isEmpty());
+    return cluster.getStatus().nodes();
+  }
+}
