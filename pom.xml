@@ -147,6 +147,7 @@
           <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <deltaspan.testFork>fork-${surefire.forkNumber}</deltaspan.testFork>
+            <deltaspan.yieldNanos>0</deltaspan.yieldNanos>
           </systemPropertyVariables>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>

@@ -13,7 +13,9 @@ import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -36,10 +38,13 @@ class ScaleFailureTest {
   /** Scaled down with the graphs, so that the work budget binds as it does at full size. */
   private static final long MIN_ARC_BUDGET = 500;
 
+  /** By workload and hub threshold: partitioning takes longer than a search. */
+  private static final Map<List<Object>, Scenario> SCENARIOS = new HashMap<>();
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = ".*GIANT_COMPONENT")
   void boundsRelaxationsForAutomaticAndBadDelta(SkewedWorkload workload) {
-    Scenario scenario = createScenario(workload, PartitionOptions.AUTOMATIC);
+    Scenario scenario = getScenario(workload, PartitionOptions.AUTOMATIC);
     for (long delta : new long[] {0, SMALL_DELTA, LARGE_DELTA, 1_000_000_000_000_000L}) {
       WorkCounters counters = scenario.runSearch(delta);
       assertThat(getRelaxationsPerArc(counters)).isLessThan(delta == 0 ? 1.3 : 2);
@@ -83,14 +88,14 @@ class ScaleFailureTest {
 
   @Test
   void fixedLargeDeltaRelaxesArcsRepeatedly() {
-    Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
+    Scenario scenario = getScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
     assertThat(getRelaxationsPerArc(scenario.runSearch(LARGE_DELTA, Optimization.values())))
         .isGreaterThan(2);
   }
 
   @Test
   void fixedSmallDeltaMultipliesSuperstepsAndFrames() {
-    Scenario scenario = createScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
+    Scenario scenario = getScenario(SkewedWorkload.MEDIUM_HUBS, PartitionOptions.AUTOMATIC);
     WorkCounters adaptive = scenario.runSearch(SMALL_DELTA);
     WorkCounters fixed = scenario.runSearch(SMALL_DELTA, Optimization.values());
     assertThat(fixed.superstepCount()).isGreaterThan(10 * adaptive.superstepCount());
@@ -99,8 +104,8 @@ class ScaleFailureTest {
 
   @Test
   void delegationBalancesLargeHubs() {
-    Scenario delegated = createScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.AUTOMATIC);
-    Scenario undelegated = createScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.NO_HUBS);
+    Scenario delegated = getScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.AUTOMATIC);
+    Scenario undelegated = getScenario(SkewedWorkload.LARGE_HUBS, PartitionOptions.NO_HUBS);
     assertThat(getImbalance(delegated.runSearch(0))).isLessThan(1.5);
     assertThat(getImbalance(undelegated.runSearch(0))).isGreaterThan(1.5);
   }
@@ -151,12 +156,15 @@ class ScaleFailureTest {
     return (double) counters.relaxationCount() / (double) counters.reachedArcCount();
   }
 
-  private static Scenario createScenario(SkewedWorkload workload, long hubThreshold) {
-    return createScenario(
-        workload.createGraph(SIDE_LENGTH, 1),
-        workload.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1),
-        hubThreshold,
-        WORKER_COUNT);
+  private static Scenario getScenario(SkewedWorkload workload, long hubThreshold) {
+    return SCENARIOS.computeIfAbsent(
+        List.of(workload, hubThreshold),
+        _ ->
+            createScenario(
+                workload.createGraph(SIDE_LENGTH, 1),
+                workload.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1),
+                hubThreshold,
+                WORKER_COUNT));
   }
 
   private static Scenario createScenario(

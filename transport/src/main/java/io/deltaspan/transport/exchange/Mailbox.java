@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages for one worker, separated by superstep parity, and the worker's wait strategy. */
 final class Mailbox {
-  private static final long YIELD_NANOS = 30_000;
+  /**
+   * How long a worker yields before it parks. Yielding shortens small supersteps, but doubles them
+   * if other processes keep all processors busy, so test JVMs set 0 (journal/test-time.md).
+   */
+  private static final long YIELD_NANOS = Long.getLong("deltaspan.yieldNanos", 30_000);
 
   private final Queue<GroupMessage> evenMessages = new ConcurrentLinkedQueue<>();
   private final Queue<GroupMessage> oddMessages = new ConcurrentLinkedQueue<>();
