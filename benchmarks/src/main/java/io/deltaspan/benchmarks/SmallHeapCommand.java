@@ -82,6 +82,7 @@ final class SmallHeapCommand implements Callable<Integer> {
     Job job = client.awaitCompletion(submitted, ProgressListener.NONE);
     double cpuSeconds = ProcessUsage.readCpuSeconds(node) - startSeconds;
     measurements.addValue(heapMib + " MiB CPU s", cpuSeconds);
+    measurements.addValue(heapMib + " MiB stages", (double) job.metrics().stepCount());
     checker.checkSummaries(job);
     return cpuSeconds;
   }
