@@ -183,13 +183,4 @@ class AcceptedJobsTest {
       assertThat(search.exitCode()).as("the first search: " + search.error()).isIn(0, 3, 5);
     }
   }
-
-  /** The manual tells a script to run a command again later if it exits with 3. */
-  @Test
-  void refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy() {
-    CommandResult refusal =
-        ProcessCluster.getShared().run("generate", "transport", "--scale=30", "--name=too-large");
-    assertThat(refusal.error()).contains("the job needs about");
-    assertThat(refusal.exitCode()).as("exit code of a permanent refusal").isEqualTo(5);
-  }
 }

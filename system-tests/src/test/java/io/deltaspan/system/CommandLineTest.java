@@ -287,4 +287,12 @@ class CommandLineTest {
     CommandResult.runCommand("job", "list", "--config", directory)
         .requireFailure(4, "does not use TLS");
   }
+
+  /** The manual tells a script to run a command again later if it exits with 3. */
+  @Test
+  void refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy() {
+    CommandResult refusal = cluster.run("generate", "transport", "--scale=30", "--name=too-large");
+    assertThat(refusal.error()).contains("the job needs about");
+    assertThat(refusal.exitCode()).as("exit code of a permanent refusal").isEqualTo(5);
+  }
 }
