@@ -8,6 +8,6 @@
 
 **Fix.** A job that exceeds all memory or all disks exits with 5. Full disks and an export's size limit keep 3, and the error code of HTTP and Python is unchanged.
 
-**Test.** `AcceptedJobsTest.refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy`.
+**Test.** `CommandLineTest.refusesAGraphThatCanNeverFitWithAnotherCodeThanBusy`.
 
 **Cost.** The released manual gives 3 for every refusal for capacity, so a script that relies on it must handle 5. `CommandLineTest` and `MemoryLimitTest` now expect 5.
