@@ -59,6 +59,8 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Pruning edges before the contraction](exact-pruning.md)
 - [Partitioning graphs with many long edges](long-arcs.md)
 - [Searching a large core with sources as lanes](row-search.md)
+- [One search planner](search-planner.md)
+- [Two views of a cell, and what relies on the weight order](cell-views.md)
 - [The depot run as tasks over a dataflow](depot-dataflow.md)
 - [Entry arcs](entry-arcs.md)
 - [Warming up the sweeps](sweep-warm-up.md)
