@@ -11,6 +11,7 @@ import deltaspan
 def test_reports_one_version_everywhere(cluster, client):
     version = deltaspan.__version__
     assert cluster.run_command("--version") == f"deltaspan {version}\n"
+    assert client.get_cluster_status().version == version
     config = json.loads(cluster.config_path.read_text())
     context = ssl.create_default_context(cadata=config["certificate"])
     context.check_hostname = False

@@ -185,6 +185,7 @@ class ClusterStatus(Model):
     ``collection_suspension`` names a lost commit for which garbage collection is suspended.
     """
 
+    version: str
     nodes: list[Node]
     under_replicated_count: int
     lost_count: int

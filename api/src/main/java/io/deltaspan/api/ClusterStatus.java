@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster's nodes and replica health.
  *
+ * @param version the release of the responding node
  * @param underReplicatedCount parts with fewer than {@code replicaCount} copies on live machines
  * @param lostCount those of them that have no copy on any live machine
  * @param misplacedCount parts with two copies in one zone, although there are enough zones
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     returned with a commit that the cluster lacks
  */
 public record ClusterStatus(
+    String version,
     List<Node> nodes,
     int replicaCount,
     long underReplicatedCount,

@@ -21,7 +21,7 @@ class IsolatedVertexExportTest {
   private final ProcessCluster cluster = ProcessCluster.getShared();
 
   @Test
-  void exportsIsolatedVerticesUnlessParquetPlanOmitsEdgesOnly() throws Exception {
+  void exportsIsolatedVerticesInEveryFormat() throws Exception {
     String name = cluster.loadText("p sp 4 2\na 1 2 5\na 2 3 7\n");
     String path = "/v1/snapshots/" + name + "/export";
     Path file = cluster.getImportDirectory().resolve(name + ".parquet");
@@ -35,12 +35,10 @@ class IsolatedVertexExportTest {
       assertThat(load.decodeJson(Snapshot.class).vertexCount()).isEqualTo(4);
     }
     assertThat(planExport(path, "csv").export().firstVertexRowId()).isNotNull();
-    ExportPlan plan = planExport(path, "parquet");
-    assertThat(plan.export().firstVertexRowId()).isNull();
-    assertThat(plan.notes()).singleElement().asString().contains("isolated vertices");
+    assertThat(planExport(path, "parquet").export().firstVertexRowId()).isNotNull();
   }
 
-  /** The Java client of version 2 drops the fields of a plan that it does not know. */
+  /** A piece whose export lacks the plan's first_vertex_row_id has only edges. */
   @Test
   void servesEveryPlannedPieceWithoutIsolatedVertices() throws Exception {
     String rows =

@@ -84,7 +84,7 @@ public final class DiskBudget {
   private final Map<String, Demand> demandsByJob = new HashMap<>();
 
   /** Submissions that are admitted and not yet committed. */
-  private final Map<JobRequest, Long> bytesBySubmission = new IdentityHashMap<>();
+  private final IdentityHashMap<JobRequest, Long> bytesBySubmission = new IdentityHashMap<>();
 
   private @Nullable Totals totals;
   private @Nullable String deletionAdvice;

@@ -2,6 +2,7 @@ package io.deltaspan.server.job;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.common.Release;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ClusterView;
 import io.deltaspan.control.model.NodeFault;
@@ -67,6 +68,7 @@ public final class CatalogViews {
     List<ClusterStatus.Node> nodes =
         view.nodes().stream().map(record -> describeNode(record, view)).toList();
     return new ClusterStatus(
+        Release.VERSION,
         nodes,
         view.replicaCount(),
         view.health().underReplicatedCount(),

@@ -115,9 +115,7 @@ public final class WeightReader {
     addText(field, false);
   }
 
-  /**
-   * @param isPrintedNumber whether a point in {@code field} is known to be a decimal mark
-   */
+  /** With {@code isPrintedNumber}, a point in {@code field} is known to be a decimal mark. */
   public void addText(String field, boolean isPrintedNumber) {
     if (NullMarkers.isNull(field)) {
       addMissing(field.isEmpty() ? "is empty" : NumberParser.explainSyntax(field, false));
