@@ -14,6 +14,9 @@ One view for both was rejected. Trees and routes read packed columns at a third 
 With two types, a user's need for the order is in its signature. The hot loops read the same arrays and packed columns as before.
 A tree of `transport` at scale 21 took a median of 0.46 CPU seconds before (0.36 to 0.74) and 0.50 after (0.37 to 0.59), in nine alternating runs on a busy host.
 
+To check that the users of `CellArcs` need no order, its decoder was changed to shuffle the arcs. All 241 cases of `CellArcsTest`, `PlainBatchTest`, `IndexPropertyTest`,
+`PrunedShapesTest`, `EdgePrunerTest`, `CellContractorTest` and `DistanceVerifierTest` passed. The lists below come from reading the code.
+
 ## What relies on the weight order
 
 A wrong answer follows without the order. All of these read `EdgesByWeight`, or implement it.

@@ -23,7 +23,7 @@ of that method, and it needs the index. When a search is retired, a strategy wit
 |---|---|
 | Ten shapes at scale 17, 1 and 64 sources, with and without `--no-index` | In all 40 jobs, equal totals, `result_bytes` and SHA-256 of the export of up to three sources |
 | Their reported method | Equal in 38. One source on `kronecker` now reports `landmark_lanes`, which also ran before |
-| `terminals` at scale 20, which searches the core | Equal totals, bytes and export |
+| `terminals` and `flights` at scale 20, whose 64 sources search the core | Equal totals, bytes and export |
 | Node CPU seconds of 500 depots on `transport` at scale 21, nine alternating runs | Median 2.23 (1.77 to 3.59) before and 1.89 (1.51 to 4.70) after: no difference above the noise |
 
 **A wrong guess.** The code was expected to get 500 lines shorter. It got 620 longer, or 260 without imports, comments and blank lines.
