@@ -186,7 +186,7 @@ public final class Catalog implements ReplicatedState {
     }
     Image image =
         checkVersion("the catalog's snapshot", version) == RELEASED_VERSION
-            ? ReleasedImage.readImage(input)
+            ? CatalogSnapshotV1.readImage(input)
             : Json.STRICT_MAPPER.readValue(new InflaterInputStream(input), Image.class);
     logVersion = image.logVersion();
     term = image.term();
@@ -457,7 +457,7 @@ public final class Catalog implements ReplicatedState {
     if (version > RELEASED_VERSION) {
       if (logVersion == RELEASED_VERSION) {
         // Every voter does this at the same entry, wherever it took its last version-1 image.
-        ReleasedImage.addReferences(jobIndex, snapshots, artifacts);
+        CatalogSnapshotV1.addReferences(jobIndex, snapshots, artifacts);
         artifacts.groupAllParts();
         logVersion = version;
       }
@@ -511,8 +511,7 @@ public final class Catalog implements ReplicatedState {
                   once.requestId(), () -> executeCommand(once.command(), nowMillis));
       case Command.RefuseRequest refuse ->
           idempotency.refuseRequest(refuse.requestId(), refuse.failure());
-      case Command.MoveParts move ->
-          move.moves().forEach(new ReleasedPlacements(artifacts)::moveParts);
+      case Command.MoveParts move -> move.moves().forEach(new PlacementsV1(artifacts)::moveParts);
       case Command.MoveGroups move -> artifacts.moveGroups(move.moves(), nodes);
     }
     return value;

@@ -147,8 +147,7 @@ final class JobTable {
   void commitStep(Command.CommitStep command, long nowMillis) {
     JobEntry entry = jobs.getJob(command.jobId());
     StagePlan plan = getOpenPlan(entry, command.step().artifactId());
-    new ReleasedPlacements(artifacts)
-        .commitStep(command, entry.status().snapshotArtifactId(), nodes);
+    new PlacementsV1(artifacts).commitStep(command, entry.status().snapshotArtifactId(), nodes);
     closeStage(entry, plan, command.step(), command.lastStep(), nowMillis);
   }
 

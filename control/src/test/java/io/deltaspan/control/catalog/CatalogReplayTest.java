@@ -54,7 +54,7 @@ class CatalogReplayTest {
       }
       assertThat(response.at("/failure/code")).as("%s", record).isEqualTo(record.path("code"));
     }
-    Catalog restored = restoreReleasedImage();
+    Catalog restored = restoreCatalogSnapshotV1();
     assertThat(CatalogSnapshots.saveSnapshot(catalog))
         .isEqualTo(CatalogSnapshots.saveSnapshot(restored));
     byte[] firstNewEntry = Catalog.encodeCommand(5, 1800000200000L, new Command.MarkFormed());
@@ -66,7 +66,7 @@ class CatalogReplayTest {
 
   @Test
   void restoresEveryJobOfTheStoredSnapshot() {
-    Catalog restored = restoreReleasedImage();
+    Catalog restored = restoreCatalogSnapshotV1();
     assertThat(restored.listAllJobs()).hasSameSizeAs(expectedSnapshot.at("/jobs/jobs"));
     for (JsonNode expected : expectedSnapshot.at("/jobs/jobs")) {
       JobEntry entry = restored.getEntry(expected.at("/job/job_id").asText());
@@ -93,7 +93,7 @@ class CatalogReplayTest {
 
   @Test
   void givesAReleasedResultAReferenceToItsIndex() {
-    Catalog restored = restoreReleasedImage();
+    Catalog restored = restoreCatalogSnapshotV1();
     SnapshotRecord snapshot = restored.getSnapshot("roads");
     restored.applyCommand(Catalog.encodeCommand(5, 1800000200000L, new Command.MarkFormed()));
     JobRequest verification =
@@ -137,7 +137,7 @@ class CatalogReplayTest {
     return Json.decode(catalog.applyCommand(encodeVersioned(entry)), JsonNode.class);
   }
 
-  private Catalog restoreReleasedImage() {
+  private Catalog restoreCatalogSnapshotV1() {
     Catalog restored = new Catalog(() -> {});
     CatalogSnapshots.restoreSnapshot(restored, encodeVersioned(expectedSnapshot));
     return restored;

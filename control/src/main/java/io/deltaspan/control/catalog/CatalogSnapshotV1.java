@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * read. The conversion gives the same state as a replay of the version-1 entries that the image
  * covers, because each voter has taken its image at another position of the log.
  */
-record ReleasedImage(
+record CatalogSnapshotV1(
     long term,
     NodeTable.Image nodes,
-    ReleasedPlacements.Image artifacts,
+    PlacementsV1.Image artifacts,
     Idempotency idempotency,
     Jobs jobs,
     TokenTable.Image tokens) {
@@ -95,7 +95,7 @@ record ReleasedImage(
     do {
       sizeByte = input.read();
     } while (sizeByte >= 0x80);
-    ReleasedImage image = Json.STRICT_MAPPER.readValue(input, ReleasedImage.class);
+    CatalogSnapshotV1 image = Json.STRICT_MAPPER.readValue(input, CatalogSnapshotV1.class);
     return new Catalog.Image(
         1,
         image.term,

@@ -19,13 +19,13 @@ import java.util.stream.IntStream;
  * <p>Voters take their images at different positions of the log. The state here therefore depends
  * only on the holders that version 1 had, and not on the entries that led to them.
  */
-record ReleasedPlacements(ArtifactTable artifacts) {
+record PlacementsV1(ArtifactTable artifacts) {
   /** Version 1 of {@link ArtifactTable.Image}. */
   record Image(long lastId, List<StoredArtifact> artifacts, Map<Long, Long> tombstoneRanges) {
     ArtifactTable.Image convert() {
       ArtifactTable table = new ArtifactTable();
       table.restoreImage(new ArtifactTable.Image(lastId, 0, List.of(), List.of(), tombstoneRanges));
-      ReleasedPlacements released = new ReleasedPlacements(table);
+      PlacementsV1 released = new PlacementsV1(table);
       // A base has a lower id than its dependents, so it is restored before them.
       for (StoredArtifact stored : artifacts) {
         List<Command.ReleasedPart> parts =
