@@ -6,6 +6,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 ## Foundation
 
 - [Workers, steps and cells](architecture.md)
+- [One class per job type](job-types.md)
 - [Baseline](baseline.md)
 - [Generating the standard graphs](graph-generator.md)
 - [Oracles at scale 26](oracle-speed.md)

@@ -1,5 +1,6 @@
 package io.deltaspan.server;
 
+import static io.deltaspan.server.TestNodes.findPortPair;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,9 +14,6 @@ import io.deltaspan.transport.HostAndPort;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.tls.ClusterCredentials;
-import java.io.IOException;
-import java.net.BindException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -141,38 +139,8 @@ class NodeServerTest {
 
   private NodeServer startServer(
       String name, String address, String advertisedAddress, String leader) {
-    Path credentialsFile = directory.resolve(name + ".json");
-    credentials.write(credentialsFile);
     return NodeServer.start(
-        new NodeConfig(
-            directory.resolve(name),
-            address,
-            advertisedAddress,
-            null,
-            name,
-            null,
-            List.of(leader),
-            credentialsFile,
-            1,
-            1,
-            128 << 20,
-            faultTolerance,
-            // Longer timeouts keep the leader on a busy host.
-            1 + 2 * faultTolerance,
-            false,
-            List.of(),
-            directory.resolve("exports")));
-  }
-
-  /** Searches below the ephemeral ports, which an outgoing connection could take meanwhile. */
-  private static int findPortPair(int firstPort) throws IOException {
-    for (int port = firstPort; ; port += 2) {
-      try (ServerSocket _ = new ServerSocket(port);
-          ServerSocket _ = new ServerSocket(port + 1)) {
-        return port;
-      } catch (BindException _) {
-        // Another process has one of the ports.
-      }
-    }
+        TestNodes.createConfig(
+            directory, credentials, name, address, advertisedAddress, leader, faultTolerance));
   }
 }
