@@ -101,6 +101,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 ## Fault tests
 
 - [Fault testing on real processes](fault-testing.md)
+- [A clock for the control plane's tests](injected-clock.md)
 - [Independent check of the promises](independent-check.md)
 
 ## Reviews
