@@ -13,6 +13,8 @@ public record LoadPreview(int fileCount, List<File> files, @Nullable MissingRang
   public record MissingRange(int excerptIndex, long offset, int sizeBytes) {}
 
   /**
+   * The schema and the first rows of one file.
+   *
    * @param format edge_list, parquet, dimacs, general_matrix, symmetric_matrix or tntp
    * @param separator that of an edge list
    * @param edges the first rows; none if a Parquet file's pages are too large to send

@@ -206,6 +206,7 @@ class InputContractTest extends LoadFixture {
       4/3/1 2 5/2 3 7                         ! line 1: ! --skip-lines 2 ! skip_lines  ! 2    ! 2
       3 2/1 2 5/2 3 7                         ! line 1: ! --skip-lines 1 ! skip_lines  ! 1    ! 2
       Road network 2026/1 2 5/2 3 7           ! line 1: ! --skip-lines N ! skip_lines  ! 1    ! 2
+      1;2;5/u,v,km/2,3,7 ! line 1: ! --skip-lines 1 ! skip_lines  ! 1    ! 1
       Roads,Bremen,final/1,2,5/2,3,7          ! line 1: ! --skip-lines 1 ! skip_lines  ! 1    ! 2
       Roads,Bremen,2026/u,v,km/A,B,5/B,C,7    ! line 1: ! --skip-lines 1 ! skip_lines  ! 1    ! 2
       Upper Ash Birch 30/Birch Cedar 27       ! line 1: ! --skip-lines 1 ! skip_lines  ! 1    ! 1
@@ -219,6 +220,27 @@ class InputContractTest extends LoadFixture {
     LoadRequest request = createRequest(upload("a", text.replace('/', '\n') + "\n"));
     assertThat(load(request).error()).contains("a, " + line, option);
     assertThat(load(request.withField(fieldName, value)).edges()).hasSize(edgeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '´',
+      textBlock =
+          """
+      start,end,NA/a,b,5                     ! source,target,weight
+      a,b/start,end                          ! source,target
+      name,u,v,km/#1,1,2,/x,2,3,4            !
+      name,u,v,km/# 1,A,B,5/x,B,C,4          !
+      u,v,km,note/1,2,5,a\0b/2,3,4,c        !
+      ```csv/u,v,km/1,2,5/U,V,KM,/2,3,4/```  !
+      """)
+  void skipsNoRowForItsResemblanceToAHeaderOrAComment(String text, String columns) {
+    LoadRequest request =
+        createRequest(upload("a", text.replace('/', '\n') + "\n"))
+            .withField("default_weight", "9")
+            .withField("columns", columns == null ? null : columns.split(","));
+    assertThat(load(request).edges()).hasSize(2);
   }
 
   @Test

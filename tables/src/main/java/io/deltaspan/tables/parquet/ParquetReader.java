@@ -192,11 +192,12 @@ public final class ParquetReader implements AutoCloseable {
     output.setLineCount(slice.rowCount());
     for (int column = 0; column < layout.roles().size(); column++) {
       int columnIndex = column;
+      DeclinedColumn declined = output.getDeclinedColumn(column);
       ColumnRole role = layout.roles().get(column);
       if (role != ColumnRole.IGNORED) {
         requireRowCount(
             translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
-      } else if (output.getDeclinedColumn(column) instanceof DeclinedColumn declined
+      } else if (declined != null
           && !(getSchema(column).logicalType() instanceof LogicalType.UuidType)) {
         var _ =
             translateFailures(

@@ -155,10 +155,12 @@ public final class ColumnNames {
 
   /** A header of numbers, such as 0,1,2, cannot be told from a row, so it is not repeated. */
   public static boolean repeatsHeader(List<String> fields, List<String> header) {
-    return fields.size() == header.size()
+    return fields.size() >= header.size()
         && IntStream.range(0, fields.size())
             .allMatch(
-                index -> Separator.trimField(fields.get(index)).equalsIgnoreCase(header.get(index)))
+                index ->
+                    Separator.trimField(fields.get(index))
+                        .equalsIgnoreCase(index < header.size() ? header.get(index) : ""))
         && !fields.stream().allMatch(NumberParser::isNumeric);
   }
 

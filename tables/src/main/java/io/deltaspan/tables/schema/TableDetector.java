@@ -97,14 +97,7 @@ final class TableDetector {
   private Optional<HeadRecord> findKnownHeader(int firstLineIndex) {
     Optional<HeadRecord> header =
         findRecord(firstLineIndex, record -> columns.recognizesHeader(record, isFirst(record)))
-            .or(
-                () ->
-                    findRecord(
-                        firstLineIndex,
-                        record ->
-                            kind.hasRole(ColumnRole.SOURCE)
-                                && record.countNumbers() == 0
-                                && ColumnNames.namesEndpoints(record.fields())));
+            .or(() -> findRecord(firstLineIndex, this::namesOnlyEndpoints));
     // A title such as Depots is also a name, so a header directly below it takes precedence.
     return header
         .filter(record -> record.countValues() == 1)
@@ -115,6 +108,18 @@ final class TableDetector {
                     .filter(next -> isFirstFrom(index, next))
                     .filter(next -> next.countValues() > 1 || !columns.hasTextIds()))
         .or(() -> header);
+  }
+
+  /** Under listed roles, a record such as start,end below another is a row of text ids. */
+  private boolean namesOnlyEndpoints(HeadRecord record) {
+    return kind.hasRole(ColumnRole.SOURCE)
+        && record.countNumbers() == 0
+        && ColumnNames.namesEndpoints(record.fields())
+        && record.fields().stream().noneMatch(name -> !name.isEmpty() && NullMarkers.isNull(name))
+        && (!option.listsRoles()
+            || listRecords(0, record.separator()).stream()
+                .filter(above -> above.line().index() < record.line().index())
+                .allMatch(above -> above.countValues() != record.countValues()));
   }
 
   private boolean isFirst(HeadRecord record) {
@@ -189,10 +194,10 @@ final class TableDetector {
             .anyMatch(row -> countIntegerIds(row, roles) == kind.listKeyRoles().size());
     for (HeadRecord title : titles) {
       boolean isText = countIntegerIds(title, roles) == 0;
-      if ((kind.isList()
-              && (roles.size() == 1
-                  ? Lines.startsWithId(title.line().text())
-                  : resemblesRow(title, header) && title.countNumbers() > 0))
+      HeadRecord best = HeadRecord.splitBest(title.line());
+      if ((kind.isList() && roles.size() == 1 && Lines.startsWithId(title.line().text()))
+          || (best.countNumbers() == best.countValues()
+              && best.countValues() >= kind.defaultRoles().size())
           || (fitsRoles(title, roles)
               && !(isText && (hasIntegerIds || title.countValues() == 1)))) {
         throw createSkipError(
@@ -202,7 +207,7 @@ final class TableDetector {
             header);
       }
     }
-    noteTitles(titles, header);
+    noteTitles(titles);
     return resolved;
   }
 
@@ -282,11 +287,11 @@ final class TableDetector {
     for (int index = rowIndex - 1; index >= 0; index--) {
       Optional<HeadRecord> header = splitNames(titles.get(index), firstRow);
       if (header.isPresent()) {
-        noteTitles(titles.subList(0, index), header.get());
+        noteTitles(titles.subList(0, index));
         return startBelowUnknownHeader(header.get(), firstRow.separator());
       }
     }
-    noteTitles(titles, firstRow);
+    noteTitles(titles);
     CommentedHeaders comments = new CommentedHeaders(head, columns, firstRow);
     Optional<HeadRecord> comment = comments.findHeader();
     if (comment.isPresent()) {
@@ -500,7 +505,7 @@ final class TableDetector {
     }
   }
 
-  private void noteTitles(List<HeadRecord> titles, HeadRecord next) {
+  private void noteTitles(List<HeadRecord> titles) {
     if (!titles.isEmpty()) {
       HeadLine first = titles.getFirst().line();
       head.getNotes()
@@ -508,7 +513,7 @@ final class TableDetector {
               new InputNote(
                   InputNote.Kind.TITLE,
                   first.index(),
-                  next.line().index() - first.index(),
+                  head.findNextLineIndex(titles.getLast().line()) - first.index(),
                   first.text()));
     }
   }

@@ -63,7 +63,7 @@ final class UnsupportedFormats {
           new Format(
               TEXT_START + "(#[^\\n]*\\n)*[^\\n{\"]+[ ,;\\t]\\{('|\\}\\s)",
               "a NetworkX edge list with attribute dictionaries; write it with write_weighted_edgelist instead"),
-          new Format("[^\\x00]*\\x00", "binary, or text that is not UTF-8"));
+          new Format("[^\\x00\\n\\r]*\\x00", "binary, or text that is not UTF-8"));
 
   private static final Pattern METIS_HEADER =
       Pattern.compile("\\s*([1-9][0-9]{0,17})\\s+[1-9][0-9]*(\\s+[01]{1,3}(\\s+[0-9]+)?)?\\s*");

@@ -11,12 +11,14 @@ import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
+import io.deltaspan.tables.values.NullMarkers;
 import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
 import io.deltaspan.tables.values.SummaryLabels;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /** Interprets one record as text. It defines what a valid row is, and explains invalid ones. */
 final class RecordParser {
@@ -53,14 +55,27 @@ final class RecordParser {
       return true;
     }
     List<String> fields = layout.separator().splitLeniently(line);
-    return (layout.hasColumn(ColumnRole.SOURCE)
-            ? TableKind.EDGES.defaultRoles()
-            : List.of(ColumnRole.EDGE_ID))
-        .stream()
-            .map(layout.roles()::indexOf)
-            .filter(index -> index >= 0)
-            .anyMatch(
-                index -> index >= fields.size() || !NumberParser.isNumeric(fields.get(index)));
+    Predicate<ColumnRole> hasNumber =
+        role ->
+            layout.roles().indexOf(role) < fields.size()
+                && NumberParser.isNumeric(fields.get(layout.roles().indexOf(role)));
+    List<ColumnRole> keyRoles =
+        layout.hasColumn(ColumnRole.SOURCE)
+            ? TableKind.EDGES.listKeyRoles()
+            : List.of(ColumnRole.EDGE_ID);
+    // Among text ids, only the weight and the field count tell a row from prose.
+    return !(keyRoles.stream().allMatch(hasNumber) && hasWeightOrNull(fields))
+        && !(weightIndex >= 0
+            && fields.size() == layout.roles().size()
+            && layout.hasColumn(ColumnRole.SOURCE)
+            && hasNumber.test(ColumnRole.WEIGHT));
+  }
+
+  private boolean hasWeightOrNull(List<String> fields) {
+    return weightIndex < 0
+        || (weightIndex < fields.size()
+            && (NumberParser.isNumeric(fields.get(weightIndex))
+                || NullMarkers.isNull(fields.get(weightIndex))));
   }
 
   /** Returns whether {@code comment} would be a row if its first field were a text id. */
@@ -69,7 +84,8 @@ final class RecordParser {
     return !layout.isGraphFormat()
         && fields.size() == layout.roles().size()
         && Lines.isAmbiguousComment(comment)
-        && (weightIndex < 0 || NumberParser.isNumeric(fields.get(weightIndex)));
+        && hasWeightOrNull(fields)
+        && fields.stream().skip(1).anyMatch(field -> !field.isEmpty());
   }
 
   /** Adds the edge in {@code record}. Returns false for an empty row or a repeated header. */
@@ -93,12 +109,12 @@ final class RecordParser {
     long edgeId = layout.hasEdgeIds() ? parseId(record, fields, ColumnRole.EDGE_ID) : 0;
     for (int column = 0; column < layout.roles().size(); column++) {
       ColumnRole role = layout.roles().get(column);
+      DeclinedColumn declined = output.getDeclinedColumn(column);
       if (role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT) {
         output.getWeightReader(role).addText(fields.get(column));
       } else if (role == ColumnRole.DIRECTION) {
         output.addDirection(output.getDirectionReader().parseValue(fields.get(column)));
-      } else if (output.getDeclinedColumn(column) instanceof DeclinedColumn declined
-          && column < fields.size()) {
+      } else if (declined != null && column < fields.size()) {
         byte[] value = fields.get(column).getBytes(StandardCharsets.UTF_8);
         declined.validateValue(value, 0, value.length);
       }

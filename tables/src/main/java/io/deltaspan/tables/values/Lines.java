@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** Finds lines in bytes. A line ends with LF, CRLF or CR. */
 public final class Lines {
   private static final Pattern COMMENT_PREFIX =
-      Pattern.compile("^(?!" + NullMarkers.SPREADSHEET_ERROR + ")(#+|%+|//)");
+      Pattern.compile("^(?!" + NullMarkers.SPREADSHEET_ERROR + ")(#+|%+|//|```\\w*\\s*$)");
 
   private static final Pattern FIRST_WORD = Pattern.compile("[^\\s,;:|\"]+");
 
@@ -21,7 +21,10 @@ public final class Lines {
 
   private Lines() {}
 
-  /** Returns whether {@code text} is a comment. A spreadsheet error such as #N/A is not one. */
+  /**
+   * Returns whether {@code text} is a comment or a Markdown fence. An error such as #N/A is
+   * neither.
+   */
   public static boolean isComment(String text) {
     return COMMENT_PREFIX.matcher(text.stripLeading()).lookingAt();
   }
