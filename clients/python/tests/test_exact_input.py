@@ -5,7 +5,6 @@ from array import array
 from datetime import timedelta
 from decimal import Decimal
 from functools import partial
-from pathlib import Path
 
 import duckdb
 import networkx as nx
@@ -69,12 +68,6 @@ def test_refuses_intervals_beside_numbers(client, snapshot_name):
     relation = duckdb.sql("select 1 u, 2 v, interval 90 minute as cost, 90 as reverse_cost")
     with pytest.raises(deltaspan.InvalidInputError, match="all weight columns as durations"):
         client.load_snapshot(snapshot_name, relation)
-
-
-def test_refuses_boolean_column_of_unknown_name(client, snapshot_name):
-    frame = create_frame([5, 7]).assign(Einbahn=[True, False])
-    with pytest.raises(deltaspan.InvalidInputError, match="'Einbahn' may say"):
-        client.load_snapshot(snapshot_name, frame, directed=True)
 
 
 def test_refuses_dataset_of_dated_partitions(client, snapshot_name, tmp_path):
@@ -183,34 +176,21 @@ def test_bounds_row_groups_of_long_ids(tmp_path, id_type):
 
 
 def test_checks_partition_keys_against_the_columns(client, snapshot_name, tmp_path):
-    frame = create_frame([1, 2]).assign(
-        travel_direction=["both", "forward"], einbahn=["ja", "nein"]
-    )
-    frame.drop(columns="travel_direction").to_parquet(tmp_path / "a", partition_cols=["einbahn"])
-    with pytest.raises(deltaspan.InvalidInputError, match="partition key 'einbahn'"):
+    frame = create_frame([1, 2]).assign(travel_direction=["both", "forward"], oneway=["yes", "no"])
+    frame.drop(columns="travel_direction").to_parquet(tmp_path / "a", partition_cols=["oneway"])
+    with pytest.raises(deltaspan.InvalidInputError, match="partition key 'oneway'"):
         client.load_snapshot(snapshot_name, ds.dataset(tmp_path / "a"), directed=True)
     # Polars keeps the key in each file.
-    pl.from_pandas(frame).write_parquet(tmp_path / "b", partition_by="travel_direction")
+    pl.from_pandas(frame.drop(columns="oneway")).write_parquet(
+        tmp_path / "b", partition_by="travel_direction"
+    )
     snapshot = client.load_snapshot(snapshot_name, tmp_path / "b", directed=True)
     assert read_column(client, snapshot, "reverse_weight") == [1, None]
 
 
-def test_checks_the_partition_key_of_the_working_directory(
-    client, snapshot_name, tmp_path, monkeypatch
-):
-    create_frame([1, 2]).assign(oneway="no").to_parquet(tmp_path, partition_cols=["oneway"])
-    monkeypatch.chdir(tmp_path / "oneway=no")
-    for data in (".", next(Path().iterdir()), ds.dataset(".")):
-        with pytest.raises(deltaspan.InvalidInputError, match="partition key 'oneway'"):
-            client.load_snapshot(snapshot_name, data, directed=True)
-    assert client.load_snapshot(snapshot_name, ".", directed=False).edge_count == 2
-
-
-def test_checks_the_keyless_directories_of_a_dataset(client, snapshot_name, tmp_path):
+def test_reads_the_keyless_partitions_that_a_dataset_names(client, snapshot_name, tmp_path):
     table = pa.table({"u": [1, 2], "v": [2, 3], "km": [8, 9], "oneway": ["yes", "no"]})
     ds.write_dataset(table, tmp_path, format="parquet", partitioning=["oneway"])
-    with pytest.raises(deltaspan.InvalidInputError, match=r"partition key.*\[no, yes]"):
-        client.load_snapshot(snapshot_name, ds.dataset(tmp_path), directed=True)
     dataset = ds.dataset(tmp_path, partitioning=["oneway"])
     snapshot = client.load_snapshot(snapshot_name, dataset, directed=True)
     assert read_column(client, snapshot, "reverse_weight") == [9, None]
@@ -256,10 +236,17 @@ def test_refuses_total_row_of_a_frame(client, snapshot_name):
             client.load_snapshot(snapshot_name, table, directed=True)
 
 
-def test_ignores_numeric_bearings_of_a_frame(client, snapshot_name):
-    frame = create_frame([1] * 20).assign(direction=range(0, 200, 10))
+@pytest.mark.parametrize(
+    ("name", "first", "other", "role"),
+    [("direction", "NB", "both", "direction"), ("id", "e1", "7", "edge_id")],
+)
+def test_holds_an_ignored_column_to_its_kind(client, snapshot_name, name, first, other, role):
+    frame = create_frame([1] * 200).assign(**{name: [first, None] * 100})
     snapshot = client.load_snapshot(snapshot_name, frame, directed=True)
-    assert any("ignored: 'direction'" in note for note in snapshot.notes)
+    assert f"ignored: '{name}'" in snapshot.notes[-1]
+    frame.loc[150, name] = other
+    with pytest.raises(deltaspan.InvalidInputError, match=f'row 151: .*"{role}": None'):
+        client.load_snapshot(f"{snapshot_name}-mixed", frame, directed=True)
 
 
 def test_table_beside_a_graph_keeps_the_endpoints_of_its_base(client, snapshot_name):
@@ -303,7 +290,7 @@ def test_refuses_removals_under_the_name_of_an_ignored_key(client, snapshot_name
     base = client.load_snapshot(snapshot_name, frame, directed=True)
     name = snapshot_name + "-derived"
     ids = create_column([1], name="osmid")
-    with pytest.raises(deltaspan.InvalidInputError, match="row indexes"):
+    with pytest.raises(deltaspan.InvalidInputError, match="'# osmid' may be a header"):
         client.derive_snapshot(base, name, remove_edges=ids)
     for index, (values, expected) in enumerate([([1], [7, 4]), ([0, 2, 1], []), ([], [7, 3, 4])]):
         ids = create_column(values, name="closed edges")

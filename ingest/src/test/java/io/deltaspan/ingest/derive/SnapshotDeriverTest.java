@@ -269,7 +269,7 @@ class SnapshotDeriverTest {
       edge_id,weight;1,-4       |         |                              | update_weights.csv, line 2: weight '-4' is negative
       edge_id,weight;1,2;0,     |         |                              | update_weights.csv, line 3: weight is empty
       source,target,weight;1,2,3|         |                              | has no edge_id column
-      1,2,3                     |         |                              | has 3 column(s) and no header
+      1,2,3                     |         |                              | has 3 columns and no header
       id,weight,reverse_weight;1,2,3|         |                              | contradicts the undirected base
                                 |         | id,from,to,minutes;9,1,2,3;2,1,2,3| add_edges.csv, line 3: edge_id 2 is already in the base
                                 |         | from,to,minutes;1,2,3;1,port,3    | add_edges.csv, line 3: target 'port' is text
