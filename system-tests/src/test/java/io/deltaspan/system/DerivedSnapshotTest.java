@@ -231,7 +231,7 @@ class DerivedSnapshotTest {
     assertThat(showSnapshot(name))
         .extracting(Snapshot::vertexCount, Snapshot::edgeCount)
         .containsExactly(3L, 1L);
-    command[command.length - 1] = cluster.writeFile("0\n");
+    command[command.length - 1] = cluster.writeFile("edge_id\n0\n");
     cluster.run(command).requireFailure(2, "other content");
   }
 
@@ -285,7 +285,7 @@ class DerivedSnapshotTest {
                   "--name=derived",
                   "--json",
                   "--remove-edges",
-                  own.writeFile("0\n"))
+                  own.writeFile("edge_id\n0\n"))
               .decodeJson(Snapshot.class);
       workers.getLast().kill();
       assertThat(

@@ -118,8 +118,8 @@ record ChangeValidator(
     if (!schema.columns().recorded()
         && schema.maxEdgeId() == null
         && !option.isOrdered()
-        && names.keySet().stream()
-            .anyMatch(role -> !names.get(role).isEmpty() && !option.isAssigned(role))) {
+        && names.entrySet().stream()
+            .anyMatch(entry -> !entry.getValue().isEmpty() && !option.isAssigned(entry.getKey()))) {
       throw createError(
           "the base snapshot does not record the columns of its input; confirm the roles with --columns "
               + names.entrySet().stream()
