@@ -30,7 +30,8 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
   private static final String MODEL = "transport";
   private static final long SEED = 1;
   private static final int NODE_COUNT = 5;
-  private static final long MIN_HEAP_BYTES = 512L << 20;
+  private static final long BASE_HEAP_BYTES = 448L << 20;
+  private static final long HEAP_BYTES_PER_THREAD = 48L << 20;
   private static final long HEAP_BYTES_PER_VERTEX = 256;
 
   @Option(names = "--scale", paramLabel = "S", description = "About 2^S vertices (default: 16).")
@@ -41,10 +42,11 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
     List<String> depots = GenerateCommand.drawDepots(GraphGenerator.create(MODEL, scale, SEED));
     Console console = getConsole();
     console.printNote("Starting a cluster");
+    NodeResources share = NodeResources.divideHost(NODE_COUNT);
     long heapBytes =
         Math.min(
-            NodeResources.divideHost(NODE_COUNT).heapBytes(),
-            Math.max(MIN_HEAP_BYTES, HEAP_BYTES_PER_VERTEX << scale));
+            share.heapBytes(),
+            BASE_HEAP_BYTES + HEAP_BYTES_PER_THREAD * share.threadCount() + (HEAP_BYTES_PER_VERTEX << scale));
     ClusterOptions options = new ClusterOptions().setNodeCount(NODE_COUNT).setHeapBytes(heapBytes);
     try (TemporaryCluster temporary =
         new TemporaryCluster(LocalFiles.getTemporaryDirectory(), options)) {
