@@ -30,15 +30,6 @@ import picocli.CommandLine.Parameters;
 final class ClusterCommand extends RecoveryCommands {
   private static final int MAX_ADDED_ADDRESS_COUNT = 16;
 
-  /** The directory of a local cluster. */
-  static final class DirectoryOption {
-    @Option(
-        names = "--data-dir",
-        paramLabel = "DIR",
-        description = "The cluster's directory (default: ~/.deltaspan).")
-    Path path = Main.getDefaultDataDirectory();
-  }
-
   @Command(
       name = "start",
       description =
@@ -49,16 +40,16 @@ final class ClusterCommand extends RecoveryCommands {
         "  deltaspan cluster start --data-dir /tmp/cluster --nodes 8 --memory-per-node 2g",
         "  export DELTASPAN_CONFIG=/tmp/cluster/client.json"
       })
-  void startCluster(@Mixin DirectoryOption directory, @Mixin ClusterOptions options) {
-    LocalCluster cluster = LocalCluster.configure(directory.path, options);
+  void startCluster(@Mixin ClusterDirectoryOption directory, @Mixin ClusterOptions options) {
+    LocalCluster cluster = LocalCluster.configure(directory.resolveDirectory(getMain()), options);
     getConsole().printNote(cluster.describeNodes());
     printStatus(cluster.start().createClient());
-    boolean isDefault =
-        directory.path.equals(Main.getDefaultDataDirectory())
-            && System.getenv("DELTASPAN_CONFIG") == null;
+    Path selectedFile =
+        Objects.requireNonNullElseGet(
+            Main.findSelectedConfig(null), ClusterDirectoryOption::getDefaultConfigFile);
     getConsole()
         .printNote(
-            isDefault
+            selectedFile.equals(cluster.getClientConfigFile())
                 ? "ready"
                 : "ready; to use it: export DELTASPAN_CONFIG=" + cluster.getClientConfigFile());
   }
@@ -67,8 +58,8 @@ final class ClusterCommand extends RecoveryCommands {
       name = "stop",
       description = "Stop the nodes that 'cluster start' started. Their data stays.",
       footer = {"%nExample:", "  deltaspan cluster stop --data-dir /tmp/cluster"})
-  void stopCluster(@Mixin DirectoryOption directory) {
-    LocalCluster cluster = LocalCluster.open(directory.path);
+  void stopCluster(@Mixin ClusterDirectoryOption directory) {
+    LocalCluster cluster = LocalCluster.open(directory.resolveDirectory(getMain()));
     long runningCount = cluster.getNodes().stream().filter(LocalNode::isRunning).count();
     cluster.stop();
     getConsole()
@@ -79,17 +70,9 @@ final class ClusterCommand extends RecoveryCommands {
       name = "status",
       description = "Show the nodes and the health of the replicas.",
       footer = {"%nExample:", "  deltaspan cluster status --json"})
-  void showStatus(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "DIR",
-              description = "Short for --config DIR/client.json.")
-          @Nullable Path directory) {
-    DeltaspanClient client =
-        directory == null
-            ? createClient()
-            : getMain().createClient(ClientConfig.read(directory.resolve(ClientConfig.FILE_NAME)));
-    printStatus(client.failOnRecoveryWait());
+  void showStatus(@Mixin ClusterDirectoryOption directory) {
+    Path file = Main.findConfigFile(directory.findConfigFile(getMain()));
+    printStatus(getMain().createClient(ClientConfig.read(file)).failOnRecoveryWait());
   }
 
   @Command(

@@ -46,7 +46,9 @@ final class DemoCommand extends BaseCommand implements Callable<Integer> {
     long heapBytes =
         Math.min(
             share.heapBytes(),
-            BASE_HEAP_BYTES + HEAP_BYTES_PER_THREAD * share.threadCount() + (HEAP_BYTES_PER_VERTEX << scale));
+            BASE_HEAP_BYTES
+                + HEAP_BYTES_PER_THREAD * share.threadCount()
+                + (HEAP_BYTES_PER_VERTEX << scale));
     ClusterOptions options = new ClusterOptions().setNodeCount(NODE_COUNT).setHeapBytes(heapBytes);
     try (TemporaryCluster temporary =
         new TemporaryCluster(LocalFiles.getTemporaryDirectory(), options)) {

@@ -172,14 +172,23 @@ public final class Main {
         .setRetryListener(message -> standardError.println("note: " + message));
   }
 
-  /** Returns the file that the option or the environment names, or else the default one. */
-  static Path findConfigFile(@Nullable Path option) {
+  /** Returns the file that the option or the environment names, or null if neither does. */
+  static @Nullable Path findSelectedConfig(@Nullable Path option) {
     String variable = System.getenv().getOrDefault("DELTASPAN_CONFIG", "");
-    if (option != null || !variable.isEmpty()) {
-      Path path = option != null ? option : Path.of(variable);
-      return Files.isDirectory(path) ? path.resolve(ClientConfig.FILE_NAME) : path;
+    if (option == null && variable.isEmpty()) {
+      return null;
     }
-    Path file = getDefaultDataDirectory().resolve(ClientConfig.FILE_NAME);
+    Path path = option != null ? option : Path.of(variable);
+    return Files.isDirectory(path) ? path.resolve(ClientConfig.FILE_NAME) : path;
+  }
+
+  /** Returns the selected file, or else the default one. */
+  static Path findConfigFile(@Nullable Path option) {
+    Path selectedFile = findSelectedConfig(option);
+    if (selectedFile != null) {
+      return selectedFile;
+    }
+    Path file = ClusterDirectoryOption.getDefaultConfigFile();
     if (!Files.exists(file)) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
