@@ -21,6 +21,8 @@ import java.util.List;
 /** Computes the next batch of a job's sources with the index, as a task stage. */
 public final class IndexedBatchProgram implements TaskStageProgram {
   /**
+   * What the leader commits with the stage's plan.
+   *
    * @param wave the {@link TaskBatchRunner#batch}
    * @param remainingCount includes the sources of this batch
    */
