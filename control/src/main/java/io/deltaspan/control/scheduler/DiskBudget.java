@@ -133,27 +133,31 @@ public final class DiskBudget {
     bytesBySubmission.remove(request);
   }
 
+  /** Returns why the rest of {@code job}, at its projected size, may not be written now. */
+  synchronized Optional<DeltaspanException> findShortage(JobRecord job) {
+    return findShortage(job, getDemand(job).remainingBytes);
+  }
+
   /**
-   * Returns why {@code job} may not write or commit its next stage now. Within its estimate it only
+   * Returns why {@code job} may not store {@code neededBytes} more. Within its estimate it only
    * yields to the repair of copies that are already lost, since its admission has provided for that
    * loss. Beyond it, the job must leave the room for repair and what other jobs hold.
-   *
-   * @param stageBytes the measured size of that stage, or 0
    */
-  synchronized Optional<DeltaspanException> findShortage(JobRecord job, long stageBytes) {
+  synchronized Optional<DeltaspanException> findShortage(JobRecord job, long neededBytes) {
     Demand demand = getDemand(job);
-    demand.remainingBytes = Math.max(demand.remainingBytes, stageBytes);
+    demand.remainingBytes = Math.max(demand.remainingBytes, neededBytes);
     if (!job.request().kind().needsDisk()) {
       return Optional.empty();
     }
     long availableBytes = computeCapacity(1, 0) - getTotals().dataBytes;
-    if (exceedsEstimate(job)) {
+    boolean isOverrun = neededBytes > demand.admittedBytes;
+    if (isOverrun) {
       long heldBytes = sumPendingBytes(job.jobId()) + getTotals().dataBytes;
       long capacityBytes = computeCapacity(OVERRUN_SHARE, catalog.getSettings().faultTolerance());
       availableBytes =
           Math.min(availableBytes, Math.max(demand.admittedBytes, capacityBytes - heldBytes));
     }
-    demand.refused = demand.remainingBytes > availableBytes;
+    demand.refused = neededBytes > availableBytes;
     return !demand.refused
         ? Optional.empty()
         : Optional.of(
@@ -161,8 +165,8 @@ public final class DiskBudget {
                 ErrorCode.INSUFFICIENT_CAPACITY,
                 "%sthe job needs about %s more disk per copy, and %s remain beside the room for repair; %s"
                     .formatted(
-                        exceedsEstimate(job) ? "at the size of its first results, " : "",
-                        Admission.formatMebibytes(demand.remainingBytes),
+                        isOverrun ? "at the size of its first results, " : "",
+                        Admission.formatMebibytes(neededBytes),
                         Admission.formatMebibytes(Math.max(0, availableBytes) >> 20 << 20),
                         getDeletionAdvice())));
   }

@@ -432,7 +432,9 @@ public final class Scheduler {
                   job,
                   scheduled.retryPolicy.getDemand(),
                   scheduled.retryPolicy.getUnreliableNodes());
-      Optional<DeltaspanException> diskShortage = services.disk().findShortage(job, 0);
+      // An inherited stage may be written already, and its commit checks its measured size.
+      Optional<DeltaspanException> diskShortage =
+          scheduled.hasInheritedStage ? Optional.empty() : services.disk().findShortage(job);
       if (diskShortage.isPresent()) {
         hasOverrun = services.disk().exceedsEstimate(job);
         throw diskShortage.get();
