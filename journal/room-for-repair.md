@@ -43,7 +43,7 @@ separate account, and a deletion makes room at its commit.
 with two disks cannot hold as much as their sum, since a group is not split. With a tenth more data, 154 of 300 clusters fail.
 
 `RoomForRepairTest` is the case above: 7 searches are accepted instead of 17, and the copies return. Its graph is one cell, so a group is nearly all data, and the capacity is one disk.
-A single run on nine disks in three zones, filled by ten concurrent clients on ten snapshots, restored its copies too. In it, a load of a compressed file was stopped in its only stage for exceeding its estimate.
+A single run on nine disks in three zones, filled by ten concurrent clients on ten snapshots, restored its copies too. In it, a load of a compressed file was stopped during a stage for exceeding its estimate.
 
 ## Derivations
 
@@ -54,4 +54,4 @@ The cost: on a nearly full cluster, a small change that is scattered over all ce
 ## Not done
 
 [A first search](bug-accepted-then-no-disk.md) can still be accepted and then fail, now without taking the room for repair. A margin of eight times the typical size would cover the known shapes,
-but would refuse jobs that fit and still bound nothing. Spill files and checkpoints are not reserved.
+but would refuse jobs that fit and still bound nothing. Spill files and checkpoints are not reserved, and a checkpoint that exceeds the estimate can fail a load on a nearly full cluster.
