@@ -128,11 +128,11 @@ public final class LeaderProtocol {
   public static final RpcMethod<String, TokenRecord[]> FIND_TOKEN =
       RpcMethod.forJson("control.find_token", String.class, TokenRecord[].class);
 
-  /** Returns the nodes as the leader sees them now; not linearizable. */
   /** Returns the term once a quorum has confirmed it. */
   public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
       RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
 
+  /** Returns the nodes as the leader sees them now; not linearizable. */
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 
