@@ -60,3 +60,18 @@ def test_names_the_limit_on_targets(client, snapshot_name):
     result = client.run_sssp(client.load_snapshot(snapshot_name, EDGES, directed=True), [0])
     with pytest.raises(deltaspan.DeltaspanError, match=r"too many targets.*16 MiB"):
         result.select_rows(targets=range(1_900_000)).to_arrow()
+
+
+def test_only_an_administrator_may_confirm_a_recovery(cluster, client):
+    plan = deltaspan.ClusterRecovery(recovery_id="outdated", absent_voters=[])
+    with connect(cluster, client.create_token("no-operator")) as analyst:
+        for call in (analyst.plan_recovery, analyst.resume_cluster):
+            with pytest.raises(deltaspan.ForbiddenError):
+                call()
+        with pytest.raises(deltaspan.ForbiddenError):
+            analyst.accept_absent_voters(plan)
+    with pytest.raises(deltaspan.ConflictError, match="waits for no absent voter"):
+        client.plan_recovery()
+    with pytest.raises(deltaspan.ConflictError, match="waits for no absent voter"):
+        client.accept_absent_voters(plan)
+    client.resume_cluster()

@@ -214,6 +214,14 @@ class DashboardTest {
                   .statusCode())
           .isEqualTo(503);
 
+      own.getLauncher()
+          .startNode(
+              own.getLauncher().getNodes().stream()
+                  .filter(node -> !node.isRunning())
+                  .findFirst()
+                  .orElseThrow());
+      browser.waitForText("the cluster waits for the voters machine-");
+
       assertThat(new ProcessBuilder("kill", "-STOP", "" + serving.pid()).start().waitFor())
           .isZero();
       browser.waitForText("does not answer");

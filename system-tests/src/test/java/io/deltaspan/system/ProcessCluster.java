@@ -206,7 +206,10 @@ final class ProcessCluster implements AutoCloseable {
     Path settingsFile = directory.resolve("cluster.json");
     ObjectNode settings = Json.decode(Files.readAllBytes(settingsFile), ObjectNode.class);
     Files.write(
-        settingsFile, Json.encode(settings.put("base_port", LoopbackPorts.findFreeRange(10))));
+        settingsFile,
+        Json.encode(
+            settings.put(
+                "base_port", LoopbackPorts.findFreeRange(2 * getLauncher().getNodes().size()))));
     LocalCluster launcher = getLauncher();
     List<String> addresses = launcher.getNodes().stream().map(LocalNode::getHttpAddress).toList();
     new ClientConfig(addresses, getClientConfig().token(), null)

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cold copy of all data directories opens at new addresses, as a cluster of its own. */
 @Timeout(400)
@@ -50,21 +52,39 @@ class RebuiltCopyTest {
     }
   }
 
-  static CommandResult detachNodes(ProcessCluster cluster) {
+  @ParameterizedTest
+  @ValueSource(strings = {"68553c8", "fe5e171", "13cda3d7"})
+  void opensTheDirectoriesOfAnEarlierRelease(String commit) throws Exception {
+    Path directory = Path.of("target", "clusters", "rebuilt-" + commit).toAbsolutePath();
+    ReleasedClusterChecks.Expected expected =
+        ReleasedClusterChecks.extractArchive(commit, directory);
+    try (ProcessCluster copy = new ProcessCluster(directory)) {
+      detachNodes(copy).requireSuccess();
+      rebuildAtNewAddresses(copy);
+      assertThat(expected.results()).isNotEmpty();
+      for (ReleasedClusterChecks.Submission result : expected.results()) {
+        for (ReleasedClusterChecks.Read export : result.reads().stream().limit(1).toList()) {
+          ReleasedClusterChecks.assertOutput(copy, export, export.arguments().toArray());
+        }
+      }
+    }
+  }
+
+  private static CommandResult detachNodes(ProcessCluster cluster) {
     Stream<Path> directories =
         cluster.getLauncher().getNodes().stream().map(LocalNode::getDataDirectory);
     return cluster.run(Stream.concat(Stream.of("cluster", "detach"), directories).toArray());
   }
 
   /** Starts the stopped nodes on other ports, and waits until they are one resumed cluster. */
-  static void rebuildAtNewAddresses(ProcessCluster cluster) throws IOException {
+  private static void rebuildAtNewAddresses(ProcessCluster cluster) throws IOException {
     cluster.startAtNewAddresses();
     waitUntil(
         "all logs are found",
         () -> {
           CommandResult plan = cluster.run("cluster", "rebuild", "--dry-run", "--json");
           return plan.exitCode() == 0
-              && plan.decodeJson(CatalogRebuild.class).logAddresses().size() == 5;
+              && plan.decodeJson(CatalogRebuild.class).logAddresses().size() >= 5;
         });
     cluster.run("cluster", "rebuild").requireSuccess();
     cluster.run("cluster", "resume").requireSuccess();

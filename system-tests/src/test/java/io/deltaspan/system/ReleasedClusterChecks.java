@@ -68,7 +68,7 @@ abstract class ReleasedClusterChecks {
   /** A command line, and what it wrote to standard output. */
   record Read(List<String> arguments, long lineCount, String sha256) {}
 
-  private final Path archive;
+  private final String commit;
   private final int releasedVersion;
   private final int basePort;
   private final int resultCount;
@@ -81,7 +81,7 @@ abstract class ReleasedClusterChecks {
   /** {@code releasedVersion} is that of the release's data directories. */
   ReleasedClusterChecks(String commit, int releasedVersion, int basePort, int resultCount) {
     this.releasedVersion = releasedVersion;
-    archive = Path.of("src/test/resources/released-cluster-" + commit + ".tar.xz");
+    this.commit = commit;
     directory = Path.of("target/clusters/released-" + commit).toAbsolutePath();
     this.basePort = basePort;
     this.resultCount = resultCount;
@@ -94,19 +94,25 @@ abstract class ReleasedClusterChecks {
         Path.of(System.getProperty("java.io.tmpdir"), "deltaspan-port-" + basePort + ".lock");
     portLock = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     portLock.lock();
+    expected = extractArchive(commit, directory);
+    cluster = new ProcessCluster(directory);
+    cluster.startNodes();
+    ada = createClient("ada");
+  }
+
+  static Expected extractArchive(String commit, Path directory)
+      throws IOException, InterruptedException {
+    String archive = "src/test/resources/released-cluster-" + commit + ".tar.xz";
     TemporaryCluster.deleteRecursively(directory);
     Files.createDirectories(directory);
     // With -m the files are as old as after a short stop, so that no upload has expired.
     Process tar =
-        new ProcessBuilder("tar", "-xJpomf", archive.toString(), "-C", directory.toString())
+        new ProcessBuilder("tar", "-xJpomf", archive, "-C", directory.toString())
             .redirectErrorStream(true)
             .start();
     String output = new String(tar.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(tar.waitFor()).as(output).isZero();
-    expected = Json.decode(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
-    cluster = new ProcessCluster(directory);
-    cluster.startNodes();
-    ada = createClient("ada");
+    return Json.decode(Files.readAllBytes(directory.resolve("expected.json")), Expected.class);
   }
 
   static Map<Path, Object> readAttributes(Path directory, String names) throws IOException {
@@ -177,10 +183,10 @@ abstract class ReleasedClusterChecks {
   private void assertRead(Read read, String jobId) throws Exception {
     Object[] arguments = resolveInputs(read.arguments());
     arguments[1] = jobId;
-    assertOutput(read, arguments);
+    assertOutput(cluster, read, arguments);
   }
 
-  void assertOutput(Read read, Object[] arguments) throws Exception {
+  static void assertOutput(ProcessCluster cluster, Read read, Object[] arguments) throws Exception {
     String output = cluster.run(arguments).requireSuccess().output();
     byte[] digest =
         MessageDigest.getInstance("SHA-256").digest(output.getBytes(StandardCharsets.UTF_8));

@@ -16,7 +16,7 @@ class ThirdReleaseClusterTest extends DerivingReleaseChecks {
   void exportsTheEdgesOfStoredSnapshots() throws Exception {
     assertThat(expected.snapshotReads()).hasSize(20);
     for (Read read : expected.snapshotReads()) {
-      assertOutput(read, read.arguments().toArray());
+      assertOutput(cluster, read, read.arguments().toArray());
     }
   }
 }
