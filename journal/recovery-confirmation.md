@@ -28,6 +28,7 @@ a deleted promise was assumed to be at most 1,000 generations ahead. The assumed
 The leader used to refuse everything, so a stale minority stopped a healthy majority. Now the voter sets its log aside under a name that marks it as unreported,
 commits a notice that suspends garbage collection, and then renames the log. It collects no garbage itself until it has compared its logs with a leader's: the leader's tombstones
 include the attempt that the lost commit completed, and registration can be faster than that comparison.
+On a busy host, `OldDiskTest` showed that the leader's deletion of surplus copies can be faster too, so the node also refuses that.
 
 This opened a way to destroy a healthy cluster: after a false confirmation, the minority has the later generation, and each of the majority's voters would set its log aside in turn.
 A history is therefore ignored if a majority of some configuration has a commit that it lacks, and a node that a leader probes refuses a term that is 1,000 higher.
@@ -54,7 +55,7 @@ after one failure, when all voters respond, or when the others have kept running
 |---|---|---|---|---|---|
 | States, no violation | 60,550 | 56,567 | 5,784 | 116,962 | 114,932 |
 
-A random walk refuted the last requirement as first written: during a change of voters, the three that kept running may include the new member, which says nothing about
+Random walks refuted that requirement as first written: during a change of voters, the responding ones may include the new member, which says nothing about
 the previous majority. The status counts at most four voters then, so the requirement now excludes a change in progress.
 
 Removing any of nine rules loses a commit. Three are new: the confirmation, the check for a restart, and the check of the previous members.

@@ -8,6 +8,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,7 @@ public final class RatisLog implements ReplicatedLog {
     R handleRequest(Voter voter, Q request) throws IOException;
   }
 
+  private final Path directory;
   private final RpcEndpoint endpoint;
   private final KnownClusterState knownState;
   private final LogSettings settings;
@@ -59,10 +61,12 @@ public final class RatisLog implements ReplicatedLog {
   private volatile String writeFailure = "";
 
   private RatisLog(
+      Path directory,
       RpcEndpoint endpoint,
       KnownClusterState knownState,
       LeadershipListener listener,
       LogSettings settings) {
+    this.directory = directory;
     this.endpoint = endpoint;
     this.knownState = knownState;
     this.settings =
@@ -123,7 +127,8 @@ public final class RatisLog implements ReplicatedLog {
       ReplicatedState state,
       LeadershipListener listener,
       LogSettings settings) {
-    RatisLog log = new RatisLog(endpoint, knownState, listener, settings);
+    RatisLog log =
+        new RatisLog(directory.toAbsolutePath(), endpoint, knownState, listener, settings);
     log.registerMethod(VoterMethods.SURVEY, (voter, caller) -> voter.host.handleSurvey(caller));
     log.registerMethod(VoterMethods.SEAL, (voter, request) -> voter.host.handleSeal(request));
     log.registerMethod(VoterMethods.INSTALL, (voter, chunk) -> voter.host.handleInstall(chunk));
@@ -143,10 +148,7 @@ public final class RatisLog implements ReplicatedLog {
         VoterMethods.CHECK_SOLE_VOTER, (voter, _) -> voter.client.isSoleVoterRefused());
     log.registerMethod(
         VoterMethods.RAFT, (voter, message) -> voter.host.handleRaftMessage(message));
-    Thread.ofPlatform()
-        .name("voter")
-        .daemon()
-        .start(() -> log.runVoter(directory.toAbsolutePath(), state));
+    Thread.ofPlatform().name("voter").daemon().start(() -> log.runVoter(state));
     return log;
   }
 
@@ -243,10 +245,24 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public boolean reportLostCommits(Consumer<String> reporter) {
+  public void reportLostCommits(Consumer<String> reporter) {
     try {
-      return loadedVoter.isCompletedExceptionally()
-          || Futures.awaitResult(loadedVoter).host.reportLostCommits(reporter);
+      for (Path diverged : VoterStore.listDivergedDirectories(directory)) {
+        Path retained = VoterStore.getRetainedPath(diverged);
+        reporter.accept(retained.toString());
+        Files.move(diverged, retained);
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  @Override
+  public boolean mayHaveLostCommits() {
+    try {
+      return !loadedVoter.isCompletedExceptionally()
+          && (Futures.awaitResult(loadedVoter).host.hasUncheckedLogs()
+              || !VoterStore.listDivergedDirectories(directory).isEmpty());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -268,7 +284,7 @@ public final class RatisLog implements ReplicatedLog {
     events.closeEvents();
   }
 
-  private void runVoter(Path directory, ReplicatedState state) {
+  private void runVoter(ReplicatedState state) {
     VoterHost host;
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());

@@ -100,10 +100,13 @@ public interface ReplicatedLog extends AutoCloseable {
   RecoveryPlan recoverLog(@Nullable String recoveryId);
 
   /**
-   * Passes each local log with a commit that the cluster lacks to {@code reporter}, until that has
-   * returned once for it. Returns false while a local log is not yet compared with a leader's.
+   * Passes the directory of each local log with a commit that the cluster lacks to {@code
+   * reporter}, until that has returned once for it. Only one thread may call it.
    */
-  boolean reportLostCommits(Consumer<String> reporter);
+  void reportLostCommits(Consumer<String> reporter);
+
+  /** Returns whether such a log is unreported, or the logs are not yet compared with a leader's. */
+  boolean mayHaveLostCommits();
 
   /**
    * The last resort, on any node: starts a new cluster on the responding nodes, from the best log

@@ -13,8 +13,6 @@ import io.deltaspan.consensus.VoterReport.ServerStatus;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -359,20 +357,8 @@ final class VoterHost {
     areLogsChecked = true;
   }
 
-  /** See {@link ReplicatedLog#reportLostCommits}; {@code reporter} runs without the lock. */
-  boolean reportLostCommits(Consumer<String> reporter) throws IOException {
-    boolean isChecked;
-    List<Path> directories;
-    synchronized (this) {
-      isChecked = areLogsChecked || !hasVoterRole();
-      directories = store.listDivergedDirectories();
-    }
-    for (Path directory : directories) {
-      Path retained = VoterStore.getRetainedPath(directory);
-      reporter.accept(retained.toString());
-      Files.move(directory, retained);
-    }
-    return isChecked;
+  synchronized boolean hasUncheckedLogs() {
+    return !areLogsChecked && hasVoterRole();
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */

@@ -408,7 +408,7 @@ final class VoterStore {
     retainLogs(movedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
   }
 
-  List<Path> listDivergedDirectories() throws IOException {
+  static List<Path> listDivergedDirectories(Path root) throws IOException {
     return MemberDirectory.listFiles(root).stream()
         .filter(path -> String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX))
         .toList();

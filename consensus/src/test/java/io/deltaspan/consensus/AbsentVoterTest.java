@@ -182,9 +182,13 @@ final class AbsentVoterTest extends FormedClusterTest {
   /** Waits until the node has compared its logs with a leader's, and returns its reports. */
   private List<String> collectLostCommits(int index) {
     List<String> directories = new ArrayList<>();
+    ReplicatedLog log = cluster.getNode(index).log();
     waitUntil(
         "the logs are checked",
-        () -> cluster.getNode(index).log().reportLostCommits(directories::add));
+        () -> {
+          log.reportLostCommits(directories::add);
+          return !log.mayHaveLostCommits();
+        });
     return directories;
   }
 }

@@ -139,14 +139,16 @@ record RecoveryModel(Defect defect) {
         continue;
       }
       RecoveryRules.Decision decision = RecoveryRules.decideRecovery(reports);
-      // The status counts at most four voters during a change, so two losses then exceed it.
+      // The status counts at most four voters during a change, which is thus one more failure.
+      boolean isChanging =
+          RecoveryRules.streamLogs(reports)
+              .anyMatch(log -> !log.configuration().previousMembers().isEmpty());
+      boolean hasRestarted =
+          Arrays.stream(listIndexes(mask & state.voterMask))
+              .anyMatch(index -> state.nodes[index].hasRestartedSinceCommit());
       boolean mayWait =
-          state.countFailures(mask) == 2
-              && (state.voterMask & ~mask) != 0
-              && (RecoveryRules.streamLogs(reports)
-                      .anyMatch(log -> !log.configuration().previousMembers().isEmpty())
-                  || Arrays.stream(listIndexes(mask & state.voterMask))
-                      .anyMatch(index -> state.nodes[index].hasRestartedSinceCommit()));
+          (state.voterMask & ~mask) != 0
+              && (isChanging || (state.countFailures(mask) == 2 && hasRestarted));
       if (!(decision instanceof Recover recovery) || (recovery.needsConfirmation() && !mayWait)) {
         throw new AssertionError(
             "recovery is refused by " + formatMask(mask) + ": " + decision + state.trace);

@@ -125,7 +125,15 @@ public final class NodeAgent {
         });
     endpoint.register(NodeProtocol.LIST_COPIES, blobs::listCopies);
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
-    endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
+    endpoint.register(
+        NodeProtocol.DELETE_COPIES,
+        request -> {
+          if (log.mayHaveLostCommits()) {
+            throw new DeltaspanException(
+                ErrorCode.UNAVAILABLE, "the node may have a commit that the catalog lacks");
+          }
+          return blobs.deleteCopies(request);
+        });
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
     tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     // Only this loop waits for a hung disk.
@@ -136,8 +144,11 @@ public final class NodeAgent {
         () -> {
           identity.scrubFile();
           storeLeader();
+          if (nodeId != 0) {
+            log.reportLostCommits(this::reportLostCommit);
+          }
           // The blobs that a lost commit names may be garbage to the catalog.
-          if (nodeId != 0 && log.reportLostCommits(this::reportLostCommit)) {
+          if (nodeId != 0 && !log.mayHaveLostCommits()) {
             collectGarbage();
           }
         });

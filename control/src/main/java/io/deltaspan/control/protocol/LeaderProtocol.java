@@ -128,13 +128,13 @@ public final class LeaderProtocol {
   public static final RpcMethod<String, TokenRecord[]> FIND_TOKEN =
       RpcMethod.forJson("control.find_token", String.class, TokenRecord[].class);
 
-  /** Returns the term once a quorum has confirmed it. */
-  public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
-      RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
-
   /** Returns the nodes as the leader sees them now; not linearizable. */
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
+
+  /** Returns the term once a quorum has confirmed it. */
+  public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
+      RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
 
   public static final RpcMethod<UploadProtocol.Chunk, String[]> LOCATE_UPLOAD =
       RpcMethod.forJson("control.locate_upload", UploadProtocol.Chunk.class, String[].class);
