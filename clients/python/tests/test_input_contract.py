@@ -4,6 +4,7 @@ import gzip
 from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -64,6 +65,19 @@ def test_previews_only_the_start_of_a_large_file(client, tmp_path, monkeypatch, 
     (file,) = client.preview_load(path).files
     assert list_edges(file) == [tuple(map(str, row)) for row in values.T[:10]]
     assert sum(sizes) < path.stat().st_size / 4
+
+
+@pytest.mark.parametrize("server_side", [False, True])
+def test_previews_only_the_columns_of_huge_pages(client, cluster, snapshot_name, server_side):
+    path = cluster.import_directory / f"{snapshot_name}.parquet"
+    frame = pd.DataFrame(dict.fromkeys("uvw", np.arange(5_000_000)))
+    frame.to_parquet(path, engine="fastparquet", compression=None)
+    (file,) = client.preview_load(path, server_side=server_side).files
+    path.unlink()
+    assert ([column.role for column in file.columns], file.edges) == (
+        ["source", "target", "weight"],
+        [],
+    )
 
 
 def test_previews_the_error_of_a_load(client, tmp_path):

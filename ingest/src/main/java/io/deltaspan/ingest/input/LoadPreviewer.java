@@ -22,6 +22,7 @@ import io.deltaspan.tables.schema.SchemaResolver;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.text.ChunkParser;
 import io.deltaspan.tables.values.Lines;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,6 +40,34 @@ public final class LoadPreviewer {
 
   /** In Base64, so many bytes fit a request. */
   private static final long MAX_EXCERPT_BYTES = 10 << 20;
+
+  /** A preview runs outside the memory of any job, so it reads no large footer or page. */
+  private record BoundedFile(FileContent file) implements FileContent {
+    private static final int MAX_READ_BYTES = 32 << 20;
+
+    @Override
+    public String getName() {
+      return file.getName();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return file.getSizeBytes();
+    }
+
+    @Override
+    public void readFully(long offset, ByteBuffer target) {
+      file.readFully(offset, target);
+    }
+
+    @Override
+    public byte[] readRange(long offset, int length) {
+      if (length > MAX_READ_BYTES) {
+        throw createSizeError(file);
+      }
+      return file.readRange(offset, length);
+    }
+  }
 
   private final ValueOptions options;
   private final List<LoadPreview.File> previews = new ArrayList<>();
@@ -64,20 +93,24 @@ public final class LoadPreviewer {
       } catch (DeltaspanException failure) {
         LoadPreview.MissingRange range =
             file instanceof ExcerptFile excerpt ? excerpt.getMissingRange() : null;
-        if (range == null) {
-          throw failure;
-        } else if (sentBytes + range.sizeBytes() <= MAX_EXCERPT_BYTES) {
+        if (range != null && sentBytes + range.sizeBytes() <= MAX_EXCERPT_BYTES) {
           return new LoadPreview(files.size(), List.of(), range);
+        } else if (range == null && failure.getCode() != ErrorCode.TOO_LARGE) {
+          throw failure;
         } else if (previewer.previews.isEmpty()) {
-          throw new DeltaspanException(
-              ErrorCode.TOO_LARGE,
-              "%s: a dry run would send more than %d MiB of it; use --server-side, or a smaller file with the same columns"
-                  .formatted(file.getName(), MAX_EXCERPT_BYTES >> 20));
+          throw createSizeError(file);
         }
         break;
       }
     }
     return new LoadPreview(files.size(), previewer.previews, null);
+  }
+
+  private static DeltaspanException createSizeError(FileContent file) {
+    return new DeltaspanException(
+        ErrorCode.TOO_LARGE,
+        file.getName()
+            + ": its footer or first pages are too large for a dry run; use a smaller file with the same columns");
   }
 
   private static List<? extends FileContent> openFiles(
@@ -134,7 +167,7 @@ public final class LoadPreviewer {
   }
 
   private void previewParquet(FileContent file) {
-    try (ParquetReader reader = new ParquetReader(file)) {
+    try (ParquetReader reader = new ParquetReader(new BoundedFile(file))) {
       FileLayout layout = reader.detectLayout(resolver.columns());
       // The columns are known even if the pages are too large.
       previews.add(describeFile(file, layout, List.of(), List.of()));

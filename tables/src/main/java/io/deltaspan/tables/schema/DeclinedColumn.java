@@ -60,11 +60,14 @@ public final class DeclinedColumn {
   public void validateValue(byte[] bytes, int start, int end) {
     if (!acceptsValue(bytes, start, end)) {
       throw new InvalidRowException(
-          "the column %s has the value %s, but its first is %s; make all its values one kind, or ignore it with --columns %s=-"
+          "the column %s has the value %s, but its first is %s; make all its values one kind%s, or ignore it with --columns %s=-"
               .formatted(
                   InvalidRowException.quoteText(name),
                   InvalidRowException.quoteText(Lines.decodeText(bytes, start, end)),
                   role == ColumnRole.EDGE_ID ? "text or missing" : "a compass point or missing",
+                  role == ColumnRole.EDGE_ID
+                      ? ""
+                      : ", give the others a meaning with --direction-values",
                   role.getName()));
     }
   }
