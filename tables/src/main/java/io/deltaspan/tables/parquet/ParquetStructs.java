@@ -50,8 +50,9 @@ final class ParquetStructs {
         ByteBuffer.wrap(file.readRange(end, Integer.BYTES)).order(ByteOrder.LITTLE_ENDIAN).getInt();
     ByteBuffer footer = ByteBuffer.wrap(file.readRange(end - sizeBytes, sizeBytes));
     ThriftCompactReader thrift = new ThriftCompactReader(footer.slice());
-    for (int field;
-        ThriftCompactReader.fieldId(field = thrift.readFieldHeader()) != FILE_SCHEMA; ) {
+    for (int field = thrift.readFieldHeader();
+        ThriftCompactReader.fieldId(field) != FILE_SCHEMA;
+        field = thrift.readFieldHeader()) {
       thrift.skipField(ThriftCompactReader.fieldType(field));
     }
     int elementCount = ThriftCompactReader.listSize(thrift.readListHeader());

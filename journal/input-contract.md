@@ -1,0 +1,56 @@
+# One input contract instead of guesses
+
+## The problem
+
+Every misread file had got a guard of its own: for totals, for unknown columns that might be directions, for comments that might be headers. The input code grew from
+10,700 to 16,066 lines. One fresh trial still found seven kinds of ordinary file that loaded as another graph, one of them with 1 of its 60 edges, and 41 of 186 small
+files that the previous release had loaded were refused. On 22 published files, the guard for unknown columns raised three false alarms and no true one.
+
+The guards could not converge, because a valid file can have the bytes of a mistaken one. Each guard moved the error to another file, and those that sampled 100 rows made the result depend on the rows' order.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More guards | See above |
+| No detection: a separator, a header and roles for every load, as in Arrow and Neo4j | It breaks every script, and ordinary files need options |
+| A contract: only options, names and fields with a role decide, and no possible row is skipped | Chosen. [The manual](../docs/input.md) has it |
+
+The price is that `Einbahn`, `b_cost`, an order told in prose and an unlabelled inner total load as written. The reported schema and `--dry-run` show that.
+From now on, an input bug is a violation of the contract. `InputContractTest` draws tables, and checks that shuffled rows and other unused values change nothing, and that no row is lost.
+
+## Decisions
+
+- **One resolver.** Four column resolvers became `ColumnResolver` with a `TableKind`, and lists use the same `TableDetector`. A new table is a new `TableKind`; a new role needs a `ColumnRole`, its names, and a column in `ParsedChunk`.
+- **A missing value counts as text** in an id column, and as a compass point in `direction`. "The first value that is not missing" would again depend on how many rows are sampled.
+- **SUMO** has `18` beside `17#1`, which the rule for mixed id columns refuses. Its header is therefore known by name. Deciding after the whole column was rejected: one typing error would silently renumber all edges.
+- **A decimal comma beyond the first 256 KiB** was an error only in some row orders. The files are now parsed a second time in that case.
+- **R's row names** are still recognized from 100 rows. The first row alone cannot tell them from one row with a stray separator, and would shift all columns.
+- **`--skip-lines` applies to every text file,** as Arrow's `skip_rows` does, and a note names the first line that it skipped in each.
+- **Only a base that commit fe5e171 derived needs `--columns` for all names.** Demanding it of loads of 0.1.0 too stopped the released test that updates one by `edge_id,weight`.
+- **A dry run is answered by a node,** so Python and HTTP get the same parser. Uploading a head would store chunks, and a Parquet file needs its footer and first pages instead.
+  So the node names the byte range that it lacks, and the client repeats the request with it. Clients know no format. Pages beyond 10 MiB, as fastparquet writes them, give columns without edges.
+- **Malformed UTF-16.** A decoder that reports the error loses the text before it, and with it the line. It substitutes a noncharacter instead, which the copy loop refuses.
+- **Parquet annotations.** The library drops an invalid one and only warns. The footer's own schema now tells a dropped annotation from none.
+
+## Wrong guesses
+
+- A header was first searched in any record with both endpoint names. That skipped the row `start,end,NA`, and in a removal list everything above `1 # Boise, ID`.
+- Names were matched in a line that had not been split, so `,nearest_node` was one column.
+- The plan expected 3,000 fewer lines. The guards were about 2,000, but the rules that replace them, the strict readers and the dry run (about 350) took most of that back, and five packages need more imports.
+  The input code has about 15,150 lines. Most of it parses values, Parquet and compression, which no contract removes.
+
+## Speed
+
+Processor time in ms of the input phase of a load, on one worker: the best of five in one JVM, in three alternating JVMs each. The 32-core host was overloaded, so differences below 20% mean little.
+
+| File | Commit 13cda3d7 | Contract |
+|---|---|---|
+| Three integers, 6 million rows | 1560, 1440, 1280 | 1130, 1260, 1200 |
+| Seven columns, 3 million rows | 2090, 2470, 2090 | 1970, 1580, 1680 |
+| Text ids | 4560, 3560, 4160 | 3170, 3450, 4530 |
+| A text `id` and a compass `direction` | 1160, 1100, 1130 | 1180, 1130, 990 |
+| Parquet, three integers | 2060, 1750, 2310 | 1910, 1860, 2310 |
+| Parquet, a text `id` and a compass `direction` | 1080, 830, 930 | 1230, 1360, 1340 |
+
+The last is slower, because both ignored columns are now read whole. `--columns edge_id=-,direction=-` avoids that.
