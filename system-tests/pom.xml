@@ -44,6 +44,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <systemPropertyVariables>
+            <deltaspan.pollIntervalMillis>50</deltaspan.pollIntervalMillis>
             <deltaspan.waitTimeoutSeconds>180</deltaspan.waitTimeoutSeconds>
           </systemPropertyVariables>
         </configuration>

@@ -7,7 +7,8 @@ import org.awaitility.core.ConditionTimeoutException;
 
 /** Waits for conditions that have no notification. */
 public final class Conditions {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration POLL_INTERVAL =
+      Duration.ofMillis(Long.getLong("deltaspan.pollIntervalMillis", 10));
   private static final Duration TIMEOUT =
       Duration.ofSeconds(Long.getLong("deltaspan.waitTimeoutSeconds", 90));
 
