@@ -102,6 +102,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 
 - [Fault testing on real processes](fault-testing.md)
 - [A clock for the control plane's tests](injected-clock.md)
+- [The time of the tests](test-time.md)
 - [Independent check of the promises](independent-check.md)
 
 ## Reviews
