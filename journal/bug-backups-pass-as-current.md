@@ -13,7 +13,7 @@ A recovery without an operator skips job numbers too if its original logs are no
 **Tests.** `LogRebuilderTest.backupsAtNewAddressesMayLackCommits`, `VoterLossTest.repeatsNoJobIdAfterAllLogsWereRestored`.
 `rebuildsAtNewAddresses` expected copies to be complete, and now moves the directories.
 
-**Cost.** A cluster that is copied to new addresses needs `cluster resume` and new tokens, unless the operator [declares the copies current](../docs/voter-recovery.md#copies-and-backups).
+**Cost.** A cluster that is copied to new addresses needs `cluster resume` and new tokens, unless the operator declares the copies current.
 Job ids have 13 digits after a recovery from copies.
 
 An [incremental restore](bug-incremental-restore.md) needed a further check.

@@ -16,7 +16,7 @@ This is open: `VoterDiskFaultTest.exactCopiesRecoverWhileOneVoterIsAbsent`.
 **Why no fix is safe.** The rule refuses exactly if the copied, wiped and absent voters are a majority. Stop a cluster and copy its directories. In one run, nothing else happens.
 In another, that majority starts from the originals, commits a load and stops. In both, the copies then start without the absent voter, with the same files and messages.
 The first run requires a leader. In the second, a leader forgets a load that the absent voter's intact disk still holds. Waiting loses nothing, so the rule stays.
-An operator who knows that the copies are current can [declare that](../docs/voter-recovery.md#copies-and-backups).
+An operator who knows that the copies are current can declare that.
 
 **What failed.** Letting copies recover beside one absent voter. The first run then passed, and the second elected a leader without the acknowledged command.
 `VoterDiskFaultTest.copiesWaitForTheVoterThatHasALaterCommit` is that second run. A mark of a clean shutdown would not help, since both runs copy it.

@@ -144,14 +144,13 @@ class CopiedDisksTest {
     }
   }
 
-  /** Leaves out the files by which a node could tell a copy from a rolled-back volume. */
   private static void copyDisks(LocalCluster source, LocalCluster target) throws IOException {
     for (LocalNode node : source.getNodes()) {
       Path targetDirectory = target.getNodes().get(node.getIndex()).getDataDirectory();
       TemporaryCluster.deleteRecursively(targetDirectory);
       try (Stream<Path> files = Files.walk(node.getDataDirectory())) {
         for (Path file : files.toList()) {
-          if (!file.endsWith("reserve") && !file.endsWith("creation-time")) {
+          if (!file.endsWith("reserve")) {
             Files.copy(file, targetDirectory.resolve(node.getDataDirectory().relativize(file)));
           }
         }
