@@ -37,7 +37,7 @@ From now on, an input bug is a violation of the contract. `InputContractTest` dr
 
 - A header was first searched in any record with both endpoint names. That skipped the row `start,end,NA`, and in a removal list everything above `1 # Boise, ID`.
 - Names were matched in a line that had not been split, so `,nearest_node` was one column.
-- The plan expected 3,000 fewer lines. The guards were about 2,000, but the rules that replace them, the strict readers and the dry run (about 350) took most of that back, and five packages need more imports.
+- The plan expected 3,000 fewer lines. The guards were an estimated 2,000, but the rules that replace them, the strict readers and the dry run (about 350) took most of that back, and five packages need more imports.
   The input code has about 15,150 lines. Most of it parses values, Parquet and compression, which no contract removes.
 
 ## Speed

@@ -52,10 +52,10 @@ class AmbiguousInputTest extends LoadFixture {
           % distance node_i node_j/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
           % km,von,nach,/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
-      % km von nach/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
-      id,u,v,km/a,1,2,5/7,2,3,4 ! line 3: the column 'id' has the value '7' ! edge_id=- ! 0:1>2:5
-      u,v,km,dir/1,2,5,NB/2,3,4,both ! line 3: the column 'dir' has the value 'both' ! direction=- ! 0:1>2:5
-      u,v,km,dir/1,2,5,270 ! line 2: direction '270' ! direction=- ! 0:1>2:5
+          % km von nach/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          id,u,v,km/a,1,2,5/7,2,3,4 ! line 3: the column 'id' has the value '7' ! edge_id=- ! 0:1>2:5
+          u,v,km,dir/1,2,5,NB/2,3,4,both ! line 3: the column 'dir' has the value 'both' ! direction=- ! 0:1>2:5
+          u,v,km,dir/1,2,5,270 ! line 2: direction '270' ! direction=- ! 0:1>2:5
           """)
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
     assertThat(loadText(text, null).error()).startsWith("INVALID_INPUT a, line").contains(error);
