@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
       return null;
     }
     if (text.isPresent()) {
-      refuseStrayRows();
+      refuseStrayRows(this::locateRowWithTextCount);
     }
     text.ifPresent(
         id ->
@@ -102,11 +103,15 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     chunks.forEach(chunk -> chunk.convertToKeys(textIds.seed()));
   }
 
-  /** Rows of text ids that no row joins to those of integer ids are titles or footers. */
-  private void refuseStrayRows() {
-    Optional<String> integerRow = locateRowWithTextCount(0);
-    Optional<String> textRow = locateRowWithTextCount(2);
-    if (integerRow.isPresent() && textRow.isPresent() && locateRowWithTextCount(1).isEmpty()) {
+  /**
+   * Rows of text ids that no row joins to those of integer ids are titles or footers.
+   *
+   * @param locator names the input's first row with a given count of text ids
+   */
+  static void refuseStrayRows(IntFunction<Optional<String>> locator) {
+    Optional<String> integerRow = locator.apply(0);
+    Optional<String> textRow = locator.apply(2);
+    if (integerRow.isPresent() && textRow.isPresent() && locator.apply(1).isEmpty()) {
       throw createError(
           "%s: the ids are text, but those of %s are integers, and no row has both kinds; remove a footer, skip a title with --skip-lines N, or pass --id-type text if all are edges"
               .formatted(textRow.get(), integerRow.get()));
@@ -230,7 +235,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   private void refuseCommentedRows() {
     input.refuseFirstLine(
         (_, parsed) -> parsed.getFirstCommentedRow(),
-        "the line may be a comment or a row whose text id starts like one; remove the line, or quote the id");
+        "the line may be a comment or a row that starts like one; remove the line, or quote its first field");
   }
 
   private Optional<Located> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {

@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
 
 /** Collective calls on the bytes of a load's files, before they are parsed. */
 public final class InputScanner {
+  static final String MISSING_NEWLINE_CAUSE =
+      "the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline";
+
   private InputScanner() {}
 
   /** Hashes each block of the files on a worker whose node stores it, where there is one. */
@@ -120,6 +123,6 @@ public final class InputScanner {
                         || TextDecoder.isParallelZstd(input.getFile(chunk)))
                 ? OptionalInt.of(parsed.getRowCount() - 1)
                 : OptionalInt.empty(),
-        "the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline");
+        MISSING_NEWLINE_CAUSE);
   }
 }

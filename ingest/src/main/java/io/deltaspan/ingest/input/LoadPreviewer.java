@@ -27,6 +27,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import io.deltaspan.tables.rows.EndpointColumns;
+import io.deltaspan.tables.values.IdType;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +75,23 @@ public final class LoadPreviewer {
     }
   }
 
+  private final LoadRequest request;
+  private final IdType idType;
   private final ValueOptions options;
+  private final List<InputColumns.Part> parts = new ArrayList<>();
+
+  /** The first row that has each count of text ids. */
+  private final Map<Integer, String> rowsByTextCount = new HashMap<>();
+
+  private boolean hasTextIds;
+  private int wholeFileCount;
+
   private final List<LoadPreview.File> previews = new ArrayList<>();
   private SchemaResolver resolver;
 
   private LoadPreviewer(LoadRequest request) {
+    this.request = request;
+    idType = IdType.parse(request.idType());
     options = LoadRequestValidator.parseValueOptions(request);
     resolver =
         LoadRequestValidator.createSchemaResolver(
@@ -103,7 +121,24 @@ public final class LoadPreviewer {
         break;
       }
     }
+    previewer.validateFiles(files);
     return new LoadPreview(files.size(), previewer.previews, null);
+  }
+
+  /** Compares the files that were read. A row that was not read may settle their id type. */
+  private void validateFiles(List<? extends FileContent> files) {
+    boolean isWhole =
+        wholeFileCount == files.stream().filter(file -> file.getSizeBytes() > 0).count();
+    if (isWhole && parts.stream().noneMatch(InputColumns.Part::hasRows)) {
+      throw ParsedInput.createEmptyError(files.size() == 1 ? files.getFirst().getName() : null);
+    }
+    InputColumns columns = new InputColumns(parts);
+    columns.validateAgreement(resolver.columns());
+    columns.validatePartitions(
+        request, resolver.columns(), !Boolean.FALSE.equals(request.directed()));
+    if (isWhole && hasTextIds) {
+      IdTypeSelector.refuseStrayRows(count -> Optional.ofNullable(rowsByTextCount.get(count)));
+    }
   }
 
   private static DeltaspanException createSizeError(FileContent file) {
@@ -164,6 +199,7 @@ public final class LoadPreviewer {
             .mapToObj(index -> describeLine(lines.get(index), layout))
             .toList();
     previews.add(describeFile(file, layout, skippedLines, listEdges(file, layout, rows)));
+    wholeFileCount += isWhole ? 1 : 0;
   }
 
   private void previewParquet(FileContent file) {
@@ -221,10 +257,35 @@ public final class LoadPreviewer {
         line.index() + 1L, reason, text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH)));
   }
 
-  private List<LoadPreview.Edge> listEdges(FileContent file, FileLayout layout, ParsedChunk chunk) {
+  /** Validates {@code chunk}, records it for {@link #validateFiles}, and converts its ids. */
+  private void inspectRows(FileContent file, FileLayout layout, ParsedChunk chunk) {
     if (chunk.getError() != null) {
       throw ParsedInput.createRowError(file.getName(), layout, 0, chunk);
     }
+    IntFunction<String> locator =
+        row -> ParsedInput.describeLine(file.getName(), layout, chunk.getLineIndex(row));
+    if (chunk.endsInsideRow() && !Boolean.TRUE.equals(request.allowMissingNewline())) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          locator.apply(chunk.getRowCount() - 1) + ": " + InputScanner.MISSING_NEWLINE_CAUSE);
+    }
+    parts.add(new InputColumns.Part(file.getName(), layout, chunk.getRowCount() > 0));
+    EndpointColumns endpoints = chunk.getEndpoints();
+    IntStream.rangeClosed(0, 2)
+        .forEach(
+            count ->
+                endpoints
+                    .findRowWithTextCount(count)
+                    .ifPresent(row -> rowsByTextCount.putIfAbsent(count, locator.apply(row))));
+    hasTextIds |= idType == IdType.AUTO && endpoints.findText().isPresent();
+    boolean anyNotation = idType == IdType.INTEGER;
+    if (idType != IdType.TEXT && !hasTextIds && endpoints.findNonInteger(anyNotation).isEmpty()) {
+      endpoints.convertToIntegers(anyNotation);
+    }
+  }
+
+  private List<LoadPreview.Edge> listEdges(FileContent file, FileLayout layout, ParsedChunk chunk) {
+    inspectRows(file, layout, chunk);
     WeightRange range = chunk.getWeightRange();
     WeightFormat format =
         range.fitsFixedPoint(options.weights(), 1)

@@ -157,7 +157,7 @@ final class ParsedInput {
     return lineOffsets[chunk.index()] - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())];
   }
 
-  private static String describeLine(String fileName, FileLayout layout, long dataLineIndex) {
+  static String describeLine(String fileName, FileLayout layout, long dataLineIndex) {
     long number = 1 + layout.preambleLineCount() + dataLineIndex;
     return layout.dialect() == Dialect.PARQUET
         ? fileName + ", row " + number
@@ -241,9 +241,13 @@ final class ParsedInput {
 
   void requireRows() {
     if (getRowCount() == 0) {
-      String name = plan.getFileCount() == 1 ? plan.getFile(0).getName() : "the input";
-      throw createError(name + " contains no edges");
+      throw createEmptyError(plan.getFileCount() == 1 ? plan.getFile(0).getName() : null);
     }
+  }
+
+  static DeltaspanException createEmptyError(@Nullable String onlyFileName) {
+    return createError(
+        Objects.requireNonNullElse(onlyFileName, "the input") + " contains no edges");
   }
 
   InputColumns getColumns() {
