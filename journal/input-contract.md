@@ -40,6 +40,20 @@ From now on, an input bug is a violation of the contract. `InputContractTest` dr
 - The plan expected 3,000 fewer lines. The guards were an estimated 2,000, but the rules that replace them, the strict readers and the dry run (about 350) took most of that back, and five packages need more imports.
   The input code has about 15,150 lines. Most of it parses values, Parquet and compression, which no contract removes.
 
+## A second trial
+
+500 generated tables, 125 written by hand or by pandas, Polars, Arrow and DuckDB, 84 changes and 40 lists ran on this code and on commit 13cda3d7, against their known edges. Three kinds of fault remained.
+
+- **A comment mark in an ignored first column.** The seeded test never drew such a column, because a label there marks a total. With text ids, the row was skipped if its field count differed from the header's,
+  as after a separator at its end. A part in which every row had the mark was skipped whole, and a quoted line break cut the record. Now the whole record is matched against the roles.
+  Only `# a, b, c` among text ids without a number stays ambiguous, and is refused.
+- **A header whose first name is `#`** was found only by the rules for comments, after all others. Below the title `Depots,` the list `#,vertex` gave its row numbers as depots, and `#,u,v,km,2026` was refused.
+  It is now an ordinary header, unless the first row has fewer fields.
+- **The dry run** accepted parts with different units, lost partition keys, a cut last row and a title that became a row, and printed the id 2 as `2.0`. It now calls the load's checks for these.
+  The others are collective calls on a job's workers, and the manual lists them.
+
+Left as it is: a title such as `Distances from A to B` is taken for the header if the next line has as many words, and the error does not name `--skip-lines`.
+
 ## Speed
 
 Processor time in ms of the input phase of a load, on one worker: the best of five in one JVM, in three alternating JVMs each. The 32-core host was overloaded, so differences below 20% mean little.

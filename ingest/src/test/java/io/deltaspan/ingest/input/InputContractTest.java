@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -241,6 +242,50 @@ class InputContractTest extends LoadFixture {
             .withField("default_weight", "9")
             .withField("columns", columns == null ? null : columns.split(","));
     assertThat(load(request).edges()).hasSize(2);
+  }
+
+  /** A slash stands for a line feed, and & separates files. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      quoteCharacter = '´',
+      textBlock =
+          """
+      ´ref,u,v,km,note/#1,A,B,5/x,B,C,9,z´               !
+      ´ref,u,v,km/#1,A,B,5,/x,B,C,9,´                    !
+      ´ref,u,v,km/x,A,B,5/#2,B,C,´                       !
+      ´ref,note,u,v,km/#1,"a/b",A,B,5/x,y,B,C,9´         !
+      ´ref,u,v,km/# a,"b/x,A,B,5/"y",B,C,9/# c,"d´       !
+      ´#ref,u,v,km/x,A,B,5/#ref,u,v,km/#2,B,C,´          !
+      ´ref,u,v,km/x,A,B,5&#2,B,C,9´                      !
+      ´#1;A;B;5&x;B;C;9´                                 ! -,source,target,weight
+      ´Roads,,,/As of,May,,/#,u,v,km/1,A,B,5/2,B,C,9´    !
+      ´#,u,v,km,2026,Note: x/1,A,B,5,0,y/2,B,C,9,0,z´    !
+      """)
+  void readsACommentMarkInAnIgnoredFirstColumnAsText(String text, String columns) {
+    LoadRequest.InputFile[] files =
+        Stream.of(text.split("&"))
+            .map(part -> upload("a" + part.hashCode(), part.replace('/', '\n') + "\n"))
+            .toArray(LoadRequest.InputFile[]::new);
+    Outcome outcome =
+        load(
+            createRequest(files)
+                .withField("default_weight", "9")
+                .withField("columns", columns == null ? null : columns.split(",")));
+    assertThat(outcome.edges())
+        .as(outcome.error())
+        .map(edge -> edge.replace("'", ""))
+        .containsExactly("0:A>B:5", "1:B>C:9");
+  }
+
+  @Test
+  void refusesProseThatFitsARowOfTextIds() {
+    String text = "name,u,v\n# a, b, c\nx,%s\n";
+    LoadRequest integers = createRequest(upload("a", text.formatted("1,2")));
+    assertThat(load(integers.withField("default_weight", "9")).edges()).hasSize(1);
+    LoadRequest names = createRequest(upload("b", text.formatted("A,B")));
+    assertThat(load(names.withField("default_weight", "9")).error())
+        .contains("line 2: the line may be a comment or a row");
   }
 
   @Test

@@ -32,7 +32,9 @@ class LoadPreviewerTest extends LoadFixture {
                   return new LoadPreviewRequest.Excerpt(
                       getName(directory, index),
                       bytes.length,
-                      List.of(new LoadPreviewRequest.Range(0, Base64.getEncoder().encodeToString(bytes))));
+                      List.of(
+                          new LoadPreviewRequest.Range(
+                              0, Base64.getEncoder().encodeToString(bytes))));
                 })
             .toList();
     return LoadPreviewer.previewLoad(

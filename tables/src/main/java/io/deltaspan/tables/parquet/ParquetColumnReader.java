@@ -227,7 +227,8 @@ final class ParquetColumnReader {
     } else if (isDirection) {
       addText("");
     } else {
-      throw new InvalidRowException(role.getName() + " is null");
+      throw new InvalidRowException(
+          role.getName() + " is null" + NumberParser.describeRemedy(role));
     }
   }
 

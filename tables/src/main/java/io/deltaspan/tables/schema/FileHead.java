@@ -80,7 +80,23 @@ final class FileHead {
 
   /** Returns the records from a line on that are neither comments nor empty. */
   Stream<HeadRecord> streamRecords(int firstLineIndex, Separator separator) {
-    return streamRecordLines(firstLineIndex, separator, Lines::isComment)
+    return streamRecords(firstLineIndex, separator, Lines::isComment);
+  }
+
+  /** Also returns records whose first field is #, as spreadsheets name a column of row numbers. */
+  Stream<HeadRecord> streamPossibleHeaders(int firstLineIndex, Separator separator) {
+    String prefix = "#" + separator.getCharacter();
+    return streamRecords(
+        firstLineIndex,
+        separator,
+        text ->
+            Lines.isComment(text)
+                && (separator == Separator.WHITESPACE || !text.startsWith(prefix)));
+  }
+
+  private Stream<HeadRecord> streamRecords(
+      int firstLineIndex, Separator separator, Predicate<String> isComment) {
+    return streamRecordLines(firstLineIndex, separator, isComment)
         .map(line -> HeadRecord.split(line, separator))
         .filter(record -> record.countValues() > 0);
   }

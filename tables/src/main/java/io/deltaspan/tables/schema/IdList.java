@@ -121,8 +121,8 @@ public record IdList(List<String> ids, List<String> notes) {
       }
     } else {
       FileHead head = resolver.readHead(file.getName(), decodeText(file), true);
-      refuseAmbiguousComments(head, columns);
       TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(null);
+      refuseAmbiguousComments(head, resolved.table(), columns);
       header = resolved.table().getHeader();
       index = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
       ids = resolved.table().readIds(index, options.keepsTotals());
@@ -155,9 +155,12 @@ public record IdList(List<String> ids, List<String> notes) {
     return decoded.toByteArray();
   }
 
-  private static void refuseAmbiguousComments(FileHead head, ColumnResolver columns) {
+  private static void refuseAmbiguousComments(
+      FileHead head, TextTable table, ColumnResolver columns) {
     for (HeadLine line : head.getLines()) {
-      if (Lines.isAmbiguousComment(line.text()) && columns.hasTextIds()) {
+      if (Lines.isAmbiguousComment(line.text())
+          && !table.isRepeatedHeader(table.getSeparator().splitLeniently(line.text()))
+          && columns.hasTextIds()) {
         throw head.createError(
             line, "the line may be a comment or a text id; remove it, or quote the id");
       }

@@ -52,13 +52,39 @@ final class TableDetector {
     Separator separator = selectSeparator(0);
     List<HeadRecord> records = listRecords(0, separator);
     if (records.isEmpty()) {
-      return new ResolvedTable(
-          new TextTable(head, separator, List.of(), head.getSkippedLineCount()),
-          new TableRoles(kind.defaultRoles(), Map.of()));
+      return resolveWithoutRecords(separator, firstPart);
     }
     return Optional.ofNullable(firstPart)
         .flatMap(this::continueTable)
         .orElseGet(() -> startWithoutKnownHeader(records));
+  }
+
+  /** If the first column is ignored, lines that all start with a comment mark may be rows. */
+  private ResolvedTable resolveWithoutRecords(Separator separator, @Nullable FileLayout firstPart) {
+    int lineIndex = head.getSkippedLineCount();
+    Optional<HeadLine> markedLine =
+        head.getLines().reversed().stream()
+            .filter(line -> Lines.isComment(line.text()))
+            .findFirst();
+    if (markedLine.isPresent()
+        && option.listsRoles()
+        && option.getOrderedRoles().getFirst() == ColumnRole.IGNORED) {
+      return new ResolvedTable(
+          new TextTable(
+              head, HeadRecord.splitBest(markedLine.get()).separator(), List.of(), lineIndex),
+          new TableRoles(option.getOrderedRoles(), Map.of()));
+    }
+    if (markedLine.isPresent()
+        && firstPart != null
+        && firstPart.dialect() == FileLayout.Dialect.EDGE_LIST
+        && firstPart.roles().getFirst() == ColumnRole.IGNORED) {
+      return new ResolvedTable(
+          new TextTable(head, firstPart.separator(), firstPart.header(), lineIndex),
+          new TableRoles(firstPart.roles(), firstPart.declinedRoles()));
+    }
+    return new ResolvedTable(
+        new TextTable(head, separator, List.of(), lineIndex),
+        new TableRoles(kind.defaultRoles(), Map.of()));
   }
 
   private List<HeadRecord> listRecords(int firstLineIndex, Separator separator) {
@@ -137,7 +163,7 @@ final class TableDetector {
     for (Separator separator : Separator.DETECTABLE) {
       int lastIndex = first == null ? Integer.MAX_VALUE : first.line().index();
       HeadRecord found =
-          head.streamRecords(firstLineIndex, separator)
+          head.streamPossibleHeaders(firstLineIndex, separator)
               .limit(FileHead.MAX_PREAMBLE_LINE_COUNT)
               .takeWhile(record -> record.line().index() <= lastIndex)
               .filter(record -> isHeader.test(record) && hasHeaderShape(record))
@@ -156,6 +182,12 @@ final class TableDetector {
   /** A sentence can contain "from" and "to", so between spaces the rows must match the names. */
   private boolean hasHeaderShape(HeadRecord header) {
     int nameCount = header.fields().size();
+    if (Lines.isComment(header.line().text())) {
+      // Above rows with a field less, the mark starts a commented header.
+      return head.streamRecords(head.findNextLineIndex(header.line()), header.separator())
+          .limit(1)
+          .allMatch(row -> row.fields().size() >= header.countColumns());
+    }
     if (nameCount == 1) {
       return Separator.DETECTABLE.stream()
           .filter(other -> other != Separator.WHITESPACE)

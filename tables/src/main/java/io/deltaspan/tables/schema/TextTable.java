@@ -137,7 +137,7 @@ final class TextTable implements Table {
   }
 
   /** In a single column, a repeated header may be an id. */
-  private boolean isRepeatedHeader(List<String> fields) {
+  boolean isRepeatedHeader(List<String> fields) {
     return header.size() > 1 && ColumnNames.repeatsHeader(fields, header);
   }
 }

@@ -85,10 +85,15 @@ public final class ChunkParser {
   /** Parses the record at {@code start} as text and returns the offset of the next one. */
   private int parseRecord(int start) {
     int lineEnd = Lines.findTerminator(bytes, start);
-    boolean comment =
+    boolean isMarked =
         lineEnd - start <= MAX_RECORD_SIZE_BYTES
-            && recordParser.isComment(Lines.decodeText(bytes, start, lineEnd));
-    int end = comment ? lineEnd : Lines.findRecordEnd(bytes, start, layout.separator());
+            && recordParser.startsWithCommentMark(Lines.decodeText(bytes, start, lineEnd));
+    int end =
+        isMarked && !recordParser.allowsMarkedRows()
+            ? lineEnd
+            : Lines.findRecordEnd(bytes, start, layout.separator());
+    // A quote in a comment need not be closed.
+    end = isMarked && end - start > MAX_RECORD_SIZE_BYTES ? lineEnd : end;
     if (end - start > MAX_RECORD_SIZE_BYTES) {
       throw new InvalidRowException(
           "the row is longer than "
@@ -101,10 +106,14 @@ public final class ChunkParser {
       return bytes.length;
     }
     String record = Lines.decodeText(bytes, start, end);
-    if (comment && recordParser.isCommentedRow(record)) {
-      output.markCommentedRow();
+    if (isMarked && !recordParser.isMarkedRow(record)) {
+      if (recordParser.isCommentedRow(record)) {
+        output.markCommentedRow();
+      }
+      output.skipRecord();
+      return Lines.skipTerminator(bytes, lineEnd);
     }
-    if (comment || !recordParser.parseRecord(record)) {
+    if (!recordParser.parseRecord(record)) {
       output.skipRecord();
     } else if (end == bytes.length && !layout.isGraphFormat()) {
       lacksFields = layout.separator().splitRecord(record).size() < layout.roles().size();

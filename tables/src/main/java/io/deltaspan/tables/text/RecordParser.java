@@ -44,31 +44,58 @@ final class RecordParser {
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
   }
 
-  /**
-   * Returns whether {@code line} is a comment, and not a row whose ignored text starts like one.
-   */
-  boolean isComment(String line) {
-    if (!Lines.isComment(line)) {
-      return dimacs && SchemaResolver.isDimacsComment(line);
+  boolean startsWithCommentMark(String line) {
+    return Lines.isComment(line) || (dimacs && SchemaResolver.isDimacsComment(line));
+  }
+
+  /** Returns whether a row may start with a comment mark, as part of an ignored value. */
+  boolean allowsMarkedRows() {
+    return !layout.isGraphFormat() && layout.roles().getFirst() == ColumnRole.IGNORED;
+  }
+
+  /** Returns whether {@code record}, which starts with a comment mark, is a row. */
+  boolean isMarkedRow(String record) {
+    if (!allowsMarkedRows()) {
+      return false;
     }
-    if (layout.roles().getFirst() != ColumnRole.IGNORED) {
-      return true;
-    }
-    List<String> fields = layout.separator().splitLeniently(line);
-    Predicate<ColumnRole> hasNumber =
-        role ->
-            layout.roles().indexOf(role) < fields.size()
-                && NumberParser.isNumeric(fields.get(layout.roles().indexOf(role)));
+    List<String> fields = layout.separator().splitLeniently(record);
+    Predicate<ColumnRole> hasNumber = role -> NumberParser.isNumeric(getField(fields, role));
     List<ColumnRole> keyRoles =
         layout.hasColumn(ColumnRole.SOURCE)
             ? TableKind.EDGES.listKeyRoles()
             : List.of(ColumnRole.EDGE_ID);
-    // Among text ids, only the weight and the field count tell a row from prose.
-    return !(keyRoles.stream().allMatch(hasNumber) && hasWeightOrNull(fields))
-        && !(weightIndex >= 0
-            && fields.size() == layout.roles().size()
-            && layout.hasColumn(ColumnRole.SOURCE)
-            && hasNumber.test(ColumnRole.WEIGHT));
+    // Among text ids, a number or a mark without a space after it tells a row from prose.
+    return (keyRoles.stream().allMatch(hasNumber) && hasWeightOrNull(fields))
+        || (fitsColumns(fields) && hasNumber.test(ColumnRole.WEIGHT))
+        || (fitsTextRow(fields)
+            && (hasNumber.test(ColumnRole.EDGE_ID) || Lines.isAmbiguousComment(record)));
+  }
+
+  /** Returns whether {@code fields} have an edge's roles, and no value beyond the last column. */
+  private boolean fitsColumns(List<String> fields) {
+    List<ColumnRole> roles = layout.roles();
+    return layout.hasColumn(ColumnRole.SOURCE)
+        && fields.stream().skip(roles.size()).allMatch(String::isEmpty)
+        && roles.stream()
+            .skip(fields.size())
+            .allMatch(
+                role -> role == ColumnRole.IGNORED && layout.separator() != Separator.WHITESPACE);
+  }
+
+  /** The endpoints' own names are those of a repeated, commented header. */
+  private boolean fitsTextRow(List<String> fields) {
+    List<ColumnRole> endpoints = TableKind.EDGES.listKeyRoles();
+    return fitsColumns(fields)
+        && hasWeightOrNull(fields)
+        && endpoints.stream().noneMatch(role -> getField(fields, role).isEmpty())
+        && !endpoints.stream()
+            .allMatch(role -> getField(fields, role).equalsIgnoreCase(layout.getColumnName(role)));
+  }
+
+  /** Returns an empty string if {@code role} has no column, or {@code fields} end before it. */
+  private String getField(List<String> fields, ColumnRole role) {
+    int column = layout.roles().indexOf(role);
+    return column >= 0 && column < fields.size() ? fields.get(column) : "";
   }
 
   private boolean hasWeightOrNull(List<String> fields) {
@@ -78,9 +105,12 @@ final class RecordParser {
                 || NullMarkers.isNull(fields.get(weightIndex))));
   }
 
-  /** Returns whether {@code comment} would be a row if its first field were a text id. */
+  /** Returns whether {@code comment} would be a row if the ids were text. */
   boolean isCommentedRow(String comment) {
     List<String> fields = layout.separator().splitLeniently(comment);
+    if (allowsMarkedRows()) {
+      return fitsTextRow(fields);
+    }
     return !layout.isGraphFormat()
         && fields.size() == layout.roles().size()
         && Lines.isAmbiguousComment(comment)

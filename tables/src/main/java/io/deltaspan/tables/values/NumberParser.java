@@ -120,9 +120,14 @@ public final class NumberParser {
     throw new InvalidRowException(
         role.getName()
             + (field.isEmpty() ? " is empty" : " " + quoteText(field) + " " + cause)
-            + (role == ColumnRole.EDGE_ID
-                ? "; to number the edges by row, ignore the column with --columns edge_id=-"
-                : ""));
+            + describeRemedy(role));
+  }
+
+  /** Returns the end of the error for an invalid id in the column of {@code role}. */
+  public static String describeRemedy(ColumnRole role) {
+    return role == ColumnRole.EDGE_ID
+        ? "; to number the edges by row, ignore the column with --columns edge_id=-"
+        : "";
   }
 
   /**

@@ -44,6 +44,13 @@ class AmbiguousListLineTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"", "Depots,\n"})
+  void readsHeaderWhoseFirstNameIsANumberSign(String title) throws IOException {
+    assertThat(readIds(title + "#,vertex\n1,5\n2,17\n", null, false)).containsExactly("5", "17");
+    assertThat(readIds(title + "#,vertex\n1,A\n2,B\n", null, true)).containsExactly("A", "B");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"Origin", "DEST", "Destination", "src", "Sources", "Nodes", "ID"})
   void refusesFirstTextIdThatIsAlsoColumnName(String name) throws IOException {
     for (String idColumn : new String[] {null, "stop"}) {
