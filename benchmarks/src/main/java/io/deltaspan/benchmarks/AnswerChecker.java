@@ -22,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,15 +36,16 @@ final class AnswerChecker {
   @Option(
       names = "--oracle-sources",
       paramLabel = "N",
-      description = "Depots checked by sequential Dijkstra (default: 8). 0 also skips Kruskal.")
-  int oracleSourceCount = 8;
+      description =
+          "Depots checked by sequential Dijkstra (default: ${DEFAULT-VALUE}). 0 also skips Kruskal.")
+  int oracleSourceCount;
 
   @Option(
       names = "--verify-sources",
       paramLabel = "N",
       description =
-          "Depots of each run checked by certificate (default: 16). 0 also skips the tree.")
-  int verifiedSourceCount = 16;
+          "Depots of each run checked by certificate (default: ${DEFAULT-VALUE}). 0 also skips the tree.")
+  int verifiedSourceCount;
 
   @Option(
       names = "--expected-distance-sum",
@@ -62,6 +62,16 @@ final class AnswerChecker {
   private List<String> targets = List.of();
   private String firstDepot = "";
   private SplittableRandom random = new SplittableRandom(0);
+
+  AnswerChecker() {
+    this(8, 16);
+  }
+
+  /** Takes the defaults of the options. */
+  AnswerChecker(int oracleSourceCount, int verifiedSourceCount) {
+    this.oracleSourceCount = oracleSourceCount;
+    this.verifiedSourceCount = verifiedSourceCount;
+  }
 
   /** Runs the oracles. The first depot, which every job includes, is always in the sample. */
   void computeExpectations(Workload workload, List<String> depots, boolean includesForest)
@@ -92,24 +102,31 @@ final class AnswerChecker {
             "running Dijkstra's algorithm",
             () ->
                 sample.parallelStream()
-                    .flatMap(
-                        source ->
-                            recordDistances(dijkstra, graph.weightFormat(), source, targetIndexes))
+                    .flatMap(source -> recordDistances(dijkstra, source, targetIndexes).stream())
                     .toList());
     forestSummary = forest.join();
   }
 
-  /** Forgets all answers, and runs the oracle for {@code depot} unless the oracles are off. */
-  void expectChangedGraph(TestGraph graph, String depot) {
-    summariesBySource.clear();
-    if (oracleSourceCount > 0) {
-      TestGraph scaled = graph.weightFormat().float64() ? graph.withExactSums() : graph;
-      var _ =
-          recordDistances(new SequentialDijkstra(scaled), scaled.weightFormat(), depot, new int[0]);
+  void refuseExpectedValues() {
+    if (expectedDistanceSum != null || expectedForestWeight != null) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "--expected-distance-sum and --expected-forest-weight do not apply to a changed graph");
     }
   }
 
-  private interface OracleStep<T> {
+  /** Forgets all answers, and runs the oracle for a new sample of {@code depots}. */
+  void expectChangedGraph(OracleStep<SequentialDijkstra> oracleFactory, List<String> depots)
+      throws IOException {
+    summariesBySource.clear();
+    if (oracleSourceCount > 0) {
+      SequentialDijkstra dijkstra = logDuration("building the changed graph", oracleFactory);
+      drawSample(depots, oracleSourceCount).parallelStream()
+          .forEach(source -> recordDistances(dijkstra, source, new int[0]));
+    }
+  }
+
+  interface OracleStep<T> {
     T computeResult() throws IOException;
   }
 
@@ -132,8 +149,18 @@ final class AnswerChecker {
   }
 
   /** Records the summary of {@code source}, and returns its distances to the targets. */
-  private Stream<Distance> recordDistances(
-      SequentialDijkstra dijkstra, WeightFormat format, String source, int[] targetIndexes) {
+  private List<Distance> recordDistances(
+      SequentialDijkstra dijkstra, String source, int[] targetIndexes) {
+    OracleAnswer answer = runOracle(dijkstra, source, targetIndexes);
+    summariesBySource.put(source, answer.summary());
+    return answer.distances();
+  }
+
+  /** The summary of one source, and its distances to some targets. */
+  record OracleAnswer(Job.SourceSummary summary, List<Distance> distances) {}
+
+  static OracleAnswer runOracle(SequentialDijkstra dijkstra, String source, int[] targetIndexes) {
+    WeightFormat format = dijkstra.getWeightFormat();
     long[] distances = dijkstra.computeDistances(Long.parseLong(source));
     long reachedCount = 0;
     long maximum = 0;
@@ -149,19 +176,19 @@ final class AnswerChecker {
         }
       }
     }
-    summariesBySource.put(
-        source,
+    return new OracleAnswer(
         new Job.SourceSummary(
-            source, reachedCount, format.format(maximum), format.formatSum(sum.getValue())));
-    return IntStream.of(targetIndexes)
-        .mapToObj(
-            vertex ->
-                new Distance(
-                    source,
-                    Long.toString(dijkstra.getVertexIds()[vertex]),
-                    distances[vertex] == WeightFormat.UNREACHABLE
-                        ? null
-                        : format.format(distances[vertex])));
+            source, reachedCount, format.format(maximum), format.formatSum(sum.getValue())),
+        IntStream.of(targetIndexes)
+            .mapToObj(
+                vertex ->
+                    new Distance(
+                        source,
+                        Long.toString(dijkstra.getVertexIds()[vertex]),
+                        distances[vertex] == WeightFormat.UNREACHABLE
+                            ? null
+                            : format.format(distances[vertex])))
+            .toList());
   }
 
   private <T> List<T> drawSample(List<T> population, int count) {
@@ -230,14 +257,18 @@ final class AnswerChecker {
 
   private void verifyCertificate(DeltaspanClient client, Job job, @Nullable List<String> sources) {
     if (verifiedSourceCount > 0) {
-      Job submitted = client.submitVerify(new VerifyRequest(job.jobId(), sources));
-      Job.Summary verdict = getSummary(client.awaitCompletion(submitted, ProgressListener.NONE));
-      requireEqual("certificate " + verdict.violations(), true, verdict.valid());
-      client.deleteJob(submitted.jobId());
+      requireCertificate(client, job, sources);
     }
   }
 
-  private static Job.Summary getSummary(Job job) {
+  static void requireCertificate(DeltaspanClient client, Job job, @Nullable List<String> sources) {
+    Job submitted = client.submitVerify(new VerifyRequest(job.jobId(), sources));
+    Job.Summary verdict = getSummary(client.awaitCompletion(submitted, ProgressListener.NONE));
+    requireEqual("certificate " + verdict.violations(), true, verdict.valid());
+    client.deleteJob(submitted.jobId());
+  }
+
+  static Job.Summary getSummary(Job job) {
     return Objects.requireNonNull(job.summary());
   }
 
@@ -246,6 +277,11 @@ final class AnswerChecker {
       throw new DeltaspanException(
           ErrorCode.INTERNAL, "wrong answer: " + name + " is " + actual + ", expected " + expected);
     }
+  }
+
+  String describeSamples() {
+    return "Each result was checked: %d depots by Dijkstra, and %d by certificate."
+        .formatted(oracleSourceCount, verifiedSourceCount);
   }
 
   String describeChecks() {

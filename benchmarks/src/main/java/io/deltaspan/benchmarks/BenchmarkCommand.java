@@ -32,7 +32,8 @@ import picocli.CommandLine.Spec;
         "Start a cluster, load a workload, time jobs, check their answers and print the counters.",
     sortOptions = false,
     subcommands = {
-      DerivationCommand.class,
+      NightCommand.class,
+      DayCommand.class,
       ScaleFailureCommand.class,
       NodeScalingCommand.class,
       CatalogGrowthCommand.class,
@@ -42,10 +43,14 @@ import picocli.CommandLine.Spec;
     footer = {
       "%nExamples:",
       "  bin/benchmark --scale 22 --seed 7 --nodes 8",
+      "  bin/benchmark --build OTHER_CHECKOUT night --scale 22 --seed 7 --nodes 8",
       "  bin/benchmark --edges edges.wel --sources-file sources.txt --jobs depots,mst \\",
       "    --gapbs gapbs/sssp --gapbs-graph edges.wsg"
     })
 public final class BenchmarkCommand implements Callable<Integer> {
+  /** The jar of the client and the nodes, which {@code --build} in bin/benchmark selects. */
+  static final String PRODUCT_JAR_PROPERTY = "benchmark.product.jar";
+
   private static final String GAPBS_TIME = "GAPBS s/source";
   private static final String FIRST_NIGHT = "first night";
   private static final String PBBS_TIME = "PBBS s";
@@ -95,11 +100,16 @@ public final class BenchmarkCommand implements Callable<Integer> {
   private final Measurements measurements = new Measurements();
 
   public static void main(String[] arguments) {
+    // The nodes of a local cluster inherit this property.
+    System.setProperty(
+        "java.class.path",
+        System.getProperty(PRODUCT_JAR_PROPERTY, System.getProperty("java.class.path")));
     System.exit(createCommandLine().execute(arguments));
   }
 
   public static CommandLine createCommandLine() {
     return new CommandLine(new BenchmarkCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Scenario.class, Scenario::parse)
         .setExecutionExceptionHandler(
             (failure, commandLine, parseResult) -> {

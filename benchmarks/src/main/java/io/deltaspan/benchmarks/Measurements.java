@@ -61,6 +61,13 @@ final class Measurements {
     return table.toString();
   }
 
+  /** Returns {@code name=median} for every measurement, on one line. */
+  String formatMedians() {
+    return valuesByName.keySet().stream()
+        .map(name -> name + "=" + formatValue(getMedian(name)))
+        .collect(Collectors.joining(" "));
+  }
+
   String formatCounters() {
     TextTable table = new TextTable();
     table.addRow(

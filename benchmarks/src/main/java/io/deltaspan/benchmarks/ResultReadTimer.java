@@ -219,7 +219,7 @@ record ResultReadTimer(
     return measureSeconds(() -> client.exportResult(jobId, request, file, ProgressListener.NONE));
   }
 
-  private static void readRows(Path parquetFile, Consumer<RowReader> consumer) throws IOException {
+  static void readRows(Path parquetFile, Consumer<RowReader> consumer) throws IOException {
     try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(parquetFile));
         RowReader row = reader.rowReader()) {
       while (row.hasNext()) {
@@ -229,13 +229,15 @@ record ResultReadTimer(
     }
   }
 
-  private static Distance toDistance(RowReader row) {
+  static Distance toDistance(RowReader row) {
     return new Distance(
         String.valueOf(row.getValue(0)),
         String.valueOf(row.getValue(1)),
         row.getValue(2) instanceof Double distance
             ? WeightFormat.FLOAT64.format(Double.doubleToLongBits(distance))
-            : Objects.toString(row.getValue(2), null));
+            : row.getValue(2) instanceof BigDecimal decimal
+                ? decimal.stripTrailingZeros().toPlainString()
+                : Objects.toString(row.getValue(2), null));
   }
 
   private static double measureSeconds(Runnable action) {

@@ -1,6 +1,5 @@
 package io.deltaspan.benchmarks;
 
-import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
 import io.deltaspan.api.Snapshot;
@@ -10,7 +9,6 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.client.JobFailedException;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -52,13 +50,10 @@ final class ScenarioRunner {
     measurements.addJob("load", Measurements.getSecondsSince(startNanos), load);
     double startCpuSeconds = sumNodeCpuSeconds();
     startNanos = System.nanoTime();
-    Snapshot snapshot = client.awaitIndex(Workload.SNAPSHOT, ProgressListener.NONE);
+    Snapshot snapshot = Refresh.awaitIndex(client, Workload.SNAPSHOT);
     if (snapshot.indexJobId() != null) {
       double seconds = Measurements.getSecondsSince(startNanos);
       double cpuSeconds = sumNodeCpuSeconds() - startCpuSeconds;
-      if (snapshot.indexState().equals("failed")) {
-        throw new JobFailedException(client.getJob(snapshot.indexJobId()));
-      }
       measurements.addJob("index", seconds, client.getJob(snapshot.indexJobId()));
       int coreCount = Math.min(cluster.countWorkers(), Runtime.getRuntime().availableProcessors());
       double megavertexCount = snapshot.vertexCount() / 1e6;
@@ -118,16 +113,7 @@ final class ScenarioRunner {
    */
   private void timeWithMachineLoss(
       Scenario scenario, List<String> sources, @Nullable String delta) {
-    List<ClusterStatus.Node> nodes = client.getClusterStatus().nodes();
-    String leaderMachine =
-        nodes.stream().filter(ClusterStatus.Node::leader).findFirst().orElseThrow().machine();
-    List<LocalNode> candidates =
-        cluster.getNodes().stream()
-            .filter(node -> node.getMachine().equals(leaderMachine) == scenario.affectsLeader())
-            .toList();
-    String machine = candidates.getLast().getMachine();
-    List<LocalNode> killedNodes =
-        candidates.stream().filter(node -> node.getMachine().equals(machine)).toList();
+    List<LocalNode> killedNodes = BenchmarkCluster.selectMachine(cluster, scenario.affectsLeader());
     SsspRequest request = new SsspRequest(Workload.SNAPSHOT, sources, delta, false);
     // Whichever comes first, the kill or the job's completion, sets it.
     AtomicBoolean decided = new AtomicBoolean();

@@ -147,7 +147,7 @@ final class SkewedReadTimer {
   }
 
   /** Element k is drawn about in proportion to 1 / (k + 1). */
-  private static String drawSkewed(List<String> ids, SplittableRandom random) {
-    return ids.get((int) Math.pow(ids.size() + 1, random.nextDouble()) - 1);
+  static <T> T drawSkewed(List<T> elements, SplittableRandom random) {
+    return elements.get((int) Math.pow(elements.size() + 1, random.nextDouble()) - 1);
   }
 }

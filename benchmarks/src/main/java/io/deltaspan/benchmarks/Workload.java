@@ -8,7 +8,6 @@ import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.tables.schema.IdList;
 import io.deltaspan.testing.SkewedWorkload;
@@ -46,7 +45,7 @@ final class Workload {
   @Option(
       names = "--sources-file",
       paramLabel = "FILE",
-      description = "The depots; required with --edges.")
+      description = "The depots; required with --edges, except by night and day.")
   @Nullable Path sourcesFile;
 
   @Option(names = "--directed", description = "The rows of --edges are one-way.")
@@ -83,6 +82,13 @@ final class Workload {
                             .drawDepots(count)))
         .mapToObj(Long::toString)
         .toList();
+  }
+
+  /** Returns the depots of {@code --sources-file}, or else random vertices of {@code graph}. */
+  List<String> listDepots(BaseGraph graph) {
+    return sourcesFile != null
+        ? listDepots(options.sourceCount)
+        : graph.drawVertices(options.sourceCount);
   }
 
   private Optional<SkewedWorkload> findSkewedWorkload() {
@@ -124,7 +130,9 @@ final class Workload {
   /** Returns the whole graph, for the oracles. */
   TestGraph readGraph() throws IOException {
     if (edgesFile != null) {
-      return new TestGraph(IntegerEdgeList.readEdges(edgesFile), directed, WeightFormat.INTEGER);
+      boolean roundsSums = "float64".equals(weightType);
+      TestGraph graph = EdgeListReader.readGraph(edgesFile, directed, roundsSums);
+      return graph.weightFormat().float64() && !roundsSums ? graph.withExactSums() : graph;
     }
     Optional<SkewedWorkload> skewed = findSkewedWorkload();
     if (skewed.isPresent()) {

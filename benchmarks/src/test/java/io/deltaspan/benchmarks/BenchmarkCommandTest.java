@@ -59,20 +59,6 @@ class BenchmarkCommandTest {
   }
 
   @Test
-  void checksAChainOfDerivations() {
-    int exitCode =
-        BenchmarkCommand.createCommandLine()
-            .setOut(new PrintWriter(output, true))
-            .execute(
-                ("derive --scale=12 --nodes=1 --fault-tolerance=0 --memory-per-node=512m --threads-per-node=2 --repeats=2 --sources=9 --work-dir="
-                        + directory)
-                    .split(" "));
-    assertThat(exitCode).as(output.toString()).isZero();
-    assertThat(output.toString())
-        .contains("all weights, with index s", "five districts, new bytes %");
-  }
-
-  @Test
   void checksFullPrecisionWeightsAgainstExactSums() {
     int exitCode = runBenchmark("--model=float --scale=12 --jobs=reads,tables,export,no-index,mst");
     assertThat(exitCode).as(output.toString()).isZero();

@@ -1,11 +1,14 @@
 package io.deltaspan.testing;
 
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.testing.SequentialDijkstra.Arcs;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +19,26 @@ final class ExactDijkstra {
   private final int[] arcStarts;
   private final int[] arcTargets;
   private final long[] arcWeights;
+  private final Int2ObjectMap<Arcs> replacedArcs;
 
   /** The denominator is 2 to the negative of this. */
   private final int unitExponent;
 
   private final BigDecimal unit;
 
-  ExactDijkstra(int[] arcStarts, int[] arcTargets, long[] arcWeights) {
+  ExactDijkstra(
+      int[] arcStarts, int[] arcTargets, long[] arcWeights, Int2ObjectMap<Arcs> replacedArcs) {
+    this.replacedArcs = replacedArcs;
     this.arcStarts = arcStarts;
     this.arcTargets = arcTargets;
     this.arcWeights = arcWeights;
-    long smallestWeight = Arrays.stream(arcWeights).filter(weight -> weight > 0).min().orElse(0);
+    long smallestWeight =
+        LongStream.concat(
+                Arrays.stream(arcWeights),
+                replacedArcs.values().stream().flatMapToLong(arcs -> arcs.weights().longStream()))
+            .filter(weight -> weight > 0)
+            .min()
+            .orElse(0);
     unitExponent = getUlpExponent(Double.longBitsToDouble(smallestWeight));
     unit = new BigDecimal(Math.scalb(1.0, unitExponent));
   }
@@ -62,12 +74,16 @@ final class ExactDijkstra {
       previousKey = key;
       for (int tail : vertices.intStream().filter(at -> rounded[at] == key).distinct().toArray()) {
         visited.add(tail);
-        for (int arc = arcStarts[tail]; arc < arcStarts[tail + 1]; arc++) {
-          int head = arcTargets[arc];
+        Arcs arcs = replacedArcs.get(tail);
+        int firstArc = arcs == null ? arcStarts[tail] : 0;
+        int endArc = arcs == null ? arcStarts[tail + 1] : arcs.heads().size();
+        for (int arc = firstArc; arc < endArc; arc++) {
+          int head = arcs == null ? arcTargets[arc] : arcs.heads().getInt(arc);
           if (rounded[head] < key) {
             continue;
           }
-          BigInteger sum = Objects.requireNonNull(numerators[tail]).add(toNumerator(arc));
+          long weight = arcs == null ? arcWeights[arc] : arcs.weights().getLong(arc);
+          BigInteger sum = Objects.requireNonNull(numerators[tail]).add(toNumerator(weight));
           if (numerators[head] == null || sum.compareTo(numerators[head]) < 0) {
             numerators[head] = sum;
             rounded[head] = roundFraction(sum);
@@ -79,8 +95,8 @@ final class ExactDijkstra {
     return rounded;
   }
 
-  private BigInteger toNumerator(int arc) {
-    double weight = Double.longBitsToDouble(arcWeights[arc]);
+  private BigInteger toNumerator(long weightBits) {
+    double weight = Double.longBitsToDouble(weightBits);
     int exponent = getUlpExponent(weight);
     return BigInteger.valueOf((long) Math.scalb(weight, -exponent))
         .shiftLeft(exponent - unitExponent);

@@ -1,9 +1,13 @@
 package io.deltaspan.testing;
 
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -18,16 +22,24 @@ import org.jspecify.annotations.Nullable;
  * parallel; each search is sequential. Thread-safe.
  */
 public final class SequentialDijkstra {
+  /** The arcs of one tail. */
+  record Arcs(IntArrayList heads, LongArrayList weights) {}
+
   private final WeightFormat format;
+  private final boolean directed;
   private final @Nullable ExactDijkstra exactSearch;
   private final long[] vertexIds;
   private final int[] arcStarts;
   private final int[] arcTargets;
   private final long[] arcWeights;
 
+  /** For the tails that {@link #withChanges} has changed, replaces their range of the arrays. */
+  private final Int2ObjectMap<Arcs> replacedArcs = new Int2ObjectOpenHashMap<>();
+
   public SequentialDijkstra(TestGraph input) {
     TestGraph graph = input.splitTwoWayRows();
     format = graph.weightFormat();
+    directed = graph.directed();
     vertexIds = graph.listVertexIds();
     int[] sources = findIndexes(vertexIds, graph.edges().sources());
     int[] targets = findIndexes(vertexIds, graph.edges().targets());
@@ -52,7 +64,81 @@ public final class SequentialDijkstra {
     arcStarts = starts;
     arcTargets = heads;
     arcWeights = weights;
-    exactSearch = format.exactSums() == null ? null : new ExactDijkstra(starts, heads, weights);
+    exactSearch = createExactSearch();
+  }
+
+  private SequentialDijkstra(SequentialDijkstra base, EdgeBatch removed, EdgeBatch added) {
+    format = base.format;
+    directed = base.directed;
+    vertexIds = base.vertexIds;
+    arcStarts = base.arcStarts;
+    arcTargets = base.arcTargets;
+    arcWeights = base.arcWeights;
+    visitArcs(removed, SequentialDijkstra::removeArc);
+    visitArcs(
+        added,
+        (arcs, head, weight) -> {
+          arcs.heads().add(head);
+          arcs.weights().add(weight);
+        });
+    exactSearch = createExactSearch();
+  }
+
+  /**
+   * Returns the oracle of the constructor's graph without the edges {@code removed}, which are
+   * identified by endpoints and weight, and with the edges {@code added} between its vertices. It
+   * shares the adjacency arrays.
+   */
+  public SequentialDijkstra withChanges(EdgeBatch removed, EdgeBatch added) {
+    return new SequentialDijkstra(this, removed, added);
+  }
+
+  private @Nullable ExactDijkstra createExactSearch() {
+    return format.exactSums() == null
+        ? null
+        : new ExactDijkstra(arcStarts, arcTargets, arcWeights, replacedArcs);
+  }
+
+  private interface ArcEditor {
+    void editArcs(Arcs arcs, int head, long weight);
+  }
+
+  private void visitArcs(EdgeBatch edges, ArcEditor editor) {
+    int[] sources = findIndexes(vertexIds, edges.sources());
+    int[] targets = findIndexes(vertexIds, edges.targets());
+    for (int row = 0; row < sources.length; row++) {
+      editor.editArcs(copyArcs(sources[row]), targets[row], edges.weights()[row]);
+      if (!directed) {
+        editor.editArcs(copyArcs(targets[row]), sources[row], edges.weights()[row]);
+      }
+    }
+  }
+
+  private Arcs copyArcs(int tail) {
+    int start = arcStarts[tail];
+    int count = arcStarts[tail + 1] - start;
+    return replacedArcs.computeIfAbsent(
+        tail,
+        _ ->
+            new Arcs(
+                new IntArrayList(arcTargets, start, count),
+                new LongArrayList(arcWeights, start, count)));
+  }
+
+  private static void removeArc(Arcs arcs, int head, long weight) {
+    int index =
+        IntStream.range(0, arcs.heads().size())
+            .filter(
+                arc -> arcs.heads().getInt(arc) == head && arcs.weights().getLong(arc) == weight)
+            .findAny()
+            .orElseThrow(
+                () -> new IllegalArgumentException("no such arc has the weight " + weight));
+    arcs.heads().removeInt(index);
+    arcs.weights().removeLong(index);
+  }
+
+  public WeightFormat getWeightFormat() {
+    return format;
   }
 
   /** Visits all edges in parallel, and those with the same tail on one thread, in order. */
@@ -112,6 +198,9 @@ public final class SequentialDijkstra {
     while (!queue.isEmpty()) {
       long distance = queue.removeMinima(vertices);
       vertices.removeIf(vertex -> distances[vertex] != distance);
+      if (!replacedArcs.isEmpty()) {
+        vertices.removeIf(vertex -> relaxReplacedArcs(vertex, distances, queue));
+      }
       listArcs(vertices, arcs);
       relaxArcs(arcs, distance, distances, queue);
     }
@@ -152,6 +241,20 @@ public final class SequentialDijkstra {
       }
     }
     return words;
+  }
+
+  /** Returns whether the arcs of {@code tail} are replaced. */
+  private boolean relaxReplacedArcs(int tail, long[] distances, RadixHeap queue) {
+    Arcs arcs = replacedArcs.get(tail);
+    for (int arc = 0; arcs != null && arc < arcs.heads().size(); arc++) {
+      int head = arcs.heads().getInt(arc);
+      long candidate = addWeight(distances[tail], arcs.weights().getLong(arc));
+      if (candidate < distances[head]) {
+        distances[head] = candidate;
+        queue.addVertex(head, candidate);
+      }
+    }
+    return arcs != null;
   }
 
   private void listArcs(IntArrayList vertices, IntArrayList arcs) {

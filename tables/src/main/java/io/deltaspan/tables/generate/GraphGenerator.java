@@ -2,7 +2,6 @@ package io.deltaspan.tables.generate;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Hashing;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.CsvRowWriter;
@@ -33,7 +32,6 @@ public final class GraphGenerator {
 
   private static final int MAX_BLOCK_SCALE = 16;
   private static final int MIN_BLOCK_COUNT_SCALE = 4;
-  private static final int SHUFFLE_ROUND_COUNT = 3;
   private static final long DEPOT_STREAM_ID = 1L << 62;
 
   private final GraphModel model;
@@ -41,7 +39,7 @@ public final class GraphGenerator {
   private final int scale;
   private final long seed;
   private final int blockScale;
-  private final long[] shuffleMultipliers = new long[SHUFFLE_ROUND_COUNT];
+  private final IdShuffle shuffle;
 
   private GraphGenerator(GraphModel model, WeightFormat weightFormat, int scale, long seed) {
     this.weightFormat = weightFormat;
@@ -49,7 +47,7 @@ public final class GraphGenerator {
     this.scale = scale;
     this.seed = seed;
     blockScale = Math.min(MAX_BLOCK_SCALE, scale - MIN_BLOCK_COUNT_SCALE);
-    Arrays.setAll(shuffleMultipliers, round -> Hashing.mixBits(seed + round) | 1);
+    shuffle = new IdShuffle(scale, seed);
   }
 
   /** Returns a generator of one of the {@link #MODELS}, with 2^scale vertex ids. */
@@ -108,14 +106,14 @@ public final class GraphGenerator {
     LongArrayList weights = new LongArrayList(capacity);
     GraphModel.EdgeSink sink =
         (source, target, weight) -> {
-          sources.add(shuffleId(source));
-          targets.add(shuffleId(target));
+          sources.add(shuffle.toId(source));
+          targets.add(shuffle.toId(target));
           // A seventh has all 17 digits, as computed travel times do.
           weights.add(weightFormat.float64() ? Double.doubleToLongBits(weight / 7) : (long) weight);
         };
     long firstIndex = (long) blockIndex << blockScale;
     for (long index = firstIndex; index < firstIndex + (1L << blockScale); index++) {
-      model.generateEdges(shuffleId(shuffleId(index)), sink);
+      model.generateEdges(shuffle.toId(shuffle.toId(index)), sink);
     }
     if (sources.size() > capacity) {
       throw new IllegalStateException(
@@ -144,7 +142,7 @@ public final class GraphGenerator {
     RandomStream random = new RandomStream(seed, DEPOT_STREAM_ID);
     LongLinkedOpenHashSet depots = new LongLinkedOpenHashSet(count);
     while (depots.size() < count) {
-      depots.add(shuffleId(model.drawDepot(random)));
+      depots.add(shuffle.toId(model.drawDepot(random)));
     }
     return depots.toLongArray();
   }
@@ -177,15 +175,5 @@ public final class GraphGenerator {
     }
     writer.flush();
     return text.toByteArray();
-  }
-
-  /** A bijection on [0, 2^scale). */
-  private long shuffleId(long index) {
-    long id = index;
-    for (int round = 0; round < SHUFFLE_ROUND_COUNT; round++) {
-      id = (id * shuffleMultipliers[round] + round + 1) & ((1L << scale) - 1);
-      id ^= id >>> (scale / 2);
-    }
-    return id;
   }
 }

@@ -1,0 +1,120 @@
+package io.deltaspan.benchmarks;
+
+import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.cli.launcher.ClusterOptions;
+import io.deltaspan.cli.launcher.LocalCluster;
+import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.TemporaryCluster;
+import io.deltaspan.client.ClientConfig;
+import io.deltaspan.client.DeltaspanClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A temporary cluster or an existing one, and a temporary directory for the client's files. */
+final class BenchmarkCluster implements AutoCloseable {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description =
+          "Use this existing cluster, with the root token. Its snapshot '"
+              + Workload.SNAPSHOT
+              + "' is loaded if absent, and is kept.")
+  @Nullable Path configFile;
+
+  @Mixin ClusterOptions options;
+
+  private final String namePrefix = "benchmark-" + UUID.randomUUID().toString().substring(0, 8);
+  private @Nullable TemporaryCluster temporary;
+  private @Nullable Path directory;
+
+  Path createDirectory(Path workDirectory) throws IOException {
+    directory = Files.createTempDirectory(workDirectory.toAbsolutePath(), "deltaspan-files-");
+    return directory;
+  }
+
+  void startCluster(Path workDirectory) {
+    if (configFile == null) {
+      temporary = new TemporaryCluster(workDirectory, options);
+    }
+  }
+
+  DeltaspanClient createClient(String userName) {
+    Path file = configFile != null ? configFile : getLocalCluster().getClientConfigFile();
+    return new DeltaspanClient(
+        ClientConfig.read(file), DeltaspanClient.DEFAULT_RETRY_TIMEOUT, userName);
+  }
+
+  /** Returns a snapshot name that no other run uses. */
+  String createSnapshotName(int index) {
+    return namePrefix + "-" + index;
+  }
+
+  /** Loads and indexes the base unless the cluster has it. */
+  Snapshot loadBase(DeltaspanClient client, Workload workload, BaseGraph graph, Measurements times)
+      throws IOException {
+    if (!client.hasSnapshot(Workload.SNAPSHOT)) {
+      long startNanos = System.nanoTime();
+      workload.loadSnapshot(client);
+      times.addValue("base_load_s", Measurements.getSecondsSince(startNanos));
+      Refresh.awaitIndex(client, Workload.SNAPSHOT);
+      times.addValue("base_with_index_s", Measurements.getSecondsSince(startNanos));
+    }
+    Snapshot base = Refresh.awaitIndex(client, Workload.SNAPSHOT);
+    AnswerChecker.requireEqual("edge_count of the base", graph.getEdgeCount(), base.edgeCount());
+    return base;
+  }
+
+  /** Returns the CPU time of all nodes, or NaN for an existing cluster. */
+  double sumCpuSeconds() {
+    return temporary == null
+        ? Double.NaN
+        : getLocalCluster().getNodes().stream().mapToDouble(ProcessUsage::readCpuSeconds).sum();
+  }
+
+  /** Returns the nodes of the leader's machine, or of the last other one. */
+  static List<LocalNode> selectMachine(LocalCluster cluster, boolean isLeader) {
+    String leaderMachine =
+        cluster.createClient().getClusterStatus().nodes().stream()
+            .filter(ClusterStatus.Node::leader)
+            .findFirst()
+            .orElseThrow()
+            .machine();
+    List<LocalNode> candidates =
+        cluster.getNodes().stream()
+            .filter(node -> node.getMachine().equals(leaderMachine) == isLeader)
+            .toList();
+    String machine = candidates.getLast().getMachine();
+    return candidates.stream().filter(node -> node.getMachine().equals(machine)).toList();
+  }
+
+  LocalCluster getLocalCluster() {
+    return Objects.requireNonNull(temporary).getCluster();
+  }
+
+  static String describeNodes(DeltaspanClient client) {
+    ClusterStatus status = client.getClusterStatus();
+    return "%s, %d nodes, %d workers"
+        .formatted(
+            System.getProperty(BenchmarkCommand.PRODUCT_JAR_PROPERTY, "this build"),
+            status.nodes().size(),
+            status.nodes().stream().mapToInt(ClusterStatus.Node::threadCount).sum());
+  }
+
+  @Override
+  public void close() {
+    if (temporary != null) {
+      temporary.close();
+    }
+    if (directory != null) {
+      TemporaryCluster.deleteRecursively(directory);
+    }
+  }
+}
