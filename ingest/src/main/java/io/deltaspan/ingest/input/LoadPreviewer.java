@@ -14,6 +14,7 @@ import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.ParsedRows;
 import io.deltaspan.tables.rows.WeightRange;
+import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
@@ -241,14 +242,15 @@ public final class LoadPreviewer {
 
   private static LoadPreview.SkippedLine describeLine(HeadLine line, FileLayout layout) {
     String text = line.text();
+    List<String> fields = layout.separator().splitLeniently(text);
     String reason;
     if (layout.hasNote(InputNote.Kind.SKIPPED_BY_OPTION, line.index())) {
       reason = "skip_lines";
-    } else if (Lines.isComment(text)
+    } else if ((Lines.isComment(text) && !ColumnNames.repeatsHeader(fields, layout.header()))
         || (layout.dialect() == Dialect.DIMACS && SchemaResolver.isDimacsComment(text))
         || (layout.dialect() == Dialect.TNTP && text.stripLeading().startsWith("~"))) {
       reason = "comment";
-    } else if (layout.separator().splitLeniently(text).stream().allMatch(String::isEmpty)) {
+    } else if (fields.stream().allMatch(String::isEmpty)) {
       reason = "empty";
     } else {
       reason = layout.hasNote(InputNote.Kind.TITLE, line.index()) ? "title" : "header";

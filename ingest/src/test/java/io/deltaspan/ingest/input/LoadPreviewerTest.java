@@ -10,6 +10,7 @@ import io.deltaspan.api.LoadRequest;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -78,5 +79,13 @@ class LoadPreviewerTest extends LoadFixture {
   void printsIdsAsTheLoadReadsThem(String text, String target) {
     assertThat(previewFiles("a", splitFiles(text)).files().getFirst().edges().getFirst().target())
         .isEqualTo(target);
+  }
+
+  @Test
+  void tellsAHeaderThatStartsWithANumberSignFromAComment() {
+    LoadPreview preview = previewFiles("a", splitFiles("# May/#,u,v,km/1,1,2,5/"));
+    assertThat(preview.files().getFirst().skippedLines())
+        .map(LoadPreview.SkippedLine::reason)
+        .containsExactly("comment", "header");
   }
 }
