@@ -40,6 +40,8 @@ final class LogRebuilderTest extends FormedClusterTest {
     cluster.commitCommands(5);
     cluster.awaitEqualStates(1);
     cluster.killNodes(2, 3, 4);
+    // As a leader, node 1 would send its entries to node 0.
+    waitUntil("node 1 has no leader", () -> !cluster.surveyNode(1).server().leaderActive());
     cluster.network.healLinks();
 
     assertThat(awaitRebuild(5, true).logAddresses()).isEqualTo(getAddresses(0, 1));
