@@ -8,6 +8,6 @@ The snapshot was gone, the search's id named another job, and once A and B were 
 **Fix.** Three restarted voters wait for a fourth log, or for an operator; see [the design](recovery-confirmation.md).
 
 **Test.** `OldDiskTest`, on five processes: with the late voters nothing is lost, and after a confirmation their logs are retained and reported, and their files kept.
-With the check for a confirmation removed, the three elect a leader and both tests fail.
+With the check for a confirmation removed, the three elect a leader, and the common setup of both tests fails.
 
 **Cost.** A restart on top of two lost machines needs an operator.

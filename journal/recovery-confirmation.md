@@ -28,7 +28,8 @@ a deleted promise was assumed to be at most 1,000 generations ahead. The assumed
 The leader used to refuse everything, so a stale minority stopped a healthy majority. Now the voter sets its log aside under a name that marks it as unreported,
 commits a notice that suspends garbage collection, and then renames the log. It collects no garbage itself until it has compared its logs with a leader's: the leader's tombstones
 include the attempt that the lost commit completed, and registration can be faster than that comparison.
-On a busy host, `OldDiskTest` showed that the leader's deletion of surplus copies can be faster too, so the node also refuses that.
+On a busy host, `OldDiskTest` showed that the leader's deletion of surplus copies can be faster too, so the node also refuses that. Refusing only until the report was not enough:
+a request from before the report could still run after it. A node that has reported therefore asks the leader whether the suspension lasts.
 
 This opened a way to destroy a healthy cluster: after a false confirmation, the minority has the later generation, and each of the majority's voters would set its log aside in turn.
 A history is therefore ignored if a majority of some configuration has a commit that it lacks, and a node that a leader probes refuses a term that is 1,000 higher.
@@ -57,6 +58,10 @@ after one failure, when all voters respond, or when the others have kept running
 
 Random walks refuted that requirement as first written: during a change of voters, the responding ones may include the new member, which says nothing about
 the previous majority. The status counts at most four voters then, so the requirement now excludes a change in progress.
+
+**Open.** A search with `-Dmodel.walkCount=10000` finds a walk that loses a commit. A node is rolled back, accepts a second seal for a generation that it had already run, and then receives that generation's delayed installation.
+It counts as having kept running, beside two absent voters. The model seals any two nodes, whereas a coordinator first needs a survey that allows a recovery; on real nodes it takes
+a delayed seal of one coordinator and a delayed installation of another, both across the rollback. An installation should name the seal that it belongs to.
 
 Removing any of nine rules loses a commit. Three are new: the confirmation, the check for a restart, and the check of the previous members.
 Rebuilds, unwritable voters and the return of a lost commit are outside the model, and tested on Ratis in `AbsentVoterTest` and `LogRebuilderTest`.

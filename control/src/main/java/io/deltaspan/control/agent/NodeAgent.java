@@ -58,6 +58,7 @@ public final class NodeAgent {
   private volatile long probedAtNanos = System.nanoTime();
   private volatile long tombstoneCount;
   private volatile boolean isStoreFailureLogged;
+  private volatile boolean hasReportedLostCommit;
 
   private volatile NodeProtocol.Directory directory = NO_DIRECTORY;
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
@@ -128,10 +129,7 @@ public final class NodeAgent {
     endpoint.register(
         NodeProtocol.DELETE_COPIES,
         request -> {
-          if (log.mayHaveLostCommits()) {
-            throw new DeltaspanException(
-                ErrorCode.UNAVAILABLE, "the node may have a commit that the catalog lacks");
-          }
+          checkDeletionAllowed(log);
           return blobs.deleteCopies(request);
         });
     tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
@@ -320,7 +318,19 @@ public final class NodeAgent {
     LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());
   }
 
+  /** A deletion may have been requested before the leader received this node's report. */
+  private void checkDeletionAllowed(ReplicatedLog log) {
+    if (log.mayHaveLostCommits()
+        || (hasReportedLostCommit
+            && leader.callLeader(LeaderProtocol.GET_CLUSTER_VIEW, false).collectionSuspension()
+                != null)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "the node may have a commit that the catalog lacks");
+    }
+  }
+
   private void reportLostCommit(String logDirectory) {
+    hasReportedLostCommit = true;
     String notice =
         ("machine %s returned with a commit that the cluster lacks, and retains that log in %s;"
                 + " garbage collection is suspended until 'deltaspan cluster resume'; see docs/voter-recovery.md")
