@@ -17,6 +17,7 @@
   <modules>
     <module>common</module>
     <module>format</module>
+    <module>filestore</module>
     <module>tables</module>
     <module>runtime</module>
     <module>transport</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-filestore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
       <artifactId>deltaspan-query</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -7,6 +7,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 
 - [Workers, steps and cells](architecture.md)
 - [One class per job type](job-types.md)
+- [Exports as jobs, the file store and row sources](export-jobs.md)
 - [Baseline](baseline.md)
 - [Generating the standard graphs](graph-generator.md)
 - [Oracles at scale 26](oracle-speed.md)

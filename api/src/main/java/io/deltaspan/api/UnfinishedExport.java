@@ -3,7 +3,7 @@ package io.deltaspan.api;
 /**
  * A server-side export that has started and is not complete.
  *
- * @param state {@code running}, or {@code interrupted} if it failed or wrote nothing for a minute
+ * @param state {@code running}, or {@code interrupted} if its job has failed
  * @param sizeBytes of the finished parts
  */
 public record UnfinishedExport(

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Caller(
     String user, String idempotencyKey, @Nullable String requestId, Priority maxPriority) {
   /** Returns the job's priority. The default is lowered to {@code maxPriority}. */
-  Priority authorizePriority(@Nullable Priority requested) {
+  public Priority authorizePriority(@Nullable Priority requested) {
     if (requested == null) {
       return Priority.NORMAL.exceeds(maxPriority) ? maxPriority : Priority.NORMAL;
     }

@@ -10,6 +10,7 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.jobs.JobType;
@@ -17,6 +18,8 @@ import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.NodeStageDriver;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.jobs.derive.DeriveJob;
+import io.deltaspan.jobs.export.ExportJob;
+import io.deltaspan.jobs.export.ServerExports;
 import io.deltaspan.jobs.index.IndexJob;
 import io.deltaspan.jobs.load.GenerateJob;
 import io.deltaspan.jobs.load.LoadInputs;
@@ -36,7 +39,6 @@ import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.rows.ExportPlanner;
-import io.deltaspan.query.rows.ServerExports;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.rows.SplitService;
 import io.deltaspan.runtime.TaskExecutor;
@@ -85,6 +87,7 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
+  private final CompletableFuture<ExportPlanner> exportPlanner = new CompletableFuture<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
@@ -134,15 +137,20 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /** Registers the job types. */
-  private static Stream<JobType<?>> createJobTypes(LoadInputs inputs, Path dataDirectory) {
+  private Stream<JobType<?>> createJobTypes(LoadInputs inputs, NodeConfig config) {
+    Path exportDirectory = config.exportDirectory();
     return Stream.of(
         new LoadJob(inputs),
         new DeriveJob(inputs),
         new GenerateJob(inputs),
-        new IndexJob(dataDirectory),
+        new IndexJob(config.dataDirectory()),
         new SsspJob(),
         new MstJob(),
-        new VerifyJob());
+        new VerifyJob(),
+        new ExportJob(
+            exportDirectory == null ? null : new LocalFileStore(exportDirectory),
+            config.advertisedAddress(),
+            exportPlanner::join));
   }
 
   private void startServices(NodeConfig config, List<JobType<?>> extraTypes) throws IOException {
@@ -185,8 +193,7 @@ public final class NodeServer implements AutoCloseable {
             config.memoryBytes(),
             config.faultTolerance());
     JobTypes types =
-        new JobTypes(
-            Stream.concat(createJobTypes(inputs, directory), extraTypes.stream()).toList());
+        new JobTypes(Stream.concat(createJobTypes(inputs, config), extraTypes.stream()).toList());
     NodeStageDriver stageDriver =
         new NodeStageDriver(
             config.memoryBytes(), endpoint, blobs, metrics::recordWorker, cache, types, executor);
@@ -267,12 +274,14 @@ public final class NodeServer implements AutoCloseable {
     ExportPlanner planner =
         new ExportPlanner(
             results, resolver, locator, new SplitService(results, artifacts, holders, resources));
+    exportPlanner.complete(planner);
+    SubmissionServices services =
+        new SubmissionServices(control, resolver, results, survey, inputs.imports());
     ResultRoutes resultRoutes =
         new ResultRoutes(
             new DistanceQuery(results, resolver, holders, resources, config.dataDirectory()),
             planner,
-            new ServerExports(
-                config.exportDirectory(), control, planner, holders, node::getKnownNodes),
+            new ServerExports(types.getType(ExportJob.class), services),
             new SnapshotExporter(control, locator, artifacts, holders, resources, survey));
     // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.
     ExecutorService cleaner =
@@ -287,19 +296,14 @@ public final class NodeServer implements AutoCloseable {
     this.resources.push(cleaner::shutdownNow);
     Runnable cleanup =
         new PeriodicTask(
-            "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedExports);
+            "the cleanup of exports", resultRoutes.serverExports()::deleteAbandonedDrafts);
     var _ =
         timer.scheduleWithFixedDelay(
             new PeriodicTask("the start of the cleanup of exports", () -> cleaner.execute(cleanup)),
             0,
             1,
             TimeUnit.HOURS);
-    return new ApiRoutes(
-        node,
-        types,
-        new SubmissionServices(control, resolver, results, survey, inputs.imports()),
-        resultRoutes,
-        inputs.uploads());
+    return new ApiRoutes(node, types, services, resultRoutes, inputs.uploads());
   }
 
   private void startApiServer(

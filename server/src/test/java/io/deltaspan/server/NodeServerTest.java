@@ -124,7 +124,7 @@ class NodeServerTest {
   /** Without a leader, the cleanup waits 20 s for the cluster time, and a hung mount for longer. */
   @Test
   void restoresCredentialsWhileTheCleanupOfExportsIsBlocked() throws Exception {
-    Files.createDirectories(directory.resolve("exports/.monday." + new UUID(1, 2) + ".v3.partial"));
+    Files.createDirectories(directory.resolve("exports/.draft-" + new UUID(1, 2)));
     String address = "127.0.0.1:" + findPortPair(11_900);
     try (NodeServer _ = startServer("node", address, address, address)) {
       Path credentialsFile = directory.resolve("node.json");

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.client.ProgressListener;
-import io.deltaspan.common.Json;
 import io.deltaspan.testing.TestDevice;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,17 +42,9 @@ class HungExportTest {
       DeltaspanClient client = new DeltaspanClient(cluster.getClientConfig());
       ServerExportRequest request =
           new ServerExportRequest("hung", new ExportRequest(ids.subList(0, 1), null, null, null));
-      Path directory =
-          Path.of(client.exportOnServer(exportedId, request, ProgressListener.NONE).directory());
-      String fingerprint =
-          Json.MAPPER
-              .readTree(directory.resolve("_manifest.json").toFile())
-              .get("fingerprint")
-              .asText();
-      Path staging =
-          Files.move(directory, directory.resolveSibling(".hung." + fingerprint + ".v3.partial"));
+      Path draft = ExportDrafts.createDraft(client, exportedId, request);
 
-      try (var _ = TestDevice.hangFile(staging.resolve("part-0000000.csv"))) {
+      try (var _ = TestDevice.hangFile(draft.resolve("part-0000000.csv"))) {
         assertThat(client.advanceServerExport(exportedId, request, Duration.ofSeconds(1)).state())
             .isEqualTo("running");
         String path =

@@ -29,6 +29,7 @@ class LayeringTest {
   @CsvSource({
     "common,    common",
     "format,    common",
+    "filestore, common",
     "tables,    common format",
     "runtime,   common",
     "transport, common runtime",
@@ -39,9 +40,10 @@ class LayeringTest {
     "consensus, common transport",
     "control,   common runtime transport storage consensus",
     "query,     common format tables runtime transport api ingest engine storage control",
-    "jobs,      common format tables runtime transport api ingest engine storage control query",
+    "jobs,      common format tables runtime transport api ingest engine storage control query"
+        + " filestore",
     "server,    common format tables runtime transport api ingest engine storage consensus control"
-        + " query jobs",
+        + " query jobs filestore",
     "client,    common tables api",
     "cli,       common tables transport api server client",
     "testing,   common format runtime transport"

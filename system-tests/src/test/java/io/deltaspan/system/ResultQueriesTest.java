@@ -1,7 +1,6 @@
 package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
@@ -10,7 +9,6 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.api.UnfinishedExport;
 import io.deltaspan.common.Json;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -20,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -296,39 +293,10 @@ class ResultQueriesTest {
   }
 
   @Test
-  void refusesLargeServerExportAndCancelsUnfinishedOne() throws Exception {
-    String jobId = jobs.get("indexed").jobId();
+  void refusesLargeServerExport() {
     cluster
-        .run("export", jobId, "--server-output=large", "--max-size=1m")
+        .run("export", jobs.get("indexed").jobId(), "--server-output=large", "--max-size=1m")
         .requireFailure(3, "would take about");
-    String request = "{'name': 'large', 'export': {'max_distance': '9'}%s}";
-    ServerExport export =
-        Json.decode(
-            postRequest("server-export?wait_millis=60000", request.formatted("")).body(),
-            ServerExport.class);
-    Path directory = Path.of(export.directory());
-    assertThat(directory.getParent().toFile().list()).noneMatch(name -> name.startsWith(".large"));
-
-    // The export becomes one whose nodes were lost just before its commit.
-    String fingerprint =
-        Json.MAPPER
-            .readTree(directory.resolve("_manifest.json").toFile())
-            .get("fingerprint")
-            .asText();
-    Files.writeString(
-        directory.resolve("_origin.json"),
-        encodeJson(Map.of("job_id", jobId, "user", "ada", "part_count", export.partCount())));
-    Path staging =
-        Files.move(directory, directory.resolveSibling(".large." + fingerprint + ".v3.partial"));
-    assertThat(cluster.run("server-export", "list", "--json").decodeJson(UnfinishedExport[].class))
-        .extracting(UnfinishedExport::name, UnfinishedExport::jobId, UnfinishedExport::sizeBytes)
-        .contains(tuple("large", jobId, export.sizeBytes()));
-
-    cluster.run("server-export", "cancel", "large").requireSuccess();
-    assertThat(postRequest("server-export", request.formatted(", 'start': false")).body())
-        .asString()
-        .contains("was cancelled");
-    assertThat(staging).doesNotExist();
     cluster.run("server-export", "cancel", "large").requireFailure(2, "no unfinished export");
   }
 

@@ -418,6 +418,13 @@ final class JobTable {
           "the index of snapshot %s is already being built by %s"
               .formatted(snapshot.name(), snapshot.indexJobId()));
     }
+    for (JobRecord job :
+        request.kind().writesFiles() ? streamUnfinished().toList() : List.<JobRecord>of()) {
+      if (job.status().sharesDestination(request.requestDigest())) {
+        throw createConflict(
+            job.jobId() + " is writing to this name; cancel it, or choose another");
+      }
+    }
     String inputJobId = request.inputJobId();
     if (inputJobId != null && jobs.getJob(inputJobId).status().state() != JobState.COMPLETE) {
       throw createConflict("job " + inputJobId + " is not complete");

@@ -21,7 +21,9 @@ public final class JobKind {
     /** Artifacts that belong to the job, and pin its snapshot until the job is deleted. */
     RESULT,
     /** Only the job's summary. The job needs no free disk, and pins nothing once it has ended. */
-    NONE
+    NONE,
+    /** Files outside the cluster, and otherwise as {@link #NONE}. */
+    FILES
   }
 
   private static final Map<String, JobKind> KINDS_BY_ENCODING = new ConcurrentHashMap<>();
@@ -101,7 +103,11 @@ public final class JobKind {
   }
 
   public boolean needsDisk() {
-    return output != Output.NONE;
+    return output != Output.NONE && !writesFiles();
+  }
+
+  public boolean writesFiles() {
+    return output == Output.FILES;
   }
 
   public boolean readsIndex() {

@@ -3,7 +3,10 @@ package io.deltaspan.control.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Priority;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +78,27 @@ public record JobStatus(
     } catch (NumberFormatException _) {
       return -1;
     }
+  }
+
+  /**
+   * Returns the request digest of a job that writes {@code content} to files. Its upper half
+   * identifies {@code destination}, even after the job's details have been dropped.
+   */
+  public static long computeFilesDigest(String destination, String content) {
+    return ((long) hashText(destination) << 32) | Integer.toUnsignedLong(hashText(content)) | 1;
+  }
+
+  private static int hashText(String text) {
+    return ByteBuffer.wrap(Hashing.computeSha256(text.getBytes(StandardCharsets.UTF_8))).getInt();
+  }
+
+  public boolean hasDestination(String destination) {
+    return sharesDestination(computeFilesDigest(destination, ""));
+  }
+
+  /** See {@link #computeFilesDigest}. */
+  public boolean sharesDestination(long otherDigest) {
+    return kind.writesFiles() && (requestDigest ^ otherDigest) >>> 32 == 0;
   }
 
   public String jobId() {

@@ -188,6 +188,13 @@ final class RetryPolicy {
     return retries ? Optional.empty() : Optional.of(failure);
   }
 
+  /** Like {@link #recordFailure}, for a stage that writes files, which more memory cannot help. */
+  Optional<JobRecord.Failure> recordFileFailure(JobRecord.Failure failure, StageAttempt attempt) {
+    Optional<JobRecord.Failure> outcome = recordFailure(failure, attempt, false);
+    exclusive = false;
+    return failure.code() == ErrorCode.INSUFFICIENT_CAPACITY ? Optional.of(failure) : outcome;
+  }
+
   /** Returns whether the next attempt can have more memory than one that had all of its plan's. */
   private boolean enlargeWorkers(StagePlanner.Plan plan) {
     minWorkerBytes = Math.max(minWorkerBytes, plan.largerWorkerBytes());

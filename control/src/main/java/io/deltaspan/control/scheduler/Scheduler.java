@@ -599,7 +599,9 @@ public final class Scheduler {
           (!getGrant(scheduled).isTaskStage() && getGrant(scheduled).memoryShare() == 1)
               || scheduled.retryPolicy.isExclusive();
       scheduled.failure =
-          scheduled.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
+          job.status().kind().writesFiles()
+              ? scheduled.retryPolicy.recordFileFailure(failure, attempt).orElse(null)
+              : scheduled.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
       if (hadAllMemory
           && failure.message().contains(DeltaspanException.OUT_OF_MEMORY_MESSAGE)
           && services.driver().canHalveStage(job, scheduled.backoff.halvingCount())) {

@@ -45,13 +45,19 @@ final class StageSlots {
     static final TaskDemand NONE = new TaskDemand(0, 0, List.of());
   }
 
-  /** The stages of one class compete for the same slots. */
-  record SlotClass(Priority priority, boolean interactive, boolean isBuild, boolean isTaskStage) {
+  /** The stages of one class compete for the same slots. Writes to files may hang. */
+  record SlotClass(
+      Priority priority,
+      boolean interactive,
+      boolean isBuild,
+      boolean writesFiles,
+      boolean isTaskStage) {
     static SlotClass classifyStage(JobRequest request, boolean isTaskStage) {
       return new SlotClass(
           request.priority(),
           request.interactive(),
           request.kind().isBuild(),
+          request.kind().writesFiles(),
           isTaskStage && !request.interactive());
     }
   }

@@ -16,6 +16,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.artifact.CatalogLocator;
 import io.deltaspan.query.legacy.WideCellSurvey;
@@ -228,6 +229,13 @@ public final class ResultCatalog {
   private Result loadResult(String jobId, Duration timeout) {
     return cache.getOrLoad(
         createKey(jobId), timeout, reserveBytes -> fetchResult(jobId, reserveBytes));
+  }
+
+  /** Names the job's result without keeping it, for a reader that outlives its pins. */
+  public Reference loadReference(String jobId) {
+    try (var _ = cache.pinJob(jobId, Result.class)) {
+      return createReference(loadResult(jobId, ReadResources.STAGE_TIMEOUT));
+    }
   }
 
   public Reference createReference(Result result) {

@@ -39,7 +39,7 @@ public record ExportPlanner(
     return planExport(results.openResult(jobId), request);
   }
 
-  ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+  public ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
     List<String> targets = request.targets();

@@ -109,7 +109,7 @@ public record ExportSelection(
     }
   }
 
-  static void requireValid(boolean condition, String message) {
+  public static void requireValid(boolean condition, String message) {
     if (!condition) {
       throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
     }

@@ -137,7 +137,7 @@ public final class SplitService {
   }
 
   /** Like {@link #reserveResponse}, for a split of a server-side export, which waits longer. */
-  Closeable reserveSplit(ResultCatalog.Reference reference, ExportPiece split) {
+  public Closeable reserveSplit(ResultCatalog.Reference reference, ExportPiece split) {
     return resources.reserveFileSplit(
         Futures.awaitResult(
             startPinnedRead(
@@ -199,7 +199,7 @@ public final class SplitService {
    * Passes the tables of {@code splits} to {@code sink}, in order. The job is pinned only during
    * and shortly after the encoding of a split, so {@code sink} may hang.
    */
-  void gatherSplits(
+  public void gatherSplits(
       ResultCatalog.Reference reference,
       Iterator<ExportPiece> splits,
       int windowSize,

@@ -218,13 +218,6 @@ public final class Authenticator {
         token);
   }
 
-  /** Returns nothing for the root token and for a dashboard token. */
-  public Optional<TokenRecord> findRecord(String token) {
-    return NAMED_TOKEN.matcher(token).matches()
-        ? control.findToken(hashToken(token))
-        : Optional.empty();
-  }
-
   public List<Token> listTokens() {
     return control.listTokens().stream().map(record -> describeToken(record, null)).toList();
   }

@@ -11,7 +11,6 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.query.result.DecodedJobCache;
-import io.deltaspan.query.rows.ServerExports;
 import io.deltaspan.server.auth.Authenticator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,11 +161,6 @@ final class ApiRequest implements AutoCloseable {
         getHeader("Idempotency-Key", requestId == null ? UUID.randomUUID().toString() : requestId),
         requestId,
         identity.maxPriority());
-  }
-
-  ServerExports.Requester getRequester() {
-    return new ServerExports.Requester(
-        getIdentity(), () -> authenticator.findRecord(getToken()), findRequestId());
   }
 
   /** Returns the id of the client's call, scoped by its user, its route and its target. */

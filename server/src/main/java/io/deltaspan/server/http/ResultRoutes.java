@@ -13,9 +13,9 @@ import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.jobs.export.ServerExports;
 import io.deltaspan.query.lookup.DistanceQuery;
 import io.deltaspan.query.rows.ExportPlanner;
-import io.deltaspan.query.rows.ServerExports;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
@@ -121,7 +121,7 @@ public record ResultRoutes(
             .serve(_ -> serverExports.listExports()),
         declare(
                 ANALYST,
-                "DELETE /v1/server-exports/{name}?started_at",
+                "DELETE /v1/server-exports/{name+}?started_at",
                 "cancelServerExport",
                 "Stops an unfinished server-side export, and deletes its parts.")
             .serve(
@@ -130,7 +130,7 @@ public record ResultRoutes(
                   serverExports.cancelExport(
                       request.getPathParameter(),
                       request.getTargetId("started_at", "GET /v1/server-exports"),
-                      request.getRequester());
+                      request.getIdentity());
                   return Route.NO_CONTENT;
                 }));
   }
@@ -140,7 +140,7 @@ public record ResultRoutes(
       request.checkDeadline(serverExports::fetchDeadlineClockMillis);
     }
     return serverExports.awaitExport(
-        request.getPathParameter(), export, request.getRequester(), request.getWaitTimeout());
+        request.getPathParameter(), export, request.getCaller(), request.getWaitTimeout());
   }
 
   private Route.StreamedContent exportResult(ApiRequest request, ExportRequest export) {

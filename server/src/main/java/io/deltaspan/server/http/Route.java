@@ -166,8 +166,13 @@ public record Route(
       String[] parts = (request + "?").split("[ ?]", -1);
       return new Route(
           parts[0],
-          parts[1],
-          Pattern.compile(parts[1].replace(".", "\\.").replaceAll("\\{\\w+}", "([^/]+)")),
+          parts[1].replace("+}", "}"),
+          // A parameter such as {name+} may contain slashes.
+          Pattern.compile(
+              parts[1]
+                  .replace(".", "\\.")
+                  .replaceAll("\\{\\w+\\+}", "(.+)")
+                  .replaceAll("\\{\\w+}", "([^/]+)")),
           role,
           new Description(
               operationId, summary, parts[2], responseType, contentTypes, hasIdempotencyKey),

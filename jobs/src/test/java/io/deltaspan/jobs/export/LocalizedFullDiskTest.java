@@ -1,7 +1,8 @@
-package io.deltaspan.query.rows;
+package io.deltaspan.jobs.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.testing.HostRequirements;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,9 +22,9 @@ class LocalizedFullDiskTest {
       try {
         Files.write(FULL_DEVICE, new byte[1]);
       } catch (IOException failure) {
-        ExportDirectory directory = new ExportDirectory(Path.of("exports"), "monday", "0");
-        System.out.println(
-            ServerExports.describeFailure(directory, failure).getCode() + " " + failure);
+        ExportDirectory directory =
+            new ExportDirectory(new LocalFileStore(Path.of("exports")), "monday", "0");
+        System.out.println(directory.describeFailure(failure).getCode() + " " + failure);
       }
     }
   }

@@ -1,0 +1,154 @@
+package io.deltaspan.jobs.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.LocalFileStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExportDirectoryTest {
+  private static final FileStore.ContentWriter FAILING_WRITER =
+      output -> {
+        output.write(1);
+        throw new IOException("the disk is full");
+      };
+
+  @TempDir Path root;
+  private ExportDirectory directory;
+
+  @BeforeEach
+  void createDraft() throws IOException {
+    directory = new ExportDirectory(new LocalFileStore(root), "monday", "a");
+    directory.store().createDraft("d", "monday");
+    writePart("part-0.csv");
+  }
+
+  private void writePart(String name) throws IOException {
+    assertThat(directory.writePart("d", name, output -> output.write(new byte[10]))).isEqualTo(10);
+  }
+
+  @Test
+  void publishesOnlyWholeExportAndResumesAfterFailure() throws IOException {
+    assertThatThrownBy(() -> directory.writePart("d", "part-1.csv", FAILING_WRITER))
+        .hasMessageContaining("full");
+    assertThatThrownBy(() -> directory.commitDraft("d", "job", 2, 20))
+        .hasMessageContaining("missing");
+    assertThat(root.resolve("monday")).doesNotExist();
+
+    assertThat(directory.writePart("d", "part-0.csv", FAILING_WRITER)).isEqualTo(10);
+    writePart("part-1.csv");
+    assertThatThrownBy(() -> directory.commitDraft("d", "job", 2, 21))
+        .hasMessageContaining("truncated");
+    directory.commitDraft("d", "job", 2, 20);
+    assertThat(root.resolve("monday").toFile().list())
+        .containsExactlyInAnyOrder("part-0.csv", "part-1.csv", "_manifest.json", "_SUCCESS");
+
+    // A later leader repeats the stage.
+    createDraft();
+    directory.commitDraft("d", "job", 2, 20);
+    assertThat(root.toFile().list()).containsExactly("monday");
+    assertThat(directory.findManifest().orElseThrow().parts()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\0\0\0", "0123456789"})
+  void writesADamagedPartAgain(String damagedContent) throws IOException {
+    Files.writeString(root.resolve(".draft-d/monday/part-0.csv"), damagedContent);
+    writePart("part-0.csv");
+    directory.commitDraft("d", "job", 1, 10);
+    assertThat(root.resolve("monday/part-0.csv")).hasBinaryContent(new byte[10]);
+  }
+
+  @Test
+  void publishesNothingAfterACancellation() throws IOException {
+    directory.store().deleteDraft("d");
+    assertThatThrownBy(() -> writePart("part-0.csv")).isInstanceOf(NoSuchFileException.class);
+    assertThatThrownBy(() -> directory.commitDraft("d", "job", 1, 10))
+        .hasMessageContaining("missing");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void refusesNameOfOtherOrDamagedExport() throws IOException {
+    directory.commitDraft("d", "job", 1, 10);
+    Files.createFile(root.resolve("monday/notes.txt"));
+    directory.requireUnusedName();
+    assertThatThrownBy(new ExportDirectory(directory.store(), "monday", "b")::findManifest)
+        .hasMessageContaining("already exists");
+    Files.delete(root.resolve("monday/part-0.csv"));
+    assertThatThrownBy(directory::findManifest).hasMessageContaining("already exists");
+    Files.delete(root.resolve("monday/_manifest.json"));
+    assertThatThrownBy(directory::requireUnusedName).hasMessageContaining("already exists");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "..", "../a", "a/../b", "a/", "a//b", "/a", ".a", "a/_b", "a\n"})
+  void refusesInvalidName(String name) {
+    assertThatThrownBy(() -> new ExportDirectory(directory.store(), name, "a"))
+        .hasMessageContaining("name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"No space left on device", "Disk quota exceeded", "Quota exceeded"})
+  void reportsAFullDiskAsInsufficientCapacity(String message) {
+    assertThat(directory.describeFailure(new IOException(message)).getCode())
+        .isEqualTo(ErrorCode.INSUFFICIENT_CAPACITY);
+  }
+
+  /** The draft and the end of its job, if it has a {@code state}, are {@code ageHours} old. */
+  @ParameterizedTest
+  @CsvSource({
+    "RUNNING, 99, false",
+    "FAILED, 23, false",
+    "FAILED, 25, true",
+    "CANCELLED, 0, true",
+    "COMPLETE, 0, true",
+    ", 23, false",
+    ", 25, true"
+  })
+  void abandonsOnlyADraftThatNoJobCanUse(String state, int ageHours, boolean expected) {
+    List<JobStatus> jobs = state == null ? List.of() : List.of(createJob(JobState.valueOf(state)));
+    long nowMillis = Duration.ofHours(ageHours).toMillis();
+    assertThat(ServerExports.isAbandoned("f".repeat(16) + "_0_x", jobs, nowMillis))
+        .isEqualTo(expected);
+    assertThat(ServerExports.isAbandoned("notes", jobs, nowMillis)).isFalse();
+    assertThat(ServerExports.isAbandoned(new UUID(1, 2).toString(), jobs, nowMillis)).isTrue();
+  }
+
+  private static JobStatus createJob(JobState state) {
+    return new JobStatus(
+        1,
+        ExportJob.KIND,
+        "ada",
+        "s",
+        1,
+        -1,
+        Priority.NORMAL,
+        state,
+        1,
+        0,
+        0,
+        0,
+        0,
+        null,
+        null,
+        null);
+  }
+}
