@@ -49,4 +49,4 @@ and blank lines. The switches had repeated no logic, so there was little to dele
 
 `JobTypeRegistrationTest` adds a type in one class of about 40 lines and runs it through HTTP on two nodes, across a restart.
 A new type still edits `api` for its request and for any new field of `Job.Summary`, and the clients for their commands. One whose
-result has rows also needs a reader in `ResultCatalog`, which knows distances and forests.
+result has rows returns a [`RowSource`](export-jobs.md#row-sources).

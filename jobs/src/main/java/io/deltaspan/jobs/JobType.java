@@ -12,6 +12,10 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
+import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.rows.ResultRows;
+import io.deltaspan.query.rows.RowSource;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +124,16 @@ public interface JobType<R extends JobSubmission> {
   /** Returns what a list of jobs shows of the committed stages of {@code job}. */
   default JobTotals sumTotals(JobRecord job) {
     return JobTotals.sumStages(job, null);
+  }
+
+  /**
+   * Returns the rows that every kind of export reads. The default serves distances and forests, and
+   * its reads refuse other jobs.
+   *
+   * @param timeout how long a read may wait for memory
+   */
+  default RowSource openRows(ExportPlanner planner, String jobId, Duration timeout) {
+    return new ResultRows(planner, jobId, timeout);
   }
 
   /** Returns the summary of the complete {@code job}, or null if the type has none. */

@@ -13,13 +13,17 @@ import java.util.stream.Stream;
 /** The registered job types. Where several match, the first in {@code types} is selected. */
 public record JobTypes(List<JobType<?>> types) {
   public JobType<?> getType(JobRequest request) {
+    return getType(request.kind(), request.snapshotArtifactId());
+  }
+
+  JobType<?> getType(JobKind kind, long snapshotId) {
     return types.stream()
-        .filter(type -> type.runsJob(request.kind(), request.snapshotArtifactId()))
+        .filter(type -> type.runsJob(kind, snapshotId))
         .findFirst()
         .orElseThrow(
             () ->
                 new DeltaspanException(
-                    ErrorCode.INTERNAL, "this node has no job type of the kind " + request.kind()));
+                    ErrorCode.INTERNAL, "this node has no job type of the kind " + kind));
   }
 
   public <T extends JobType<?>> T getType(Class<T> typeClass) {

@@ -13,6 +13,7 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.jobs.JobRows;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.NodeStageDriver;
@@ -87,7 +88,7 @@ public final class NodeServer implements AutoCloseable {
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
-  private final CompletableFuture<ExportPlanner> exportPlanner = new CompletableFuture<>();
+  private final CompletableFuture<JobRows> jobRows = new CompletableFuture<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
@@ -150,7 +151,7 @@ public final class NodeServer implements AutoCloseable {
         new ExportJob(
             exportDirectory == null ? null : new LocalFileStore(exportDirectory),
             config.advertisedAddress(),
-            exportPlanner::join));
+            jobRows::join));
   }
 
   private void startServices(NodeConfig config, List<JobType<?>> extraTypes) throws IOException {
@@ -274,13 +275,13 @@ public final class NodeServer implements AutoCloseable {
     ExportPlanner planner =
         new ExportPlanner(
             results, resolver, locator, new SplitService(results, artifacts, holders, resources));
-    exportPlanner.complete(planner);
     SubmissionServices services =
         new SubmissionServices(control, resolver, results, survey, inputs.imports());
+    jobRows.complete(new JobRows(types, services, planner, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(
             new DistanceQuery(results, resolver, holders, resources, config.dataDirectory()),
-            planner,
+            jobRows.join(),
             new ServerExports(types.getType(ExportJob.class), services),
             new SnapshotExporter(control, locator, artifacts, holders, resources, survey));
     // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.

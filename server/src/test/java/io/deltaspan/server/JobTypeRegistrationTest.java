@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobSubmission;
+import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SnapshotQuery;
 import io.deltaspan.common.Json;
@@ -23,6 +27,8 @@ import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.rows.RowSource;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -32,9 +38,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -88,9 +98,41 @@ class JobTypeRegistrationTest {
     }
 
     @Override
+    public RowSource openRows(ExportPlanner planner, String jobId, Duration timeout) {
+      return new CellNumbers();
+    }
+
+    @Override
     public Job.Summary describeResult(JobRecord job) {
       Long edgeCount = StageOutput.decodeDetails(job, Long.class).getFirst();
       return new Job.Summary(null, edgeCount, null, null, null, null);
+    }
+  }
+
+  /** One row for each of two cells. */
+  private static final class CellNumbers implements RowSource {
+    @Override
+    public ExportPlan planExport(ExportRequest request) {
+      List<ExportPlan.CellPieces> cells =
+          IntStream.range(0, 2)
+              .mapToObj(cell -> new ExportPlan.CellPieces(cell, 1, null, List.of(), null))
+              .toList();
+      return new ExportPlan(request, cells, 1024, List.of());
+    }
+
+    @Override
+    public long estimateSplitBytes(ExportPiece split) {
+      return 1024;
+    }
+
+    @Override
+    public byte[] fetchSplit(ExportPiece split) {
+      return ("cell\n" + split.cell() + "\n").getBytes(UTF_8);
+    }
+
+    @Override
+    public Function<ExportPiece, Future<List<byte[]>>> openReader(ExportRequest export) {
+      return split -> CompletableFuture.completedFuture(List.of(fetchSplit(split)));
     }
   }
 
@@ -123,6 +165,13 @@ class JobTypeRegistrationTest {
     assertThat(job.summary().edgeCount()).isPositive().isEqualTo(snapshot.edgeCount());
     assertThat(job.metrics().resultBytes()).isPositive();
     assertThat(sendRequest("GET /v1/openapi.json", Map.of()).body()).contains("submitCount");
+    String post = "POST /v1/jobs/" + job.jobId();
+    assertThat(sendRequest(post + "/export", Map.of()).body()).isEqualTo("cell\n0\n1\n");
+    ServerExport export =
+        decodeBody(
+            sendRequest(post + "/server-export?wait_millis=60000", Map.of("name", "cells")),
+            ServerExport.class);
+    assertThat(Path.of(export.directory(), "part-0000001.csv")).hasContent("cell\n1\n");
 
     stopNodes();
     startNodes();

@@ -10,11 +10,11 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.jobs.JobRows;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
-import io.deltaspan.query.rows.ExportPlanner;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Writes the rows of a result as part files, in one task stage. {@link ServerExports} submits it.
  *
  * @param store null if this node has no export directory
- * @param planner waits until the node serves reads
+ * @param rows waits until the node serves reads
  */
-public record ExportJob(@Nullable FileStore store, String address, Supplier<ExportPlanner> planner)
+public record ExportJob(@Nullable FileStore store, String address, Supplier<JobRows> rows)
     implements JobType<JobSubmission> {
   static final JobKind KIND = JobKind.of("EXPORT", JobKind.Output.FILES, false);
 

@@ -18,7 +18,7 @@ record ExportProgram(ExportJob type, ExportSpec spec, StageContext context)
     return new ExportTasks(
         spec,
         openDirectory(),
-        type.planner().get(),
+        type.rows().get(),
         context.getAssignment().getParticipant(type.address()).threadCount());
   }
 

@@ -9,9 +9,7 @@ import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.query.rows.ExportPlanner;
-import io.deltaspan.query.rows.ExportSelection;
-import io.deltaspan.tables.TableFormat;
+import io.deltaspan.query.rows.RowSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,41 +18,24 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Plans an export of the job {@code jobId}, checks its size, and submits it as a job. */
+/** Plans an export of {@code job}, checks its size, and submits it as a job. */
 record ExportSubmitter(
-    SubmissionServices services, ExportPlanner planner, String jobId, ExportRequest export) {
+    SubmissionServices services, RowSource rows, JobStatus job, ExportRequest export) {
   private static final int SAMPLE_SPLIT_COUNT = 8;
-
-  /** What the submission needs of a result, which it must not keep beyond its pin. */
-  private record Planned(ExportPlan plan, JobStatus job, long detailBytes) {}
 
   /** Manifests store it, so it must stay the same across releases. */
   String computeFingerprint() {
-    return readPinned(
-        result -> {
-          List<Object> identity =
-              new ArrayList<>(List.of(jobId, result.job().submittedAtMillis(), export));
-          // Long weights give smaller parts, so parts that another bound cut must not be reused.
-          int weightBytes = result.weightLength().boundBytes(TableFormat.parse(export.format()));
-          if (weightBytes > ExportSelection.MAX_NUMBER_BYTES) {
-            identity.add(weightBytes);
-          }
-          return UUID.nameUUIDFromBytes(Json.encode(identity)).toString();
-        });
+    List<Object> identity = new ArrayList<>(List.of(job.jobId(), job.submittedAtMillis(), export));
+    identity.addAll(readPinned(() -> rows.listCutParameters(export)));
+    return UUID.nameUUIDFromBytes(Json.encode(identity)).toString();
   }
 
   JobStatus submitJob(ExportDirectory directory, String draftId, long maxSizeBytes, Caller caller)
       throws IOException {
-    Planned planned =
-        readPinned(
-            result ->
-                new Planned(
-                    ExportSpec.removeAddresses(planner.planExport(result, export)),
-                    result.job().status(),
-                    result.job().details().countBytes()));
-    ExportPlan plan = planned.plan();
+    String jobId = job.jobId();
+    ExportPlan plan = ExportSpec.removeAddresses(readPinned(() -> rows.planExport(export)));
     long writtenBytes = ExportDirectory.sumSizes(directory.listDraftParts(draftId));
     // Quotes may double the size of CSV.
     long boundBytes = 2 * plan.countPieces() * plan.pieceSizeBytes();
@@ -77,11 +58,11 @@ record ExportSubmitter(
         .control()
         .submitJob(
             submission.createRequest(
-                planned.job().snapshotName(),
-                planned.job().snapshotArtifactId(),
+                job.snapshotName(),
+                job.snapshotArtifactId(),
                 new Submission.Options(jobId, null, false, false),
                 new ResourceEstimate(0, 0, 0),
-                new ExportSpec(origin, draftId, plan, maxSizeBytes, planned.detailBytes())))
+                new ExportSpec(origin, draftId, plan, maxSizeBytes, rows.countDetailBytes())))
         .status();
   }
 
@@ -97,22 +78,21 @@ record ExportSubmitter(
             .toArray();
     AtomicLong index = new AtomicLong();
     AtomicLong sampleBytes = new AtomicLong();
-    planner
-        .splits()
-        .gatherSplits(
-            planner.results().loadReference(jobId),
-            plan.streamPieces()
-                .filter(_ -> Arrays.binarySearch(indexes, index.getAndIncrement()) >= 0)
-                .iterator(),
-            2,
-            table -> sampleBytes.addAndGet(table.length));
+    rows.gatherSplits(
+        plan.export(),
+        plan.streamPieces()
+            .filter(_ -> Arrays.binarySearch(indexes, index.getAndIncrement()) >= 0)
+            .iterator(),
+        2,
+        table -> sampleBytes.addAndGet(table.length));
     return sampleBytes.get() * splitCount / indexes.length;
   }
 
   /** The export directory may hang, so no thread holds a pin or a result while it accesses it. */
-  private <T> T readPinned(Function<ResultCatalog.Result, T> reader) {
-    try (var _ = planner.results().getCache().pinJobInTurn(jobId, ResultCatalog.Result.class)) {
-      return reader.apply(planner.results().openResult(jobId));
+  private <T> T readPinned(Supplier<T> reader) {
+    try (var _ =
+        services.results().getCache().pinJobInTurn(job.jobId(), ResultCatalog.Result.class)) {
+      return reader.get();
     }
   }
 }

@@ -4,8 +4,9 @@ import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.jobs.JobRows;
+import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.rows.RowSource;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.tables.TableFormat;
@@ -35,7 +36,7 @@ final class ExportTasks implements TaskSet {
 
   private final ExportSpec spec;
   private final ExportDirectory directory;
-  private final ExportPlanner planner;
+  private final JobRows jobRows;
   private final ThreadPoolExecutor writers;
   private final TableFormat format;
   private final List<List<ExportPiece>> parts;
@@ -43,7 +44,7 @@ final class ExportTasks implements TaskSet {
   private final AtomicLong checkedAtNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong tableCount = new AtomicLong();
 
-  ExportTasks(ExportSpec spec, ExportDirectory directory, ExportPlanner planner, int threadCount) {
+  ExportTasks(ExportSpec spec, ExportDirectory directory, JobRows jobRows, int threadCount) {
     // Two parts per thread, so that a node encodes one while it syncs another.
     writers =
         new ThreadPoolExecutor(
@@ -56,7 +57,7 @@ final class ExportTasks implements TaskSet {
     writers.allowCoreThreadTimeOut(true);
     this.spec = spec;
     this.directory = directory;
-    this.planner = planner;
+    this.jobRows = jobRows;
     format = TableFormat.parse(spec.plan().export().format());
     parts = cutParts(spec.plan());
   }
@@ -115,38 +116,34 @@ final class ExportTasks implements TaskSet {
 
   private long writePart(int taskIndex, CompletableFuture<?> write) throws IOException {
     requireActive(write);
-    ResultCatalog.Reference result = planner.results().loadReference(spec.origin().jobId());
+    RowSource rows = jobRows.openRows(spec.origin().jobId(), ReadResources.STAGE_TIMEOUT);
     List<ExportPiece> splits = parts.get(taskIndex);
     long sizeBytes;
-    try (var _ = planner.splits().reserveSplit(result, splits.getFirst())) {
+    try (var _ =
+        jobRows.getResources().reserveFileSplit(rows.estimateSplitBytes(splits.getFirst()))) {
       sizeBytes =
           directory.writePart(
               spec.draftId(),
               ExportDirectory.formatPartName(taskIndex, format.getExtension()),
-              output -> writeSplits(result, splits, write, output));
+              output -> writeSplits(rows, splits, write, output));
     }
     checkWrittenSize();
     return sizeBytes;
   }
 
   private void writeSplits(
-      ResultCatalog.Reference result,
-      List<ExportPiece> splits,
-      CompletableFuture<?> write,
-      OutputStream output)
+      RowSource rows, List<ExportPiece> splits, CompletableFuture<?> write, OutputStream output)
       throws IOException {
     TableJoiner joiner = format.createJoiner(output);
-    planner
-        .splits()
-        .gatherSplits(
-            result,
-            splits.iterator(),
-            1,
-            table -> {
-              requireActive(write);
-              joiner.appendTable(table);
-              tableCount.incrementAndGet();
-            });
+    rows.gatherSplits(
+        spec.plan().export(),
+        splits.iterator(),
+        1,
+        table -> {
+          requireActive(write);
+          joiner.appendTable(table);
+          tableCount.incrementAndGet();
+        });
     joiner.finishFile();
   }
 

@@ -17,6 +17,7 @@ import io.deltaspan.filestore.FileStore;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.jobs.export.ExportDirectory.Part;
+import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.rows.ExportSelection;
 import java.io.IOException;
 import java.time.Duration;
@@ -95,7 +96,12 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
       String jobId, ServerExportRequest request, Caller caller, Duration timeout) {
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
-    ExportSubmitter submitter = new ExportSubmitter(services, type.planner().get(), jobId, export);
+    ExportSubmitter submitter =
+        new ExportSubmitter(
+            services,
+            type.rows().get().openRows(jobId, ReadResources.STAGE_TIMEOUT),
+            getControl().getJobStatus(jobId),
+            export);
     String fingerprint = submitter.computeFingerprint();
     ExportDirectory directory = new ExportDirectory(type.getStore(), request.name(), fingerprint);
     long maxSizeBytes = Objects.requireNonNullElse(request.maxSizeBytes(), DEFAULT_MAX_SIZE_BYTES);

@@ -16,7 +16,6 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.artifact.CatalogLocator;
 import io.deltaspan.query.legacy.WideCellSurvey;
@@ -226,16 +225,9 @@ public final class ResultCatalog {
     return loadResult(jobId, DecodedJobCache.REQUEST_TIMEOUT);
   }
 
-  private Result loadResult(String jobId, Duration timeout) {
+  public Result loadResult(String jobId, Duration timeout) {
     return cache.getOrLoad(
         createKey(jobId), timeout, reserveBytes -> fetchResult(jobId, reserveBytes));
-  }
-
-  /** Names the job's result without keeping it, for a reader that outlives its pins. */
-  public Reference loadReference(String jobId) {
-    try (var _ = cache.pinJob(jobId, Result.class)) {
-      return createReference(loadResult(jobId, ReadResources.STAGE_TIMEOUT));
-    }
   }
 
   public Reference createReference(Result result) {
@@ -253,15 +245,9 @@ public final class ResultCatalog {
    */
   public <T> CompletableFuture<T> startRead(
       Reference reference, Function<Result, CompletableFuture<T>> reader) {
-    return startRead(reference, DecodedJobCache.REQUEST_TIMEOUT, reader);
-  }
-
-  /** The node that has the request waits up to {@code timeout} for the result's memory. */
-  public <T> CompletableFuture<T> startRead(
-      Reference reference, Duration timeout, Function<Result, CompletableFuture<T>> reader) {
     DecodedJobCache.Pin pin = cache.pinJob(reference.jobId(), Result.class);
     try {
-      CompletableFuture<T> read = reader.apply(loadResult(reference, timeout));
+      CompletableFuture<T> read = reader.apply(loadResult(reference));
       var _ = read.whenComplete((_, _) -> pin.close());
       return read;
     } catch (RuntimeException | Error failure) {
@@ -270,9 +256,9 @@ public final class ResultCatalog {
     }
   }
 
-  private Result loadResult(Reference reference, Duration timeout) {
+  private Result loadResult(Reference reference) {
     if (reference.address().equals(endpoint.getAddress())) {
-      return loadResult(reference.jobId(), timeout);
+      return loadResult(reference.jobId());
     }
     dropOtherResult(reference.jobId(), reference.finishedAtMillis());
     return cache.getOrLoad(

@@ -35,11 +35,7 @@ public record ExportPlanner(
   /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
   private static final int CELL_OVERHEAD_BYTES = 1024;
 
-  public ExportPlan planExport(String jobId, ExportRequest request) {
-    return planExport(results.openResult(jobId), request);
-  }
-
-  public ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+  ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
     List<String> targets = request.targets();

@@ -5,8 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
-import io.deltaspan.common.MemoryPool;
-import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
@@ -32,13 +30,10 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
-import io.deltaspan.tables.TableJoiner;
 import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,6 +41,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,14 +77,12 @@ public final class SnapshotExporter {
 
   private record DescriptionKey(long artifactId, TableFormat format) {}
 
-  private static final int MAX_WINDOW_SIZE = 16;
   private static final int MAX_MEASURED_CELL_COUNT = 256;
 
   private final ControlPlane control;
   private final CatalogLocator locator;
   private final ArtifactReader artifacts;
   private final ScatterGather holders;
-  private final ReadResources resources;
   private final WideCellSurvey weightSurvey;
   private final ScatterGather.Service<Task, byte[]> encoding;
   private final ScatterGather.Service<Task, CellSize> measuring;
@@ -107,7 +102,6 @@ public final class SnapshotExporter {
     this.locator = locator;
     this.artifacts = artifacts;
     this.holders = holders;
-    this.resources = resources;
     RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
     encoding =
         holders.registerService(
@@ -124,7 +118,41 @@ public final class SnapshotExporter {
                 resources.tables().submitTask(0, () -> measureCell(task.source(), task.split())));
   }
 
-  public ExportPlan planExport(String name, ExportRequest request) {
+  public RowSource openRows(String name) {
+    return new RowSource() {
+      @Override
+      public ExportPlan planExport(ExportRequest request) {
+        return planEdges(name, request);
+      }
+
+      @Override
+      public long estimateSplitBytes(ExportPiece split) {
+        ExportSelection.requireValid(split.export() != null, "a piece needs the plan's export");
+        return SplitPlanner.MAX_SPLIT_BYTES;
+      }
+
+      @Override
+      public byte[] fetchSplit(ExportPiece split) {
+        Description description = findPlanned(name, split.export());
+        ExportSelection.requireValid(
+            split.cell() >= 0 && split.cell() < description.layout().countCells(),
+            "the snapshot has no cell " + split.cell());
+        return holders
+            .gatherResponses(
+                Workload.BULK, encoding, List.of(createRequest(description.source(), split)))
+            .getFirst();
+      }
+
+      @Override
+      public Function<ExportPiece, Future<List<byte[]>>> openReader(ExportRequest export) {
+        Source source = findPlanned(name, export).source();
+        ScatterGather.Read read = holders.startRead(Workload.BULK);
+        return split -> read.scatterRequests(encoding, List.of(createRequest(source, split)));
+      }
+    };
+  }
+
+  private ExportPlan planEdges(String name, ExportRequest request) {
     ExportSelection.requireValid(
         request.sources() == null
             && request.targets() == null
@@ -194,42 +222,6 @@ public final class SnapshotExporter {
                 ? Boolean.valueOf(!source.weightFormat().float64())
                 : null);
     return new ExportPlan(export, cells, 1024 + maxSplitBytes, CsvIdNote.describeExamples(idNotes));
-  }
-
-  /** Reserves the memory in which a split waits for its client. */
-  public MemoryPool.Reservation reserveSplit() {
-    return resources.reserveResponse(SplitPlanner.MAX_SPLIT_BYTES);
-  }
-
-  /** Returns a client's split as a whole file. */
-  public byte[] fetchSplit(String name, ExportPiece split) {
-    ExportSelection.requireValid(split.export() != null, "a piece needs the plan's export");
-    Description description = findPlanned(name, split.export());
-    ExportSelection.requireValid(
-        split.cell() >= 0 && split.cell() < description.layout().countCells(),
-        "the snapshot has no cell " + split.cell());
-    return holders
-        .gatherResponses(
-            Workload.BULK, encoding, List.of(createRequest(description.source(), split)))
-        .getFirst();
-  }
-
-  /** Streams a whole export, and writes nothing until its first split is encoded. */
-  public void writeExport(String name, ExportPlan plan, OutputStream output) throws IOException {
-    Description description = findPlanned(name, plan.export());
-    Source source = description.source();
-    ScatterGather.Read read = holders.startRead(Workload.BULK);
-    int windowSize =
-        resources.fitWindow(plan.pieceSizeBytes(), Math.min(plan.countPieces(), MAX_WINDOW_SIZE));
-    TableJoiner joiner = TableFormat.parse(plan.export().format()).createJoiner(output);
-    try (MemoryPool.Reservation _ = resources.reserveResponse(windowSize * plan.pieceSizeBytes())) {
-      OrderedWindow.runTasks(
-          plan.streamPieces().iterator(),
-          () -> windowSize,
-          split -> read.scatterRequests(encoding, List.of(createRequest(source, split))),
-          tables -> joiner.appendTable(tables.getFirst()));
-      joiner.finishFile();
-    }
   }
 
   /** Fails if the name has been given to another snapshot, so that no export mixes two. */

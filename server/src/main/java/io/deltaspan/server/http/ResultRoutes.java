@@ -13,19 +13,19 @@ import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.jobs.JobRows;
 import io.deltaspan.jobs.export.ServerExports;
 import io.deltaspan.query.lookup.DistanceQuery;
-import io.deltaspan.query.rows.ExportPlanner;
+import io.deltaspan.query.result.DecodedJobCache;
+import io.deltaspan.query.rows.RowSource;
+import io.deltaspan.query.rows.RowStreamer;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
-    DistanceQuery distances,
-    ExportPlanner planner,
-    ServerExports serverExports,
-    SnapshotExporter edges) {
+    DistanceQuery distances, JobRows jobRows, ServerExports serverExports, SnapshotExporter edges) {
   private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
@@ -65,7 +65,10 @@ public record ResultRoutes(
                 "exportResult",
                 "Streams rows of a result.")
             .withContent(TABLE_TYPES)
-            .serveJson(ExportRequest.class, BodyLimit.TARGETS, this::exportResult),
+            .serveJson(
+                ExportRequest.class,
+                BodyLimit.TARGETS,
+                (request, export) -> streamRows(openJobRows(request), export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-plan",
@@ -75,14 +78,17 @@ public record ResultRoutes(
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
-                (request, export) -> planner.planExport(request.getPathParameter(), export)),
+                (request, export) -> openJobRows(request).planExport(export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-piece",
                 "exportPiece",
                 "One piece or batch of an export's plan, as a whole file.")
             .withContent(TABLE_TYPES)
-            .serveJson(ExportPiece.class, BodyLimit.TARGETS, this::exportPiece),
+            .serveJson(
+                ExportPiece.class,
+                BodyLimit.TARGETS,
+                (request, piece) -> fetchPiece(request, openJobRows(request), piece)),
         declare(
                 ANALYST,
                 "POST /v1/jobs/{job_id}/server-export?[wait_millis]",
@@ -143,38 +149,34 @@ public record ResultRoutes(
         request.getPathParameter(), export, request.getCaller(), request.getWaitTimeout());
   }
 
-  private Route.StreamedContent exportResult(ApiRequest request, ExportRequest export) {
-    String jobId = request.getPathParameter();
-    ExportPlan plan = planner.planExport(jobId, export);
-    return new Route.StreamedContent(
-        getContentType(export), output -> planner.splits().writeExport(jobId, plan, output));
+  private RowSource openJobRows(ApiRequest request) {
+    return jobRows.openRows(request.getPathParameter(), DecodedJobCache.REQUEST_TIMEOUT);
   }
 
-  private Route.Content exportPiece(ApiRequest request, ExportPiece piece) {
-    String jobId = request.getPathParameter();
-    request.holdReservation(planner.splits().reserveResponse(jobId, piece));
-    return new Route.Content(
-        getContentType(piece.export()), planner.splits().fetchSplit(jobId, piece));
+  private Route.StreamedContent streamRows(RowSource rows, ExportRequest export) {
+    ExportPlan plan = rows.planExport(export);
+    return new Route.StreamedContent(
+        getContentType(export),
+        output -> new RowStreamer(jobRows.getResources()).writeExport(rows, plan, output));
+  }
+
+  private Route.Content fetchPiece(ApiRequest request, RowSource rows, ExportPiece piece) {
+    request.holdReservation(jobRows.getResources().reserveResponse(rows.estimateSplitBytes(piece)));
+    return new Route.Content(getContentType(piece.export()), rows.fetchSplit(piece));
   }
 
   private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest body) {
-    ExportRequest export = applySnapshotId(request, body);
-    String name = request.getPathParameter();
-    ExportPlan plan = edges.planExport(name, export);
-    return new Route.StreamedContent(
-        getContentType(export), output -> edges.writeExport(name, plan, output));
+    return streamRows(edges.openRows(request.getPathParameter()), applySnapshotId(request, body));
   }
 
   private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {
-    return edges.planExport(request.getPathParameter(), applySnapshotId(request, body));
+    return edges.openRows(request.getPathParameter()).planExport(applySnapshotId(request, body));
   }
 
   private Route.Content exportSnapshotPiece(ApiRequest request, ExportPiece body) {
     ExportPiece piece =
         body.export() == null ? body : body.withExport(applySnapshotId(request, body.export()));
-    request.holdReservation(edges.reserveSplit());
-    byte[] table = edges.fetchSplit(request.getPathParameter(), piece);
-    return new Route.Content(getContentType(piece.export()), table);
+    return fetchPiece(request, edges.openRows(request.getPathParameter()), piece);
   }
 
   private static ExportRequest applySnapshotId(ApiRequest request, ExportRequest export) {

@@ -1,0 +1,87 @@
+package io.deltaspan.query.rows;
+
+import io.deltaspan.api.ExportPiece;
+import io.deltaspan.api.ExportPlan;
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.query.result.DecodedJobCache;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.tables.TableFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * The distances or the forest of a job.
+ *
+ * @param timeout how long a read waits for the memory of the decoded job
+ */
+public record ResultRows(ExportPlanner planner, String jobId, Duration timeout)
+    implements RowSource {
+  /** Spans the write of a split, so that other readers do not evict the job before the next one. */
+  private static final Duration PIN_RETENTION = Duration.ofSeconds(2);
+
+  @Override
+  public ExportPlan planExport(ExportRequest request) {
+    return planner.planExport(planner.results().openResult(jobId), request);
+  }
+
+  @Override
+  public long estimateSplitBytes(ExportPiece split) {
+    return readPinned(
+        result -> ExportSelection.parseSplit(result, split).estimateSplitBytes(split));
+  }
+
+  @Override
+  public byte[] fetchSplit(ExportPiece split) {
+    return planner.splits().fetchSplit(jobId, split);
+  }
+
+  @Override
+  public Function<ExportPiece, Future<List<byte[]>>> openReader(ExportRequest export) {
+    BiFunction<ResultCatalog.Result, ExportPiece, CompletableFuture<List<byte[]>>> reader =
+        planner.splits().openReader();
+    return split ->
+        readPinned(
+            result -> {
+              CompletableFuture<List<byte[]>> read = reader.apply(result, split);
+              DecodedJobCache.Pin pin = pinJob();
+              var _ =
+                  read.whenCompleteAsync(
+                      (_, _) -> pin.close(),
+                      CompletableFuture.delayedExecutor(
+                          PIN_RETENTION.toMillis(), TimeUnit.MILLISECONDS, Runnable::run));
+              return read;
+            });
+  }
+
+  /** Long weights give smaller splits. */
+  @Override
+  public List<Object> listCutParameters(ExportRequest request) {
+    int weightBytes =
+        planner
+            .results()
+            .openResult(jobId)
+            .weightLength()
+            .boundBytes(TableFormat.parse(request.format()));
+    return weightBytes > ExportSelection.MAX_NUMBER_BYTES ? List.of(weightBytes) : List.of();
+  }
+
+  @Override
+  public long countDetailBytes() {
+    return readPinned(result -> result.job().details().countBytes());
+  }
+
+  private DecodedJobCache.Pin pinJob() {
+    return planner.results().getCache().pinJob(jobId, ResultCatalog.Result.class);
+  }
+
+  private <T> T readPinned(Function<ResultCatalog.Result, T> reader) {
+    try (var _ = pinJob()) {
+      return reader.apply(planner.results().loadResult(jobId, timeout));
+    }
+  }
+}
