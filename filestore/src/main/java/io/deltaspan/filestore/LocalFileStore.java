@@ -32,14 +32,20 @@ import java.util.stream.Stream;
 /**
  * A directory that all nodes share. Its files get the permissions of the umask, since users read
  * them. No key leads through a symbolic link. Only {@link #createDraft} creates {@code root}.
+ *
+ * @param isDraft whether reads bypass the page cache, since they check what the device has stored
  */
-public record LocalFileStore(Path root) implements FileStore {
+public record LocalFileStore(Path root, boolean isDraft) implements FileStore {
   private static final String DRAFT_PREFIX = ".draft-";
 
   /** Writers leave this share of the disk free, which the nodes' data may be on too. */
   private static final int FREE_SPACE_DIVISOR = 20;
 
   private static final long MAX_FREE_SPACE_BYTES = 16L << 30;
+
+  public LocalFileStore(Path root) {
+    this(root, false);
+  }
 
   @Override
   public String getLocation(String key) {
@@ -86,7 +92,9 @@ public record LocalFileStore(Path root) implements FileStore {
   @Override
   public InputStream openFile(FileInfo file, long offset) throws IOException {
     Path path = resolveKey(file.key());
-    PageCache.evictFile(path);
+    if (isDraft) {
+      PageCache.evictFile(path);
+    }
     FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, NOFOLLOW_LINKS);
     return new FilterInputStream(Channels.newInputStream(channel.position(offset))) {
       @Override
@@ -146,7 +154,7 @@ public record LocalFileStore(Path root) implements FileStore {
 
   @Override
   public LocalFileStore openDraft(String draftId) {
-    return new LocalFileStore(root.resolve(DRAFT_PREFIX + draftId));
+    return new LocalFileStore(root.resolve(DRAFT_PREFIX + draftId), true);
   }
 
   @Override

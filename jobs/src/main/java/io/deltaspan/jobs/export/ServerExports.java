@@ -18,6 +18,7 @@ import io.deltaspan.jobs.Caller;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.jobs.export.ExportDirectory.Part;
 import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.query.rows.ExportSelection;
 import java.io.IOException;
 import java.time.Duration;
@@ -113,7 +114,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
       if (latest != null && !latest.state().isTerminal()) {
         return awaitJob(directory, latest, timeout);
       }
-      Optional<ServerExport> complete = findComplete(directory, List.of());
+      Optional<ServerExport> complete = findComplete(directory);
       if (complete.isPresent()) {
         return complete.get();
       }
@@ -169,15 +170,26 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
           ExportDirectory.sumSizes(parts),
           spec.plan().notes());
     }
+    if (spec != null && status.state() == JobState.COMPLETE) {
+      // A network file system may not yet show this node what the leader has published.
+      int partCount = spec.origin().partCount();
+      long sizeBytes =
+          StageOutput.decodeDetails(getControl().getJob(job.jobId()), Long.class).getFirst();
+      return new ServerExport(
+          "complete",
+          directory.getLocation(),
+          partCount,
+          partCount,
+          sizeBytes,
+          spec.plan().notes());
+    }
     if (spec != null && status.state() == JobState.CANCELLED) {
       directory.store().deleteDraft(spec.draftId());
     }
-    return findComplete(directory, spec == null ? List.of() : spec.plan().notes())
-        .orElseThrow(() -> describeEnd(directory, status));
+    return findComplete(directory).orElseThrow(() -> describeEnd(directory, status));
   }
 
-  private static Optional<ServerExport> findComplete(ExportDirectory directory, List<String> notes)
-      throws IOException {
+  private static Optional<ServerExport> findComplete(ExportDirectory directory) throws IOException {
     return directory
         .findManifest()
         .map(ExportDirectory.Manifest::parts)
@@ -189,7 +201,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
                     parts.size(),
                     parts.size(),
                     ExportDirectory.sumSizes(parts),
-                    notes));
+                    List.of()));
   }
 
   /** The catalog refuses a name that an unfinished job has; this also refuses a failed job's. */
