@@ -98,11 +98,14 @@ class ServerExportTest {
     Path draft = ExportDrafts.createDraft(client, jobId, request);
     Path part = draft.resolve("part-0000000.csv");
     var _ = TestDevice.hangFile(part);
-    // Its reader waits for content until the pipe is closed.
-    try (var _ = new RandomAccessFile(part.toFile(), "rw")) {
+    // The cancellation deletes the pipe, so its readers are released through a second name.
+    Path pipe = Files.createLink(draft.getParent().resolveSibling(name + "-pipe"), part);
+    try {
       assertThat(client.advanceServerExport(jobId, request, Duration.ZERO).state())
           .isEqualTo("running");
       cluster.run("server-export", "cancel", name).requireSuccess();
+    } finally {
+      new RandomAccessFile(pipe.toFile(), "rw").close();
     }
     requireCancelledUntilStart();
   }
