@@ -325,13 +325,38 @@ public final class DiskBudget {
       totals = new Totals(placements, placements.sumDiskBytes(), GROUP_SIZE_FACTOR * groupBytes);
       deletionAdvice = null;
     }
-    return totals;
+    return catalog.getSettings().suspendsCollection()
+        ? new Totals(placements, Math.max(totals.dataBytes, sumRetainedBytes()), totals.groupBytes)
+        : totals;
   }
 
+  /** Returns what the disks store per copy outside open stages, including deleted artifacts. */
+  private long sumRetainedBytes() {
+    long retainedBytes = 0;
+    for (Member member : members.get()) {
+      if (member.isUp()) {
+        retainedBytes += member.disk().storedBytes();
+        for (long writtenBytes : member.disk().writtenBytesByArtifact().values()) {
+          retainedBytes -= writtenBytes;
+        }
+      }
+    }
+    return retainedBytes / catalog.getSettings().countReplicas();
+  }
+
+  /** The remedies that delete nothing come first. */
   private String getDeletionAdvice() {
     if (deletionAdvice == null) {
       deletionAdvice = DeletionAdvice.createAdvice(catalog);
     }
-    return deletionAdvice;
+    long downCount =
+        members.get().stream().filter(each -> each.entry().isActive() && !each.live()).count();
+    return (downCount == 0
+            ? ""
+            : "retry when the nodes that are down (%d) have returned; ".formatted(downCount))
+        + (catalog.getSettings().suspendsCollection()
+            ? "deleted data keeps its space until 'deltaspan cluster resume'; "
+            : "")
+        + deletionAdvice;
   }
 }

@@ -67,6 +67,11 @@ class DiskBudgetTest {
         });
   }
 
+  private static Member withStoredBytes(Member member, long storedBytes) {
+    long freeBytes = 100 * GIB + BlobSpace.RESERVED_BYTES - storedBytes;
+    return TestMembers.withDisk(member, new BlobSpace.Report(0, freeBytes, storedBytes, Map.of()));
+  }
+
   private static JobRequest createLoad(long diskGibibytes) {
     ObjectNode fields =
         Json.MAPPER.valueToTree(TestRequests.createLoad("g" + UUID.randomUUID(), null));
@@ -118,6 +123,44 @@ class DiskBudgetTest {
     assertThat(budget.findShortage(job, 80 * GIB)).isEmpty();
     members.subList(3, 5).clear();
     assertThat(budget.findShortage(job)).as("shortage on three machines").isPresent();
+  }
+
+  @Test
+  void countsDeletedBlobsAsStoredWhileCollectionIsSuspended() {
+    members.replaceAll(member -> withStoredBytes(member, 30 * GIB));
+    long headroomBytes = budget.getStatus().headroomBytes();
+    applyCommand(new Command.RecordLostCommit("a lost commit"));
+    assertThat(budget.getStatus().headroomBytes()).isEqualTo(headroomBytes - 70 * GIB);
+    assertFails(ErrorCode.BUSY, "'deltaspan cluster resume'", () -> submitLoad(50));
+    applyCommand(new Command.Resume());
+    submitLoad(50);
+  }
+
+  @Test
+  void countsAnOpenStageOnceWhileCollectionIsSuspended() {
+    applyCommand(new Command.RecordLostCommit("a lost commit"));
+    JobRecord job = submitLoad(80);
+    reportWrittenBytes(80 * GIB);
+    assertThat(budget.findShortage(job, 80 * GIB)).isEmpty();
+  }
+
+  @Test
+  void advisesARetryIfNodesAreDown() {
+    members.replaceAll(member -> withStoredBytes(member, 30 * GIB));
+    members.set(0, TestMembers.createDown(1, false));
+    assertFails(ErrorCode.BUSY, "retry when the nodes that are down (1)", () -> submitLoad(100));
+    members.set(0, withStoredBytes(TestMembers.createOnOwnMachine(1), 30 * GIB));
+    submitLoad(100);
+  }
+
+  @Test
+  void countsOnlyOneCopyOnALargeDisk() {
+    members.subList(3, 7).clear();
+    members.set(
+        0,
+        TestMembers.withDisk(members.getFirst(), new BlobSpace.Report(0, 9000 * GIB, 0, Map.of())));
+    assertFails(ErrorCode.BUSY, "of disk", () -> submitLoad(91));
+    submitLoad(89);
   }
 
   @Test
