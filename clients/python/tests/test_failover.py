@@ -1,5 +1,6 @@
 """Nodes are killed or paused at chosen requests, and the answers stay the same."""
 
+import contextlib
 import io
 import json
 import os
@@ -126,8 +127,10 @@ def test_load_survives_killed_holder_of_chunk(client, injector, snapshot_name):
 
 def test_uploads_again_after_input_is_lost(cluster, client, injector, snapshot_name, caplog):
     def delete_chunks(_pid):
-        for path in list(cluster.data_directory.glob("*/uploads/*")):
-            path.unlink(missing_ok=True)
+        for path in list(cluster.data_directory.glob("*/blobs/*.blob")):
+            with contextlib.suppress(FileNotFoundError):
+                if path.read_bytes().endswith(format_csv(edges)):
+                    path.unlink()
 
     edges = create_grid_edges(10, 3)
     injector.inject_fault("/uploads", delete_chunks)

@@ -1,11 +1,22 @@
 """A load that fails before it becomes a job leaves no chunks on the nodes."""
 
+import contextlib
 import io
 import time
 
 import pytest
 
 import deltaspan
+
+ROW = b"7,8,9\n"
+
+
+def count_uploaded_blobs(cluster):
+    blob_count = 0
+    for path in cluster.data_directory.glob("*/blobs/*.blob"):
+        with contextlib.suppress(FileNotFoundError):
+            blob_count += ROW * 10 in path.read_bytes()
+    return blob_count
 
 
 def raise_interrupt(*_):
@@ -22,14 +33,10 @@ def test_releases_chunks_of_refused_load(
     if error_type is KeyboardInterrupt:
         monkeypatch.setattr("deltaspan.loading.require_unchanged_files", raise_interrupt)
 
-    def list_chunks():
-        return set(cluster.data_directory.glob("*/uploads/*"))
-
-    earlier_chunks = list_chunks()
-    rows = io.BytesIO(b"source,target,weight\n" + b"1,2,3\n" * 500_000)
+    rows = io.BytesIO(b"source,target,weight\n" + ROW * 500_000)
     with pytest.raises(error_type, match=message):
         client.load_snapshot(snapshot_name, rows, directed=True, expected_edge_count=-1)
     deadline = time.monotonic() + 60
-    while list_chunks() - earlier_chunks and time.monotonic() < deadline:
+    while count_uploaded_blobs(cluster) and time.monotonic() < deadline:
         time.sleep(0.1)
-    assert list_chunks() <= earlier_chunks
+    assert count_uploaded_blobs(cluster) == 0

@@ -13,8 +13,8 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
-import io.deltaspan.control.protocol.UploadProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -121,11 +121,14 @@ public interface ControlPlane {
   /** Returns the artifacts in the order of {@code artifactIds}. */
   List<ArtifactRecord> getArtifacts(List<Long> artifactIds);
 
-  /** Returns the addresses of the live nodes that have listed {@code chunk}; not linearizable. */
-  List<String> locateUpload(UploadProtocol.Chunk chunk);
+  /** Leases an artifact id for a chunk that the node {@code nodeId} receives. */
+  Upload.Grant openUpload(int nodeId);
 
-  /** Lets the leader delete an uploaded chunk, unless an unfinished job names it. */
-  void releaseUpload(String chunkId);
+  /** Counts a written chunk as stored data. Fails with {@code BUSY} if it does not fit. */
+  void admitUpload(long artifactId, int sizeBytes);
+
+  /** Ends the lease of an uploaded chunk, which deletes it unless an unfinished job owns it. */
+  void releaseUpload(long artifactId);
 
   ClusterView getClusterView();
 

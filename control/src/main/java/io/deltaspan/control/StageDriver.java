@@ -5,7 +5,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StageResult;
-import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.model.Upload;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,8 +85,8 @@ public interface StageDriver {
     return job.request().diskBytes();
   }
 
-  /** Returns the uploaded chunks that {@code request} reads, which the leader keeps replicated. */
-  default List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+  /** Returns the uploaded chunks that {@code request} reads, which its submission commits. */
+  default List<Upload> listUploads(JobRequest request) {
     return List.of();
   }
 

@@ -10,7 +10,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.StageResult;
-import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
@@ -50,7 +50,7 @@ public final class FakeStageDriver implements StageDriver {
     }
 
     /** Returns the uploaded chunks that every job reads. */
-    default List<UploadProtocol.Chunk> listUploads() {
+    default List<Upload> listUploads() {
       return List.of();
     }
 
@@ -83,7 +83,7 @@ public final class FakeStageDriver implements StageDriver {
   }
 
   @Override
-  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+  public List<Upload> listUploads(JobRequest request) {
     return hook.get().listUploads();
   }
 

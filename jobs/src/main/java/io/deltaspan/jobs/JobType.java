@@ -9,7 +9,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.query.rows.ExportPlanner;
@@ -95,7 +95,7 @@ public interface JobType<R extends JobSubmission> {
   }
 
   /** See {@link StageDriver#listUploads}. */
-  default List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+  default List<Upload> listUploads(JobRequest request) {
     return List.of();
   }
 

@@ -9,7 +9,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.jobs.stage.CopyVerifier;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageExecution;
@@ -105,7 +105,7 @@ public final class NodeStageDriver implements StageDriver {
   }
 
   @Override
-  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
+  public List<Upload> listUploads(JobRequest request) {
     return types.getType(request).listUploads(request);
   }
 

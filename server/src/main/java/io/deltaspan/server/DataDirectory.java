@@ -8,6 +8,7 @@ import io.deltaspan.common.FileModes;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.common.Release;
 import io.deltaspan.control.ControlNode;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +29,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** What earlier releases and operators created with a wider mode. Other entries are not ours. */
   private static final List<String> RESTRICTED_NAMES =
-      List.of(
-          LOCK_FILE,
-          ControlNode.LOG_DIRECTORY,
-          "blobs",
-          "uploads",
-          "credentials.json",
-          "client.json");
+      List.of(LOCK_FILE, ControlNode.LOG_DIRECTORY, "blobs", "credentials.json", "client.json");
 
   private final FileChannel lockFile;
   private final DiskReserve reserve;
@@ -64,6 +60,7 @@ public final class DataDirectory implements AutoCloseable {
     DurableFiles.createDirectories(path);
     FileChannel lockFile = lockDirectory(path);
     LOG.info("deltaspan {} opens the data directory {}", Release.VERSION, path);
+    deleteReleasedUploads(path.resolve("uploads"));
     restrictModes(path);
     syncStoredFiles(path);
     return new DataDirectory(path, lockFile);
@@ -80,6 +77,15 @@ public final class DataDirectory implements AutoCloseable {
           ErrorCode.CONFLICT, "another node is using the data directory " + path);
     }
     return lockFile;
+  }
+
+  /** Earlier releases stored uploads there, for loads that must be submitted again anyway. */
+  private static void deleteReleasedUploads(Path directory) {
+    File[] files = Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0]);
+    Stream.of(files)
+        .filter(file -> file.getName().matches("[0-9a-f]{32}(\\.tmp)?"))
+        .forEach(File::delete);
+    var _ = directory.toFile().delete();
   }
 
   private static void restrictModes(Path path) {

@@ -12,7 +12,7 @@ import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.ingest.input.ImportDirectories;
-import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.ingest.input.SpillDirectory;
 import io.deltaspan.jobs.JobRows;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.JobTypes;
@@ -167,11 +167,13 @@ public final class NodeServer implements AutoCloseable {
     MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");
     TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
-    UploadStore uploads = new UploadStore(directory.resolve("uploads"));
+
     LoadInputs inputs =
         new LoadInputs(
-            new UploadService(uploads, endpoint, chunk -> controlPlane.join().locateUpload(chunk)),
-            new ImportDirectories(config.importDirectories()));
+            new UploadService(
+                blobs, controlPlane::join, credentials.clusterSecret(), config.memoryBytes()),
+            new ImportDirectories(config.importDirectories()),
+            new SpillDirectory(directory));
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
         new CredentialsScrubber(config.credentialsFile(), credentials);

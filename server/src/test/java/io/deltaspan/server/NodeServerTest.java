@@ -9,7 +9,6 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
-import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.transport.HostAndPort;
 import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -48,6 +47,7 @@ class NodeServerTest {
   @ValueSource(ints = {0, 1})
   void replacedNodeStopsServingWithoutAnExit(int tolerance) throws Exception {
     faultTolerance = tolerance;
+    RpcMethod<byte[], byte[]> writeBlob = RpcMethod.forBytes("blob.write").allowAliases();
     int leaderPort = findPortPair(11_900);
     String leader = "127.0.0.1:" + leaderPort;
     String address = "127.0.0.1:" + findPortPair(leaderPort + 2);
@@ -79,7 +79,7 @@ class NodeServerTest {
                               && view.nodes().size() == 3
                               && view.voterAddresses().size() == 2 * tolerance + 1)
                   .join());
-      peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT).join();
+      peer.call(address, writeBlob, new byte[12], TIMEOUT).join();
       NodeEntry.Registration replacement =
           new NodeEntry.Registration(
               "disk",
@@ -107,7 +107,7 @@ class NodeServerTest {
       waitUntil(
           "the replaced node refuses requests",
           () ->
-              peer.call(address, UploadProtocol.LIST.allowAliases(), true, TIMEOUT)
+              peer.call(address, writeBlob, new byte[12], TIMEOUT)
                   .handle((_, failure) -> failure != null)
                   .join());
 

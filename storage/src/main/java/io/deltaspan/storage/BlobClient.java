@@ -87,20 +87,28 @@ public final class BlobClient {
       List<StorageNode> holders,
       List<StorageNode> spareNodes,
       Duration timeout) {
-    byte[] request = new WriteRequest(id, content).encode();
     int sizeBytes = content.length;
-    CompletableFuture<int[]> copies =
-        new ReplicatedWrite(endpoint, holders, spareNodes, sizeBytes)
-            .start(
-                writes,
-                node ->
-                    endpoint.callProcess(
-                        node.address(), node.incarnation(), WRITE, request, timeout));
+    CompletableFuture<int[]> copies = writeCopies(id, content, holders, spareNodes, timeout);
     long digest = Manifest.computeDigest(content);
     CompletableFuture<PartPlacement> placement =
         copies.thenApply(nodeIds -> new PartPlacement(id.partIndex(), sizeBytes, digest, nodeIds));
     var _ = placement.whenComplete((_, _) -> copies.cancel(false));
     return placement;
+  }
+
+  /** Like {@link #writeReplicas}, without the digest for a manifest: returns the nodes' ids. */
+  public CompletableFuture<int[]> writeCopies(
+      BlobId id,
+      byte[] content,
+      List<StorageNode> holders,
+      List<StorageNode> spareNodes,
+      Duration timeout) {
+    byte[] request = new WriteRequest(id, content).encode();
+    return new ReplicatedWrite(endpoint, holders, spareNodes, content.length)
+        .start(
+            writes,
+            node ->
+                endpoint.callProcess(node.address(), node.incarnation(), WRITE, request, timeout));
   }
 
   public boolean hasLocalCopy(BlobId id) {

@@ -63,7 +63,7 @@ final class DiskFaults {
     return listFiles(getBlobDirectory(node)).stream().anyMatch(DiskFaults::isBlob);
   }
 
-  /** Damages about a third of all files of a stopped node: logs, identity, blobs and uploads. */
+  /** Damages about a third of all files of a stopped node: logs, identity and blobs. */
   void corruptDisk(LocalNode node, SplittableRandom random) {
     for (Path file : listFiles(node.getDataDirectory())) {
       if (random.nextInt(3) == 0) {

@@ -23,13 +23,7 @@ class InterruptedLoadTest {
         InterceptingProxy proxy =
             new InterceptingProxy(cluster, cluster.getClientConfig().token())) {
       File uploads =
-          cluster
-              .getLauncher()
-              .getNodes()
-              .getFirst()
-              .getDataDirectory()
-              .resolve("uploads")
-              .toFile();
+          cluster.getLauncher().getNodes().getFirst().getDataDirectory().resolve("blobs").toFile();
       CompletableFuture<Void> submission = new CompletableFuture<>();
       CompletableFuture<Void> exit = new CompletableFuture<>();
       // The node refuses the request, but the command has ended by then.

@@ -14,7 +14,6 @@ import io.deltaspan.common.Json;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
@@ -76,7 +75,7 @@ class ResumptionTest {
   @Test
   void loadsAndIndexesAlthoughTheOnlyCopyOfTheUploadIsLost() throws Exception {
     LocalNode uploadNode = selectFollower();
-    Job load = submitLoad(uploadNode);
+    Job load = submitLoad(uploadEdges(uploadNode));
     awaitLogLine("committed a checkpoint of " + load.jobId());
     uploadNode.kill();
     waitUntil(
@@ -105,17 +104,21 @@ class ResumptionTest {
   @Test
   void deletesTheUploadOfALoadThatIsCancelledInTheQueue() throws Exception {
     LocalNode uploadNode = selectFollower();
-    File directory = uploadNode.getDataDirectory().resolve("uploads").toFile();
-    // A node that was down at the end of its load keeps its upload until that expires.
-    List<String> earlierNames = List.of(directory.list());
-    Job running = submitLoad(uploadNode);
-    Job queued = submitLoad(uploadNode);
+    UploadedChunk runningChunk = uploadEdges(uploadNode);
+    UploadedChunk queuedChunk = uploadEdges(uploadNode);
+    Job running = submitLoad(runningChunk);
+    Job queued = submitLoad(queuedChunk);
+    assertThat(UploadDurabilityTest.listHolders(cluster, queuedChunk)).isNotEmpty();
     assertThat(client.cancelJob(queued.jobId()).state()).isEqualTo("cancelled");
     client.cancelJob(running.jobId());
-    waitUntil("the uploads are deleted", () -> earlierNames.containsAll(List.of(directory.list())));
+    for (UploadedChunk chunk : List.of(runningChunk, queuedChunk)) {
+      waitUntil(
+          "the upload is deleted",
+          () -> UploadDurabilityTest.listHolders(cluster, chunk).isEmpty());
+    }
   }
 
-  private Job submitLoad(LocalNode uploadNode) throws IOException, InterruptedException {
+  private UploadedChunk uploadEdges(LocalNode uploadNode) throws IOException, InterruptedException {
     byte[] response =
         cluster
             .sendAsRoot(
@@ -123,8 +126,11 @@ class ResumptionTest {
                     uploadNode.getHttpAddress(), "POST", "/v1/uploads?copies=1", edgeList),
                 HttpResponse.BodyHandlers.ofByteArray())
             .body();
-    LoadRequest.InputFile file =
-        new LoadRequest.InputFile("edges.wel", List.of(Json.decode(response, UploadedChunk.class)));
+    return Json.decode(response, UploadedChunk.class);
+  }
+
+  private Job submitLoad(UploadedChunk chunk) {
+    LoadRequest.InputFile file = new LoadRequest.InputFile("edges.wel", List.of(chunk));
     return client.submitLoad(
         LoadRequest.create(ProcessCluster.createName())
             .withField("directed", false)

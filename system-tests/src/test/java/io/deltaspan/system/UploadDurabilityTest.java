@@ -18,16 +18,16 @@ import java.io.File;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 class UploadDurabilityTest {
   private static final TestGraph GRAPH =
       TestGraph.fromTriples(false, 0, 1, 4, 1, 2, 2, 2, 3, 7, 3, 0, 20, 0, 2, 5);
+  private static final String REFUSED_ROWS = "1,2,3\n".repeat(10);
   private static final int BLOCKING_JOB_COUNT = 40;
 
   private final List<String> blockingJobIds = new ArrayList<>();
@@ -87,21 +88,51 @@ class UploadDurabilityTest {
   }
 
   @Test
-  void expiresOnlyTheChunksThatNoJobNames() throws Exception {
-    UploadedChunk abandoned = uploadOneCopy();
-    UploadedChunk recent = uploadOneCopy();
+  void keepsItsChunksAcrossAStopWhateverTheirDates() throws Exception {
+    UploadedChunk unnamed = uploadOneCopy();
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
+    assertThat(client.getJob(load.jobId()).state()).isEqualTo("queued");
     cluster.getLauncher().kill();
     long pastMillis = System.currentTimeMillis() - Duration.ofHours(7).toMillis();
-    for (UploadedChunk each : List.of(abandoned, chunk)) {
+    for (UploadedChunk each : List.of(unnamed, chunk)) {
       listHolders(each)
           .forEach(node -> assertThat(getFile(node, each).setLastModified(pastMillis)).isTrue());
     }
     cluster.startNodes();
-    waitUntil("the other chunk is deleted", () -> listHolders(abandoned).isEmpty());
+    // A new leader need not keep the order of the queue.
+    assertSucceeds(load);
+    assertCompletes(submitQueuedLoad(unnamed));
+  }
+
+  @Test
+  void repairsDamagedCopiesThatNoLoadHasRead() throws Exception {
+    UploadedChunk chunk = uploadOneCopy();
+    Job load = submitQueuedLoad(chunk);
+    List<LocalNode> holders = listHolders(chunk);
+    byte[] intact = Files.readAllBytes(getFile(holders.getFirst(), chunk).toPath());
+    byte[] damaged = intact.clone();
+    damaged[damaged.length - 1] ^= 1;
+    for (LocalNode node : holders.subList(0, 2)) {
+      Files.write(getFile(node, chunk).toPath(), damaged);
+    }
+    waitUntil(
+        "the chunk has three intact copies",
+        () ->
+            listHolders(chunk).stream()
+                    .filter(node -> hasContent(getFile(node, chunk), intact))
+                    .count()
+                >= 3);
+    holders.get(2).kill();
     assertCompletes(load);
-    assertThat(listHolders(recent)).hasSize(1);
+  }
+
+  private static boolean hasContent(File file, byte[] expected) {
+    try {
+      return Arrays.equals(Files.readAllBytes(file.toPath()), expected);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Test
@@ -144,12 +175,11 @@ class UploadDurabilityTest {
     assertThat(cluster.sendAsRoot(release, HttpResponse.BodyHandlers.ofString()).statusCode())
         .isEqualTo(204);
 
-    Set<String> earlierIds = listChunkIds();
-    Path file = cluster.writeFile("source,target,weight\n" + "1,2,3\n".repeat(500_000));
+    Path file = cluster.writeFile("source,target,weight\n" + REFUSED_ROWS.repeat(50_000));
     CommandResult refusal =
         cluster.run("load", file, "--name=refused", "--directed", "--expected-edge-count=-1");
     assertThat(refusal.error()).contains("must not be negative");
-    waitUntil("its chunks are deleted", () -> earlierIds.containsAll(listChunkIds()));
+    waitUntil("its chunks are deleted", () -> countBlobsOfRefusedLoad() == 0);
     assertThat(listHolders(chunk)).hasSizeGreaterThanOrEqualTo(3);
     assertCompletes(load);
   }
@@ -159,11 +189,9 @@ class UploadDurabilityTest {
     UploadedChunk chunk = uploadOneCopy();
     Path file = getFile(listHolders(chunk).getFirst(), chunk).toPath();
     Path original = Files.move(file, file.resolveSibling("original.bak"));
-    // Not even root can read a directory. It is listed with its size less one checksum.
+    // Not even root can read a directory.
     Path entry = Files.createDirectories(file.resolve("nonempty"));
-    UploadedChunk unreadable =
-        new UploadedChunk(chunk.chunkId(), chunk.nodeIds(), (int) Files.size(file) - Integer.BYTES);
-    assertThatThrownBy(() -> submitLoad(unreadable))
+    assertThatThrownBy(() -> submitLoad(chunk))
         .isInstanceOfSatisfying(
             DeltaspanException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
@@ -176,17 +204,17 @@ class UploadDurabilityTest {
 
   @Test
   void refusesAnUnreadableChunkAsLostWhileCopiesFailForAnotherReason() throws Exception {
-    UploadedChunk chunk = uploadCopyOfDirectorySize();
+    UploadedChunk chunk = uploadOneCopy();
     LocalNode holder = listHolders(chunk).getFirst();
     makeUnreadable(holder, chunk);
+    // A directory in the place of the blob's file fails its write.
     List<Path> directories =
         cluster.getLauncher().getNodes().stream()
             .filter(node -> node.getIndex() != holder.getIndex())
-            .map(node -> node.getDataDirectory().resolve("uploads"))
+            .map(node -> getFile(node, chunk).toPath())
             .toList();
     for (Path directory : directories) {
-      Files.move(directory, directory.resolveSibling("uploads.bak"));
-      Files.createFile(directory);
+      Files.createDirectories(directory.resolve("nonempty"));
     }
     try {
       assertThatThrownBy(() -> submitLoad(chunk))
@@ -195,15 +223,15 @@ class UploadDurabilityTest {
               failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.INPUT_LOST));
     } finally {
       for (Path directory : directories) {
+        Files.delete(directory.resolve("nonempty"));
         Files.delete(directory);
-        Files.move(directory.resolveSibling("uploads.bak"), directory);
       }
     }
   }
 
   @Test
   void replacesTheUnreadableCopiesOfAQueuedLoad() throws Exception {
-    UploadedChunk chunk = uploadCopyOfDirectorySize();
+    UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
     List<LocalNode> holders = listHolders(chunk);
     for (LocalNode node : holders.subList(0, 2)) {
@@ -241,44 +269,24 @@ class UploadDurabilityTest {
         .state();
   }
 
-  /** Uploads a chunk whose file, with its checksum, has the size of an unreadable copy. */
-  private UploadedChunk uploadCopyOfDirectorySize() throws IOException, InterruptedException {
-    Path directory = cluster.writeFile("");
-    replaceWithDirectory(directory);
-    return uploadOneCopy((int) Files.size(directory) - Integer.BYTES);
-  }
-
   private static void makeUnreadable(LocalNode node, UploadedChunk chunk) throws IOException {
-    // The node must never list the chunk as missing, or as a file of another size.
+    // The node must never list the chunk as missing.
     Path file = getFile(node, chunk).toPath();
-    Path directory = Files.createFile(file.resolveSibling(chunk.chunkId() + ".bak"));
-    replaceWithDirectory(directory);
+    // Not even root can read a directory.
+    Path directory = Files.createDirectory(file.resolveSibling(chunk.chunkId() + ".bak"));
     Path link = Files.createSymbolicLink(file.resolveSibling("link.bak"), directory);
     Files.move(link, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
-  /** Not even root can read a directory. Its entries make it larger than the graph's rows. */
-  private static void replaceWithDirectory(Path file) throws IOException {
-    Files.delete(file);
-    for (int index = 0; index < 10; index++) {
-      Files.createDirectories(file.resolve("subdirectory" + index));
-    }
-  }
-
+  /** Uploads to the first node. */
   private UploadedChunk uploadOneCopy() throws IOException, InterruptedException {
-    return uploadOneCopy(0);
-  }
-
-  /** Uploads to the first node; empty lines extend the file to {@code minSizeBytes}. */
-  private UploadedChunk uploadOneCopy(int minSizeBytes) throws IOException, InterruptedException {
     waitUntil(
         "all nodes are up",
         () ->
             client.getClusterStatus().nodes().stream().allMatch(node -> node.state().equals("up")));
     Path file = cluster.writeFile("");
     GRAPH.writeCsv(file);
-    String content =
-        Files.readString(file) + "\n".repeat(Math.max(0, minSizeBytes - (int) Files.size(file)));
+    String content = Files.readString(file);
     String address = cluster.getLauncher().getNodes().getFirst().getHttpAddress();
     HttpResponse<byte[]> response;
     do {
@@ -315,6 +323,10 @@ class UploadDurabilityTest {
 
   private void assertCompletes(Job load) {
     assertThat(client.getJob(load.jobId()).state()).isEqualTo("queued");
+    assertSucceeds(load);
+  }
+
+  private void assertSucceeds(Job load) {
     unblockQueue();
     client.awaitCompletion(load, ProgressListener.NONE);
     Job search = cluster.runJob("sssp", load.snapshot(), "--sources-file", cluster.writeFile("0"));
@@ -322,19 +334,33 @@ class UploadDurabilityTest {
   }
 
   private List<LocalNode> listHolders(UploadedChunk chunk) {
+    return listHolders(cluster, chunk);
+  }
+
+  /** Returns the nodes that have the file of the first part of {@code chunk}. */
+  static List<LocalNode> listHolders(ProcessCluster cluster, UploadedChunk chunk) {
     return cluster.getLauncher().getNodes().stream()
         .filter(node -> getFile(node, chunk).exists())
         .toList();
   }
 
-  private Set<String> listChunkIds() {
+  private long countBlobsOfRefusedLoad() {
     return cluster.getLauncher().getNodes().stream()
-        .flatMap(node -> Stream.of(node.getDataDirectory().resolve("uploads").toFile().list()))
-        .filter(name -> !name.contains("."))
-        .collect(Collectors.toSet());
+        .flatMap(node -> Stream.of(node.getDataDirectory().resolve("blobs").toFile().listFiles()))
+        .filter(UploadDurabilityTest::hasRefusedRows)
+        .count();
+  }
+
+  private static boolean hasRefusedRows(File file) {
+    try {
+      return Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains(REFUSED_ROWS);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static File getFile(LocalNode node, UploadedChunk chunk) {
-    return node.getDataDirectory().resolve("uploads").resolve(chunk.chunkId()).toFile();
+    long artifactId = Long.parseLong(chunk.chunkId(), 0, 14, 16);
+    return node.getDataDirectory().resolve("blobs").resolve(artifactId + "-0.blob").toFile();
   }
 }

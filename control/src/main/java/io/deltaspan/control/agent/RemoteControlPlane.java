@@ -21,9 +21,9 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
-import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import java.time.Duration;
@@ -258,13 +258,19 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public List<String> locateUpload(UploadProtocol.Chunk chunk) {
-    return List.of(leader.callLeader(LeaderProtocol.LOCATE_UPLOAD, chunk));
+  public Upload.Grant openUpload(int nodeId) {
+    return leader.callLeader(LeaderProtocol.OPEN_UPLOAD, nodeId);
   }
 
   @Override
-  public void releaseUpload(String chunkId) {
-    leader.callLeader(LeaderProtocol.RELEASE_UPLOAD, chunkId);
+  public void admitUpload(long artifactId, int sizeBytes) {
+    leader.callLeader(
+        LeaderProtocol.ADMIT_UPLOAD, new LeaderProtocol.UploadSize(artifactId, sizeBytes));
+  }
+
+  @Override
+  public void releaseUpload(long artifactId) {
+    leader.callLeader(LeaderProtocol.RELEASE_UPLOAD, artifactId);
   }
 
   @Override

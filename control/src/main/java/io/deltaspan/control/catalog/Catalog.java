@@ -68,7 +68,11 @@ public final class Catalog implements ReplicatedState {
       JobTable.Image jobs,
       List<SnapshotRecord> snapshots,
       TokenTable.Image tokens,
-      @Nullable List<UncertainPeriods.Period> uncertainPeriods) {}
+      @Nullable List<UncertainPeriods.Period> uncertainPeriods,
+      UploadTable.@Nullable Image uploads) {}
+
+  /** The uploads that no job owns, and the retention time of their latest update. */
+  public record LeaseTotals(int leaseCount, long sizeBytes, long updateMillis) {}
 
   /**
    * The estimated heap of the catalog.
@@ -101,9 +105,13 @@ public final class Catalog implements ReplicatedState {
   private JobIndex jobIndex = new JobIndex();
   private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
   private TokenTable tokens = new TokenTable();
+  private UploadTable uploads = new UploadTable(artifacts);
   private UncertainPeriods uncertainPeriods = new UncertainPeriods();
   private int logVersion = RELEASED_VERSION;
   private long term;
+
+  /** That of the entry that is being applied. */
+  private long retentionMillis;
 
   /**
    * Creates an empty catalog; {@code changeListener} runs after each command and must not block.
@@ -177,6 +185,7 @@ public final class Catalog implements ReplicatedState {
     jobIndex = new JobIndex();
     jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
     tokens = new TokenTable();
+    uploads = new UploadTable(artifacts);
     uncertainPeriods = new UncertainPeriods();
     logVersion = RELEASED_VERSION;
     term = 0;
@@ -196,6 +205,7 @@ public final class Catalog implements ReplicatedState {
     jobs.restoreImage(image.jobs());
     image.snapshots().forEach(snapshots::putSnapshot);
     tokens.restoreImage(image.tokens());
+    uploads.restoreImage(image.uploads());
     uncertainPeriods.restoreImage(image.uncertainPeriods());
   }
 
@@ -222,7 +232,15 @@ public final class Catalog implements ReplicatedState {
 
   /** Returns the value from which a new leader continues the retention clock. */
   public synchronized long getRetentionMillis() {
-    return idempotency.getLatestMillis();
+    return Math.max(idempotency.getLatestMillis(), uploads.sumLeases().updateMillis());
+  }
+
+  public synchronized boolean hasLease(long artifactId) {
+    return uploads.hasLease(artifactId);
+  }
+
+  public synchronized LeaseTotals sumLeases() {
+    return uploads.sumLeases();
   }
 
   /** Gives a job of an earlier release the latest date that it can have, as its client's. */
@@ -435,7 +453,8 @@ public final class Catalog implements ReplicatedState {
         jobs.saveImage(),
         snapshots.listSnapshots(),
         tokens.saveImage(),
-        uncertainPeriods.saveImage());
+        uncertainPeriods.saveImage(),
+        uploads.saveImage());
   }
 
   private synchronized Object applyEntry(int version, LogEntry entry) {
@@ -453,7 +472,8 @@ public final class Catalog implements ReplicatedState {
     if (entry.retentionMillis() == null) {
       uncertainPeriods.recordDate(nowMillis, entry.timeErrorMillis());
     }
-    idempotency.advanceTime(Objects.requireNonNullElse(entry.retentionMillis(), nowMillis));
+    retentionMillis = Objects.requireNonNullElse(entry.retentionMillis(), nowMillis);
+    idempotency.advanceTime(retentionMillis);
     if (version > RELEASED_VERSION) {
       if (logVersion == RELEASED_VERSION) {
         // Every voter does this at the same entry, wherever it took its last version-1 image.
@@ -463,7 +483,19 @@ public final class Catalog implements ReplicatedState {
       }
       idempotency.removeSurplus();
     }
-    return executeCommand(entry.command(), nowMillis);
+    Object value = executeCommand(entry.command(), nowMillis);
+    uploads.releaseEndedJobs(jobIndex::isUnfinished);
+    return value;
+  }
+
+  private JobStatus submitJob(Command.SubmitJob submit, long nowMillis) {
+    if (submit.uploads() == null || jobs.checkSubmission(submit.request()).isPresent()) {
+      return jobs.submitJob(submit, nowMillis);
+    }
+    uploads.checkUploads(submit.uploads(), nodes);
+    JobStatus job = jobs.submitJob(submit, nowMillis);
+    uploads.addJob(job.jobId(), submit.uploads());
+    return job;
   }
 
   private Object executeCommand(Command command, long nowMillis) {
@@ -476,7 +508,9 @@ public final class Catalog implements ReplicatedState {
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->
           nodes.finishDrain(drain.nodeId(), artifacts.getPlacements());
-      case Command.SubmitJob submit -> value = jobs.submitJob(submit, nowMillis);
+      case Command.SubmitJob submit -> value = submitJob(submit, nowMillis);
+      case Command.UpdateLeases update ->
+          value = uploads.updateLeases(update, term, retentionMillis);
       case Command.StartAttempt start ->
           value = jobs.openStage(start.jobId(), StagePlan.createStep(List.of()), term, nowMillis);
       case Command.OpenStage open ->

@@ -105,6 +105,7 @@ record CatalogSnapshotV1(
         image.jobs.convert(),
         image.jobs.snapshots(),
         image.tokens,
+        null,
         null);
   }
 

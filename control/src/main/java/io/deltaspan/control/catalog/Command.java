@@ -12,6 +12,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the catalog. The type names and fields are a stored format. */
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RecordLostCommit.class, name = "record_lost_commit"),
   @JsonSubTypes.Type(value = Command.StartDrain.class, name = "start_drain"),
   @JsonSubTypes.Type(value = Command.FinishDrain.class, name = "finish_drain"),
+  @JsonSubTypes.Type(value = Command.UpdateLeases.class, name = "update_leases"),
   @JsonSubTypes.Type(value = Command.SubmitJob.class, name = "submit_job"),
   @JsonSubTypes.Type(value = Command.StartAttempt.class, name = "start_attempt"),
   @JsonSubTypes.Type(value = Command.OpenStage.class, name = "open_stage"),
@@ -82,14 +84,31 @@ public sealed interface Command {
    * Responds with the job's status.
    *
    * @param clientTimeMillis see {@link JobStatus#clientTimeMillis}
+   * @param uploads the artifacts that the job owns until it ends; null if there are none
    */
   record SubmitJob(
-      JobRequest request, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis)
+      JobRequest request,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis,
+      @Nullable List<JobUpload> uploads)
       implements Command {
     public SubmitJob(JobRequest request) {
       this(request, 0);
     }
+
+    public SubmitJob(JobRequest request, long clientTimeMillis) {
+      this(request, clientTimeMillis, null);
+    }
   }
+
+  /** States that each of {@code holderIds} has all parts of an upload. */
+  record JobUpload(long artifactId, int sizeBytes, int[] holderIds) {}
+
+  /**
+   * Renews the leases in {@code sizesById}, ends the released and the expired ones, and responds
+   * with up to {@code newIdCount} newly leased artifact ids.
+   */
+  record UpdateLeases(int newIdCount, Map<Long, Integer> sizesById, List<Long> releasedIds)
+      implements Command {}
 
   /** Version 1 of {@link OpenStage}, without a plan. */
   record StartAttempt(String jobId) implements Command {}

@@ -5,6 +5,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
@@ -18,13 +19,14 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.protocol.LeaderProtocol;
-import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.DetailMover;
 import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.control.repair.Reconciler;
-import io.deltaspan.control.repair.UploadReconciler;
+import io.deltaspan.control.repair.UploadLeases;
+import io.deltaspan.control.repair.UploadPublisher;
 import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.control.scheduler.DiskBudget;
 import io.deltaspan.control.scheduler.Scheduler;
@@ -33,10 +35,12 @@ import io.deltaspan.control.scheduler.StagePlanner;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +61,8 @@ final class Leader implements AutoCloseable {
   private final List<NodeFault> inheritedFaults;
   private final InventoryCollector inventories;
   private final Reconciler reconciler;
-  private final UploadReconciler uploads;
+  private final UploadLeases leases;
+  private final StageDriver driver;
   private final SpecBudget specs;
   private final DiskBudget disk;
   private final StagePlanner planner;
@@ -77,7 +82,8 @@ final class Leader implements AutoCloseable {
     reconciler = new Reconciler(context, membership, inventories, fences);
     ArtifactPublisher publisher =
         new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
-    uploads = new UploadReconciler(context, membership, node.driver());
+    leases = new UploadLeases(context);
+    driver = node.driver();
     specs = new SpecBudget(context, membership, node.driver());
     disk = new DiskBudget(catalog, () -> membership.getMembers().values(), node.driver());
     planner = new StagePlanner(catalog, membership, inventories);
@@ -87,7 +93,6 @@ final class Leader implements AutoCloseable {
                 context,
                 membership,
                 reconciler,
-                uploads,
                 publisher,
                 fences,
                 health,
@@ -113,9 +118,8 @@ final class Leader implements AutoCloseable {
               ready = true;
               context.changes().notifyChange();
               new VoterManager(context, membership).start();
-              uploads.start();
-              reconciler.start(
-                  nodeId -> scheduler.isParticipant(nodeId) || uploads.needsNode(nodeId));
+              leases.start();
+              reconciler.start(scheduler::isParticipant);
               if (awaitResumption()) {
                 scheduler.start();
                 detailMover.start();
@@ -172,19 +176,20 @@ final class Leader implements AutoCloseable {
     if (answer != null) {
       return answer;
     }
-    Command command =
-        new Command.SubmitJob(
-            request,
-            Objects.requireNonNullElseGet(
-                timed.clientTimeMillis(), membership::getLatestWallMillis));
+    long clientTimeMillis =
+        Objects.requireNonNullElseGet(timed.clientTimeMillis(), membership::getLatestWallMillis);
+    Function<@Nullable List<Command.JobUpload>, JsonNode> commit =
+        uploads ->
+            context.commitCommand(
+                new Command.SubmitJob(request, clientTimeMillis, uploads), timed.deadlineMillis());
+    List<Upload> uploads = driver.listUploads(request);
     try {
-      return new LeaderProtocol.Submission(
-          uploads.commitWithCopies(
-              request,
-              () ->
-                  Json.fromTree(
-                      context.commitCommand(command, timed.deadlineMillis()), JobStatus.class)),
-          null);
+      JsonNode job =
+          uploads.isEmpty()
+              ? commit.apply(null)
+              : new UploadPublisher(context, membership, inventories)
+                  .publishUploads(uploads, commit::apply);
+      return new LeaderProtocol.Submission(Json.fromTree(job, JobStatus.class), null);
     } catch (DeltaspanException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LOST) {
         throw failure;
@@ -197,12 +202,26 @@ final class Leader implements AutoCloseable {
     }
   }
 
-  String[] locateUpload(UploadProtocol.Chunk chunk) {
-    return uploads.locateChunk(chunk).toArray(String[]::new);
+  Upload.Grant openUpload(int nodeId) {
+    awaitReady();
+    Collection<Member> members = membership.getMembers().values();
+    List<Integer> excludedIds = planner.listExcludedIds(members);
+    return leases.openUpload(
+        nodeId,
+        members.stream()
+            .filter(member -> member.isUp() && !excludedIds.contains(member.getId()))
+            .toList());
   }
 
-  boolean releaseUpload(String chunkId) {
-    return uploads.releaseChunk(chunkId);
+  boolean admitUpload(LeaderProtocol.UploadSize size) {
+    awaitReady();
+    leases.admitUpload(size.artifactId(), size.sizeBytes(), disk::getUploadStatus);
+    return true;
+  }
+
+  boolean releaseUpload(long artifactId) {
+    leases.releaseUpload(artifactId);
+    return true;
   }
 
   JsonNode commitCommand(Command command, long deadlineMillis) {
@@ -252,7 +271,7 @@ final class Leader implements AutoCloseable {
                 voterAddresses,
                 context.endpoint().getAddress(),
                 settings.countReplicas(),
-                reconciler.countParts(members).add(uploads.countChunks(members)),
+                reconciler.countParts(members),
                 disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null),
                 settings.lostCommitNotice()));

@@ -87,7 +87,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     registerCall(
         LeaderProtocol.GET_CLUSTER_VIEW,
         confirmsNodes -> getLeader().getClusterView(confirmsNodes));
-    registerCall(LeaderProtocol.LOCATE_UPLOAD, chunk -> getLeader().locateUpload(chunk));
+    registerCall(LeaderProtocol.OPEN_UPLOAD, nodeId -> getLeader().openUpload(nodeId));
+    registerCall(LeaderProtocol.ADMIT_UPLOAD, size -> getLeader().admitUpload(size));
     registerCall(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     registerCall(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().clock().readTimes());

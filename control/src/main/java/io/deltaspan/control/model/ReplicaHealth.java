@@ -7,11 +7,4 @@ package io.deltaspan.control.model;
  * @param lostCount those of them that have no copy on any live node
  * @param misplacedCount parts with two copies in one zone, although there are enough zones
  */
-public record ReplicaHealth(long underReplicatedCount, long lostCount, long misplacedCount) {
-  public ReplicaHealth add(ReplicaHealth other) {
-    return new ReplicaHealth(
-        underReplicatedCount + other.underReplicatedCount,
-        lostCount + other.lostCount,
-        misplacedCount + other.misplacedCount);
-  }
-}
+public record ReplicaHealth(long underReplicatedCount, long lostCount, long misplacedCount) {}

@@ -88,7 +88,7 @@ public final class ReplicaView {
   }
 
   /** Returns the live ones of the blob's {@code holderIds} that are not known to lack it. */
-  int[] selectSources(int[] holderIds, long artifactId, int partIndex) {
+  public int[] selectSources(int[] holderIds, long artifactId, int partIndex) {
     return selectNodes(holderIds, node -> node.live() && !node.isMissing(artifactId, partIndex));
   }
 

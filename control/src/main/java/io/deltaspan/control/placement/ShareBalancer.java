@@ -38,6 +38,10 @@ final class ShareBalancer {
     List<NodeStatus> nodes = view.getNodes().stream().filter(NodeStatus::isWritable).toList();
     List<Move> moves = new ArrayList<>();
     for (Placements.Table table : placements.tables().reversed().values()) {
+      // One group cannot be spread, and each uploaded chunk has such a table.
+      if (table.getGroups().countGroups() == 1) {
+        continue;
+      }
       Shares shares = new Shares(table.getGroups(), nodes, view, usage);
       for (NodeStatus node : nodes) {
         Recipient recipient = new Recipient(table.getGroups().id(), node.getId());

@@ -13,6 +13,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.List;
@@ -66,6 +67,8 @@ public final class LeaderProtocol {
   /** {@code previousAddress} is the one from which the operator has moved the data directory. */
   public record RegistrationRequest(
       Command.RegisterNode command, @Nullable String previousAddress) {}
+
+  public record UploadSize(long artifactId, int sizeBytes) {}
 
   public static final int SNAPSHOT_PAGE_SIZE = 64;
 
@@ -136,11 +139,14 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
       RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
 
-  public static final RpcMethod<UploadProtocol.Chunk, String[]> LOCATE_UPLOAD =
-      RpcMethod.forJson("control.locate_upload", UploadProtocol.Chunk.class, String[].class);
+  public static final RpcMethod<Integer, Upload.Grant> OPEN_UPLOAD =
+      RpcMethod.forJson("control.open_upload", Integer.class, Upload.Grant.class);
 
-  public static final RpcMethod<String, Boolean> RELEASE_UPLOAD =
-      RpcMethod.forJson("control.release_upload", String.class, Boolean.class);
+  public static final RpcMethod<UploadSize, Boolean> ADMIT_UPLOAD =
+      RpcMethod.forJson("control.admit_upload", UploadSize.class, Boolean.class);
+
+  public static final RpcMethod<Long, Boolean> RELEASE_UPLOAD =
+      RpcMethod.forJson("control.release_upload", Long.class, Boolean.class);
 
   public static final int TOMBSTONE_PAGE_SIZE = 8192;
 

@@ -252,7 +252,8 @@ public final class InventoryCollector {
       Generation generation = getGeneration(member.getId());
       Placements placements = context.catalog().getPlacements();
       Iterator<StoredParts> listing =
-          NodeProtocol.Listing.iteratePages(firstId -> requestPage(member, firstId));
+          NodeProtocol.Listing.iteratePages(
+              firstId -> requestPage(member, firstId, context.timings().probeTimeout()));
       Inventory inventory = Inventory.compareListing(placements, member.getId(), listing);
       entries.put(
           member.getId(),
@@ -264,7 +265,7 @@ public final class InventoryCollector {
     }
   }
 
-  private NodeProtocol.Listing requestPage(Member member, long firstArtifactId) {
+  NodeProtocol.Listing requestPage(Member member, long firstArtifactId, Duration timeout) {
     NodeEntry.Registration node = member.entry().registration();
     return Futures.awaitResult(
         context
@@ -273,7 +274,7 @@ public final class InventoryCollector {
                 node.address(),
                 NodeProtocol.LIST_COPIES,
                 new NodeProtocol.ListRequest(node.incarnation(), firstArtifactId),
-                context.timings().probeTimeout()));
+                timeout));
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

@@ -1,2 +1,2 @@
-/** Keeps artifacts and uploads replicated, and deletes unreferenced blobs. */
+/** Keeps artifacts replicated, and deletes unreferenced blobs. */
 package io.deltaspan.control.repair;

@@ -13,7 +13,6 @@ import io.deltaspan.control.model.DiskStatus;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.placement.RepairCapacity;
-import io.deltaspan.control.protocol.UploadProtocol;
 import io.deltaspan.storage.BlobSpace;
 import java.util.Arrays;
 import java.util.Collection;
@@ -37,7 +36,6 @@ public final class DiskBudget {
   /** What an unfinished job still needs. It is valid until the job commits another stage. */
   private static final class Demand {
     final int stageCount;
-    final long uploadBytes;
 
     /** The part of the job's estimate, with its tolerance, that its stages have not used yet. */
     final long admittedBytes;
@@ -47,9 +45,9 @@ public final class DiskBudget {
     /** Whether {@code remainingBytes} did not fit, so that only {@code admittedBytes} are held. */
     boolean refused;
 
-    Demand(int stageCount, long uploadBytes, long admittedBytes, long remainingBytes) {
+    Demand(int stageCount, long admittedBytes, long remainingBytes) {
       this.stageCount = stageCount;
-      this.uploadBytes = uploadBytes;
+
       this.admittedBytes = admittedBytes;
       this.remainingBytes = remainingBytes;
     }
@@ -105,13 +103,27 @@ public final class DiskBudget {
         headroomBytes < ADVICE_HEADROOM_BYTES ? getDeletionAdvice() : null);
   }
 
+  /**
+   * Like {@link #getStatus}. While too few machines are up for any job, the submission names that
+   * cause, so uploads may take half of the space that is free on a disk.
+   */
+  public DiskStatus getUploadStatus() {
+    Collection<Member> all = members.get();
+    if (Admission.findWriteRefusal(catalog.getSettings(), all).isEmpty()) {
+      return getStatus();
+    }
+    long usableBytes =
+        all.stream().filter(Member::isUp).mapToLong(Member::getUsableBytes).max().orElse(0);
+    return new DiskStatus(usableBytes, usableBytes - catalog.sumLeases().sizeBytes(), null);
+  }
+
   /** Holds the space for {@code request} until {@link #releaseBytes}, or fails as {@code BUSY}. */
   public synchronized void reserveBytes(JobRequest request) {
     if (!request.kind().needsDisk()) {
       return;
     }
     releaseBytes(request);
-    long neededBytes = request.diskBytes() + request.getFollowUpDiskBytes() + sumUploads(request);
+    long neededBytes = request.diskBytes() + request.getFollowUpDiskBytes();
     DiskStatus status = getStatus();
     if (neededBytes >= status.headroomBytes()) {
       boolean fitsLater = neededBytes < status.capacityBytes() - getTotals().dataBytes;
@@ -263,16 +275,19 @@ public final class DiskBudget {
   }
 
   /**
-   * Returns what submissions and unfinished jobs hold, without the output of {@code exceptJobId}.
-   * Call it before {@link #getTotals}, so that a stage that commits meanwhile is not missed.
+   * Returns what leases, submissions and unfinished jobs hold, without the output of {@code
+   * exceptJobId}. Call it before {@link #getTotals}, so that a stage that commits meanwhile is not
+   * missed.
    */
   private long sumPendingBytes(@Nullable String exceptJobId) {
-    long pendingBytes = bytesBySubmission.values().stream().mapToLong(Long::longValue).sum();
+    long pendingBytes =
+        catalog.sumLeases().sizeBytes()
+            + bytesBySubmission.values().stream().mapToLong(Long::longValue).sum();
     List<JobRecord> jobs = catalog.listUnfinishedJobs().stream().map(JobEntry::job).toList();
     demandsByJob.keySet().retainAll(jobs.stream().map(JobRecord::jobId).toList());
     for (JobRecord job : jobs) {
       Demand demand = getDemand(job);
-      pendingBytes += demand.uploadBytes + job.request().getFollowUpDiskBytes();
+      pendingBytes += job.request().getFollowUpDiskBytes();
       if (!job.jobId().equals(exceptJobId)) {
         pendingBytes +=
             demand.refused
@@ -290,10 +305,10 @@ public final class DiskBudget {
       long committedBytes =
           DeletionAdvice.sumBytes(
               catalog, job.steps().stream().mapToLong(CommittedStage::artifactId));
-      long uploadBytes = 0;
+
       long remainingBytes = request.diskBytes();
       try {
-        uploadBytes = sumUploads(request);
+
         remainingBytes = driver.estimateRemainingBytes(job);
       } catch (RuntimeException failure) {
         // One job's unreadable outputs must not stop the scheduling and admission of the others.
@@ -301,16 +316,10 @@ public final class DiskBudget {
       }
       long admittedBytes =
           (long) (ESTIMATE_TOLERANCE * request.diskBytes()) + TOLERANCE_BYTES - committedBytes;
-      demand =
-          new Demand(job.steps().size(), uploadBytes, Math.max(0, admittedBytes), remainingBytes);
+      demand = new Demand(job.steps().size(), Math.max(0, admittedBytes), remainingBytes);
       demandsByJob.put(job.jobId(), demand);
     }
     return demand;
-  }
-
-  /** The chunks have left the free space already, but their lost copies are restored too. */
-  private long sumUploads(JobRequest request) {
-    return driver.listUploads(request).stream().mapToLong(UploadProtocol.Chunk::sizeBytes).sum();
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -417,13 +417,10 @@ public final class Scheduler {
     Collection<Member> members = services.membership().getMembers().values();
     boolean hasOverrun = false;
     try {
-      // Only a failed attempt shows that no checkpoint has replaced the uploads.
-      Optional<DeltaspanException> inputLoss =
-          scheduled.retryPolicy.hasMissedInput()
-              ? services.uploads().findLoss(job.jobId())
-              : Optional.empty();
-      if (inputLoss.isPresent()) {
-        throw inputLoss.get();
+      // After a checkpoint, only a failed attempt shows that the job still reads its uploads.
+      if (scheduled.retryPolicy.hasMissedInput()
+          || (job.steps().isEmpty() && job.attemptCount() > 0)) {
+        services.planner().checkUploads(services.driver().listUploads(job.request()));
       }
       StagePlanner.Plan plan =
           services

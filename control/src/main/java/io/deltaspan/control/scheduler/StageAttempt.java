@@ -21,7 +21,6 @@ import io.deltaspan.control.model.StageResult;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.Reconciler;
-import io.deltaspan.control.repair.UploadReconciler;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PartPlacement;
@@ -44,7 +43,6 @@ public final class StageAttempt {
       LeaderContext context,
       Membership membership,
       Reconciler reconciler,
-      UploadReconciler uploads,
       ArtifactPublisher publisher,
       AttemptFences fences,
       HealthMonitor health,

@@ -2,6 +2,7 @@ package io.deltaspan.control.scheduler;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.membership.Exclusions;
 import io.deltaspan.control.membership.Member;
@@ -11,6 +12,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.placement.ReplicaView;
 import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.storage.BlobId;
@@ -169,6 +171,21 @@ public final class StagePlanner {
     List<Member> upNodes = members.stream().filter(Member::isUp).toList();
     Set<Integer> selectedIds = getIds(excludeFaultyNodes(selectWritable(upNodes)));
     return upNodes.stream().map(Member::getId).filter(id -> !selectedIds.contains(id)).toList();
+  }
+
+  /** Fails with {@code INPUT_LOST} if no live node has a part of one of {@code uploads}. */
+  void checkUploads(List<Upload> uploads) {
+    ReplicaView view = inventories.getView(membership.getMembers());
+    for (Upload upload : uploads) {
+      // The uploads of an earlier release's job are no artifacts, and its attempt fails anyway.
+      ArtifactEntry artifact = catalog.findArtifact(upload.artifactId()).orElse(null);
+      for (int part = 0; artifact != null && part < artifact.blobCount(); part++) {
+        int[] holderIds = artifact.findHolderIds(catalog.getTable(artifact.tableId()), part);
+        if (view.selectSources(holderIds, artifact.id(), part).length == 0) {
+          throw upload.createLostError();
+        }
+      }
+    }
   }
 
   /** Returns by node id why each faulty node is so, whether or not stages can do without it. */

@@ -17,7 +17,7 @@ import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputSchema;
-import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.ingest.input.SpillDirectory;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.testing.MemoryArtifact;
@@ -189,11 +189,12 @@ class DerivedIndexTest {
                 "files",
                 List.of(
                     new LoadRequest.InputFile(file.toString(), null, null, Change.REMOVE_EDGES)));
-    UploadStore uploads = new UploadStore(directory.resolve("uploads"));
     InputReader.NodeContext context =
         new InputReader.NodeContext(
-            uploads,
-            uploads::readFully,
+            new SpillDirectory(directory),
+            (_, _, _) -> {
+              throw new AssertionError("the files are imported");
+            },
             new ImportDirectories(List.of(directory)),
             new int[WORKER_COUNT]);
     BaseSnapshot base =

@@ -1,9 +1,11 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Collectives.Proposal;
 import io.deltaspan.runtime.DeferredFailures;
@@ -16,7 +18,6 @@ import io.deltaspan.tables.parquet.ParquetReader.Slice;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.SchemaResolver;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayInputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -32,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One worker's part in finding out what each file is. The workers take the files in turn. A file
  * that can only be read from its start is decoded by its worker, which distributes the text in
- * blocks to all workers; they keep their blocks in the upload store until this is closed. A gzip
- * file that is a large part of the input is decoded by all workers, which keep their own text.
+ * blocks to all workers; they keep their blocks in a spill file until this is closed. A gzip file
+ * that is a large part of the input is decoded by all workers, which keep their own text.
  */
 final class FileInspector implements AutoCloseable {
   private static final int BLOCK_BYTES = 2 << 20;
@@ -60,14 +61,17 @@ final class FileInspector implements AutoCloseable {
 
   private final Worker worker;
   private final Exchange exchange;
-  private final UploadStore store;
-  private final Map<BlockId, UploadedChunk> ownBlocks = new HashMap<>();
+  private final SpillDirectory directory;
+  private final SpillStore store;
+  private final Map<BlockId, SpillBuffer> ownBlocks = new HashMap<>();
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
   private SchemaResolver detector;
 
-  FileInspector(Worker worker, UploadStore store, SchemaResolver detector) {
+  FileInspector(Worker worker, SpillDirectory directory, SchemaResolver detector) {
     this.worker = worker;
-    this.store = store;
+    this.directory = directory;
+    store = directory.openStore();
+    store.setHeapLimit(0);
     this.detector = detector;
     exchange = worker.getExchange();
   }
@@ -158,12 +162,12 @@ final class FileInspector implements AutoCloseable {
     for (int rank = 0; rank < sizesOfRank.size(); rank++) {
       for (int position = 0; position < sizesOfRank.get(rank).length; position++) {
         if (rank == exchange.getRank()) {
-          UploadedChunk block =
+          SpillBuffer block =
               Objects.requireNonNull(ownBlocks.remove(new BlockId(fileIndex, ~position)));
           if (isDecoded) {
             ownBlocks.put(new BlockId(fileIndex, blocks.size()), block);
           } else {
-            store.deleteChunks(List.of(block.chunkId()));
+            block.clear();
           }
         }
         blocks.add(new Block(rank, sizesOfRank.get(rank)[position]));
@@ -202,10 +206,7 @@ final class FileInspector implements AutoCloseable {
 
   /** Reads a block that was sent to this worker. */
   byte[] readBlock(int fileIndex, int blockIndex) {
-    UploadedChunk block = Objects.requireNonNull(ownBlocks.get(new BlockId(fileIndex, blockIndex)));
-    byte[] bytes = new byte[block.sizeBytes()];
-    store.readFully(block, 0, ByteBuffer.wrap(bytes));
-    return bytes;
+    return Objects.requireNonNull(ownBlocks.get(new BlockId(fileIndex, blockIndex))).readBytes();
   }
 
   private Inspection inspectFile(int fileIndex, FileContent file, Exchange.Outbox outbox) {
@@ -242,20 +243,29 @@ final class FileInspector implements AutoCloseable {
 
   private void storeBlock(BlockId id, byte[] content, int sizeBytes) {
     try {
+      // The blocks of a node's workers take at most half of the space that other files leave.
+      long nodeBytes = (store.getSpilledBytes() + sizeBytes) * worker.countNodeWorkers();
+      long freeBytes = directory.freeBytes().getAsLong();
+      if (nodeBytes > freeBytes) {
+        throw createCapacityError(
+            "it takes about %d bytes, and %d remain".formatted(nodeBytes, freeBytes));
+      }
       ownBlocks.put(
-          id,
-          store.storeChunk(
-              new ByteArrayInputStream(content, 0, sizeBytes), UploadStore.createChunkId(), 0));
-    } catch (DeltaspanException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "the decompressed input does not fit the disk of a node: " + failure.getMessage());
+          id, store.storeBytes(new ByteWriter(sizeBytes).putBytes(content, 0, sizeBytes)));
+    } catch (SpillStore.FileException failure) {
+      throw createCapacityError(failure.toString());
     }
+  }
+
+  private static DeltaspanException createCapacityError(String cause) {
+    return new DeltaspanException(
+        ErrorCode.INSUFFICIENT_CAPACITY,
+        "the decompressed input does not fit the disk of a node: " + cause);
   }
 
   @Override
   public void close() {
-    store.deleteChunks(ownBlocks.values().stream().map(UploadedChunk::chunkId).toList());
+    store.close();
   }
 
   /** Cuts text into blocks, after a line feed where there is one. */

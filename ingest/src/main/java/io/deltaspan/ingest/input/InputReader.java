@@ -38,7 +38,7 @@ public final class InputReader {
 
   /** What a worker needs from its node, and the node of every worker of the step. */
   public record NodeContext(
-      UploadStore uploadStore,
+      SpillDirectory spillDirectory,
       UploadedFile.UploadReader uploadReader,
       ImportDirectories importDirectories,
       int[] nodeIdOfRank,
@@ -46,11 +46,11 @@ public final class InputReader {
 
     /** Creates the context of one attempt at a load. */
     public NodeContext(
-        UploadStore uploadStore,
+        SpillDirectory spillDirectory,
         UploadedFile.UploadReader uploadReader,
         ImportDirectories importDirectories,
         int[] nodeIdOfRank) {
-      this(uploadStore, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
+      this(spillDirectory, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
     }
   }
 
@@ -158,7 +158,7 @@ public final class InputReader {
     try (FileInspector inspector =
         new FileInspector(
             worker,
-            context.uploadStore(),
+            context.spillDirectory(),
             LoadRequestValidator.createSchemaResolver(request, resolver))) {
       InputPlan plan =
           new InputPlan(

@@ -12,6 +12,7 @@ import io.deltaspan.tables.values.WeightOptions;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a load request at its submission. */
 public final class LoadRequestValidator {
@@ -35,7 +36,7 @@ public final class LoadRequestValidator {
                 && chunk.sizeBytes() >= 0
                 && chunk.sizeBytes() <= UploadedChunk.MAX_SIZE_BYTES,
             "each chunk needs node_ids, and size_bytes from 0 to " + UploadedChunk.MAX_SIZE_BYTES);
-        UploadStore.validateChunkId(chunk.chunkId());
+        validateChunkId(chunk.chunkId());
       }
     }
     requireInput(
@@ -102,5 +103,11 @@ public final class LoadRequestValidator {
     if (!condition) {
       throw createError(message);
     }
+  }
+
+  public static void validateChunkId(@Nullable String chunkId) {
+    requireInput(
+        chunkId != null && chunkId.matches("[0-9a-f]{32}"),
+        "chunk_id is not an id that an upload returned");
   }
 }

@@ -23,7 +23,7 @@ import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.input.LoadedEdges;
 import io.deltaspan.ingest.input.NameDictionary;
-import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.ingest.input.SpillDirectory;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
@@ -275,11 +275,12 @@ record StoredSnapshot(
   }
 
   private static InputReader.NodeContext createContext(Path directory) {
-    UploadStore store =
-        new UploadStore(directory.resolve("uploads-" + Thread.currentThread().threadId()));
+
     return new InputReader.NodeContext(
-        store,
-        store::readFully,
+        new SpillDirectory(directory),
+        (_, _, _) -> {
+          throw new AssertionError("the files are imported");
+        },
         new ImportDirectories(List.of(directory)),
         IntStream.range(0, WORKER_COUNT).toArray());
   }

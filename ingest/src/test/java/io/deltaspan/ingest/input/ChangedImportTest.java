@@ -105,7 +105,7 @@ class ChangedImportTest extends LoadFixture {
   /** Returns the error of each worker, whose node imports from the directory named by its id. */
   private List<String> digestCopies(String name) {
     int[] nodeIdOfRank = {1, 1, 2};
-    UploadStore store = stores.get(7);
+
     return LocalWorkers.run(
         nodeIdOfRank.length,
         1,
@@ -117,8 +117,8 @@ class ChangedImportTest extends LoadFixture {
                     exchange,
                     createRequest(new LoadRequest.InputFile(name, null)),
                     new InputReader.NodeContext(
-                        store,
-                        store::readFully,
+                        spillDirectory,
+                        this::readUpload,
                         new ImportDirectories(List.of(imports)),
                         nodeIdOfRank));
             return "";

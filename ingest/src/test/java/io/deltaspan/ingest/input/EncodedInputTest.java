@@ -17,13 +17,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
@@ -73,12 +70,7 @@ class EncodedInputTest extends LoadFixture {
     file.write(encode(encoding, "1,2,x,\n"));
     assertThat(load(upload("a", file.toByteArray())).error())
         .contains("a, line " + (2 + 501 * 7000) + ": weight 'x'");
-    assertThat(
-            Stream.of("7", "9")
-                .mapToInt(node -> directory.resolve(node).toFile().list().length)
-                .sum())
-        .as("only the uploads remain")
-        .isEqualTo(3);
+    assertThat(directory.toFile().list()).as("no spill file remains").containsExactly("import");
   }
 
   @ParameterizedTest
@@ -196,13 +188,8 @@ class EncodedInputTest extends LoadFixture {
   }
 
   @Test
-  void refusesTextBeyondTheUploadCapacity() throws IOException {
-    stores =
-        Map.of(
-            7,
-            new UploadStore(directory.resolve("7"), 100_000, Duration.ofHours(1)),
-            9,
-            stores.get(9));
+  void refusesTextBeyondTheFreeSpace() throws IOException {
+    spillDirectory = new SpillDirectory(directory, () -> 100_000);
     LoadRequest.InputFile file = upload("a", encode("zstd", "1,2,3\n".repeat(100_000)));
     assertThatThrownBy(
             () ->

@@ -218,11 +218,7 @@ class InputReaderTest extends LoadFixture {
   void reportsLostChunks() {
     InputFile file = upload("a", "1,2,3\n4,5,6\n", 6);
     UploadedChunk second = file.chunks().get(1);
-    assertThat(
-            load(new InputFile("a", List.of(new UploadedChunk(second.chunkId(), List.of(8), 6))))
-                .error())
-        .startsWith("INPUT_LOST");
-    stores.get(second.nodeIds().getFirst()).deleteChunks(List.of(second.chunkId()));
+    contentByChunkId.remove(second.chunkId());
     assertThat(load(file).error()).startsWith("INPUT_LOST");
   }
 

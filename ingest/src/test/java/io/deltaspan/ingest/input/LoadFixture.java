@@ -6,6 +6,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.LoadRequest.InputFile;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
@@ -19,8 +20,8 @@ import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.testing.LocalWorkers;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,7 +48,8 @@ abstract class LoadFixture {
   @TempDir Path directory;
   Path importDirectory;
   private ImportDirectories imports;
-  Map<Integer, UploadStore> stores;
+  SpillDirectory spillDirectory;
+  final Map<String, byte[]> contentByChunkId = new ConcurrentHashMap<>();
   long budgetBytes = 1 << 30;
   private final List<SpillStore> spillStores = Collections.synchronizedList(new ArrayList<>());
 
@@ -77,9 +81,7 @@ abstract class LoadFixture {
   void createStores() throws IOException {
     importDirectory = Files.createDirectory(directory.resolve("import"));
     imports = new ImportDirectories(List.of(importDirectory));
-    stores =
-        Map.of(
-            7, new UploadStore(directory.resolve("7")), 9, new UploadStore(directory.resolve("9")));
+    spillDirectory = new SpillDirectory(directory);
   }
 
   InputFile upload(String name, String text, int... cutOffsets) {
@@ -92,15 +94,19 @@ abstract class LoadFixture {
       int start = i == 0 ? 0 : cutOffsets[i - 1];
       int end = i == cutOffsets.length ? bytes.length : cutOffsets[i];
       int nodeId = i % 2 == 0 ? 7 : 9;
-      chunks.add(
-          stores
-              .get(nodeId)
-              .storeChunk(
-                  new ByteArrayInputStream(bytes, start, end - start),
-                  UploadStore.createChunkId(),
-                  nodeId));
+      String chunkId = UUID.randomUUID().toString().replace("-", "");
+      contentByChunkId.put(chunkId, Arrays.copyOfRange(bytes, start, end));
+      chunks.add(new UploadedChunk(chunkId, List.of(nodeId), end - start));
     }
     return new InputFile(name, chunks);
+  }
+
+  void readUpload(UploadedChunk chunk, int offset, ByteBuffer target) {
+    byte[] content = contentByChunkId.get(chunk.chunkId());
+    if (content == null) {
+      throw new DeltaspanException(ErrorCode.INPUT_LOST, "no chunk " + chunk.chunkId());
+    }
+    target.put(content, offset, target.remaining());
   }
 
   static LoadRequest createRequest(InputFile... files) {
@@ -117,18 +123,10 @@ abstract class LoadFixture {
   }
 
   LoadedEdges readEdges(Worker worker, LoadRequest request) {
-    UploadStore store = stores.get(NODE_ID_OF_RANK[worker.getExchange().getRank()]);
     return InputReader.readEdges(
         worker,
         request,
-        new InputReader.NodeContext(
-            store,
-            (chunk, offset, target) ->
-                stores
-                    .getOrDefault(chunk.nodeIds().getFirst(), store)
-                    .readFully(chunk, offset, target),
-            imports,
-            NODE_ID_OF_RANK),
+        new InputReader.NodeContext(spillDirectory, this::readUpload, imports, NODE_ID_OF_RANK),
         createMemory(worker));
   }
 

@@ -129,8 +129,8 @@ class ParallelGzipTest extends LoadFixture {
               TestWorker worker = new TestWorker(exchange, budgetBytes, new ArrayList<>());
               InputReader.NodeContext context =
                   new InputReader.NodeContext(
-                      stores.get(7),
-                      stores.get(7)::readFully,
+                      spillDirectory,
+                      this::readUpload,
                       new ImportDirectories(List.of()),
                       new int[WORKER_COUNT]);
               long rowCount = 0;
@@ -147,6 +147,6 @@ class ParallelGzipTest extends LoadFixture {
               return rowCount;
             });
     assertThat(rowCounts.stream().mapToLong(count -> count).sum()).isEqualTo(ROW_COUNT);
-    assertThat(directory.resolve("7").toFile().list()).hasSize(1);
+    assertThat(directory.toFile().list()).as("no spill file remains").containsExactly("import");
   }
 }

@@ -93,7 +93,7 @@ class ParquetInputTest extends LoadFixture {
   /** Returns the weights of each slice, or its error. */
   private List<String> readSlices(String name, int maxRowCount) {
     FileContent file =
-        new UploadedFile("a", upload("a", readSample(name)).chunks(), stores.get(7)::readFully);
+        new UploadedFile("a", upload("a", readSample(name)).chunks(), this::readUpload);
     List<String> values = new ArrayList<>();
     try (ParquetReader reader = new ParquetReader(file)) {
       FileLayout layout = reader.detectLayout(new ColumnResolver(null, ValueOptions.DEFAULT));

@@ -1,6 +1,8 @@
 package io.deltaspan.jobs.load;
 
 import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.ingest.input.SpillDirectory;
 
-/** Where this node's loads read from. */
-public record LoadInputs(UploadService uploads, ImportDirectories imports) {}
+/** Where the loads of a node read their files, and where they spill. */
+public record LoadInputs(
+    UploadService uploads, ImportDirectories imports, SpillDirectory spillDirectory) {}

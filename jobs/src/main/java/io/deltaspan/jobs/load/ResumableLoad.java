@@ -161,7 +161,7 @@ public final class ResumableLoad {
     long workerBytes = Reductions.maxValue(worker.getExchange(), ownBytes);
     boolean isSlow = readNanos > MIN_READ_NANOS_PER_BYTE * workerBytes;
     boolean lacksRoom =
-        nodeContext.uploadStore().getFreeBytes()
+        nodeContext.spillDirectory().freeBytes().getAsLong()
             < FREE_DISK_FACTOR * workerBytes * worker.countNodeWorkers();
     return spec.files() != null
         && Reductions.matchAny(worker.getExchange(), isSlow || context.getJob().attemptCount() > 1)

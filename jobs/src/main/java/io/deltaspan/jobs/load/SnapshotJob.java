@@ -8,7 +8,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.control.protocol.UploadProtocol;
+import io.deltaspan.control.model.Upload;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.jobs.JobType;
@@ -86,10 +86,8 @@ public abstract class SnapshotJob<R extends JobSubmission> implements JobType<R>
   }
 
   @Override
-  public List<UploadProtocol.Chunk> listUploads(JobRequest request) {
-    return LoadSpec.decode(request).listUploads().stream()
-        .map(UploadService::identifyChunk)
-        .toList();
+  public List<Upload> listUploads(JobRequest request) {
+    return inputs.uploads().identifyUploads(LoadSpec.decode(request).listUploads());
   }
 
   @Override
@@ -108,11 +106,13 @@ public abstract class SnapshotJob<R extends JobSubmission> implements JobType<R>
     LoadSpec spec = LoadSpec.decode(context.getJob().request());
     spec.requireCurrentInputRules();
     InputReader.NodeContext node =
-        inputs
-            .uploads()
-            .createContext(inputs.imports(), context.getNodeIdOfRank(), context.getReadableNodes());
+        new InputReader.NodeContext(
+            inputs.spillDirectory(),
+            inputs.uploads().createReader(context.getReadableNodes()),
+            inputs.imports(),
+            context.getNodeIdOfRank());
     return worker -> {
-      try (SpillStore store = node.uploadStore().openSpillStore()) {
+      try (SpillStore store = node.spillDirectory().openStore()) {
         LoadMemory memory = LoadMemory.collectBudgets(worker, store);
         LoadDetail detail = writeSnapshot(context, spec, node, worker, memory);
         if (store.getSpilledBytes() > 0) {

@@ -1,110 +1,113 @@
 package io.deltaspan.jobs.load;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.control.model.ClusterView;
-import io.deltaspan.control.model.DiskStatus;
-import io.deltaspan.control.model.NodeRecord;
-import io.deltaspan.control.model.ReplicaHealth;
-import io.deltaspan.ingest.input.ImportDirectories;
-import io.deltaspan.ingest.input.UploadStore;
+import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.Upload;
+import io.deltaspan.storage.BlobClient;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.BlobStore;
+import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Node 0 receives the uploads, nodes 2 and 3 are the other holders, and node 1 reads. */
 class UploadServiceTest {
-  private static final int NODE_TOTAL = 4;
+  private static final long ARTIFACT_ID = (1L << 53) - 1;
 
   @TempDir Path directory;
   private final MemoryNetwork network = new MemoryNetwork();
   private final List<UploadService> services = new ArrayList<>();
-  private final List<String> incarnations = new ArrayList<>();
-  private final byte[] content = new byte[5_000_000];
-  private List<String> currentHolders = List.of();
-  private long headroomBytes = 1 << 30;
+  private final List<StorageNode> nodes = new ArrayList<>();
+  private final List<Object> releasedIds = new CopyOnWriteArrayList<>();
+  private byte[] content = new byte[5_000_000];
+  private List<Integer> holderIds = List.of(0, 2, 3);
+  private List<StorageNode> spareNodes = List.of();
+  private boolean hasHeadroom = true;
 
-  @org.junit.jupiter.api.BeforeEach
+  @BeforeEach
   void startServices() {
     new SplittableRandom(1).nextBytes(content);
-    for (int id = 0; id < NODE_TOTAL; id++) {
+    ControlPlane control =
+        (ControlPlane)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ControlPlane.class},
+                (_, method, arguments) -> answerCall(method.getName(), arguments[0]));
+    for (int id = 0; id < 4; id++) {
       RpcEndpoint endpoint = network.openEndpoint("node" + id);
-      incarnations.add(endpoint.getIncarnation());
-      services.add(
-          new UploadService(
-              new UploadStore(directory.resolve("" + id)), endpoint, _ -> currentHolders));
+      nodes.add(
+          new StorageNode(id, "machine" + id, "zone", "node" + id, 0, endpoint.getIncarnation()));
+      BlobClient blobs = new BlobClient(endpoint, new BlobStore(directory.resolve("" + id)));
+      services.add(new UploadService(blobs, () -> control, "secret", 64 << 20));
     }
   }
 
-  /** Nodes 0 and 1 share a machine. */
-  private StorageNode describeNode(int id) {
-    return new StorageNode(
-        id, "machine" + Math.max(1, id), "zone", "node" + id, 0, incarnations.get(id));
+  private @Nullable Object answerCall(String methodName, Object argument) {
+    switch (methodName) {
+      case "openUpload" -> {
+        return new Upload.Grant(
+            ARTIFACT_ID, holderIds.stream().map(nodes::get).toList(), spareNodes);
+      }
+      case "getArtifacts" -> {
+        int[][] groups = {holderIds.stream().mapToInt(id -> id).toArray()};
+        PlacementTable table = new PlacementTable(ARTIFACT_ID, 0, new int[] {3}, groups);
+        return List.of(new ArtifactRecord(ARTIFACT_ID, 3, false, table, Map.of(), null));
+      }
+      case "releaseUpload" -> releasedIds.add(argument);
+      default -> {
+        if (!hasHeadroom) {
+          throw new DeltaspanException(ErrorCode.BUSY, "no headroom");
+        }
+      }
+    }
+    return null;
   }
 
-  private UploadedChunk upload(
-      int maxCopyCount, NodeRecord.State ownState, List<Integer> excludedIds) {
-    List<NodeRecord> nodes =
-        IntStream.range(0, NODE_TOTAL)
-            .mapToObj(
-                id ->
-                    new NodeRecord(
-                        describeNode(id),
-                        id == 0 ? ownState : NodeRecord.State.UP,
-                        "",
-                        1,
-                        1,
-                        1,
-                        ""))
-            .toList();
-    ClusterView view =
-        new ClusterView(
-            nodes,
-            excludedIds,
-            Map.of(),
-            List.of(),
-            "",
-            3,
-            new ReplicaHealth(0, 0, 0),
-            new DiskStatus(1 << 30, headroomBytes, "delete job-1"),
-            null,
-            null);
-    return services
-        .getFirst()
-        .acceptUpload(new ByteArrayInputStream(content), maxCopyCount, 0, () -> view);
+  private UploadedChunk uploadContent(int maxCopyCount) {
+    return services.getFirst().acceptUpload(new ByteArrayInputStream(content), maxCopyCount, 0);
   }
 
-  private byte[] readOnNode1(UploadedChunk chunk, Integer... readableIds) {
-    Map<Integer, StorageNode> nodes =
-        Stream.of(readableIds).collect(Collectors.toMap(id -> id, this::describeNode));
-    byte[] bytes = new byte[content.length];
+  private byte[] readFrom(UploadedChunk chunk, int offset, Integer... readableIds) {
+    byte[] bytes = new byte[content.length - offset];
     services
         .get(1)
-        .createContext(new ImportDirectories(List.of()), new int[0], nodes)
-        .uploadReader()
-        .readFully(chunk, 0, ByteBuffer.wrap(bytes));
+        .createReader(Stream.of(readableIds).collect(Collectors.toMap(id -> id, nodes::get)))
+        .readFully(chunk, offset, ByteBuffer.wrap(bytes));
     return bytes;
+  }
+
+  private Path resolveBlobFile(int nodeId, int partIndex) {
+    return directory.resolve("%d/%d-%d.blob".formatted(nodeId, ARTIFACT_ID, partIndex));
   }
 
   private static void assertFailsWith(ErrorCode code, Runnable action) {
@@ -113,56 +116,83 @@ class UploadServiceTest {
             DeltaspanException.class, e -> assertThat(e.getCode()).isEqualTo(code));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      ints = {0, 1, 65_535, 65_536, 65_537, (2 << 20) - 1, 2 << 20, (2 << 20) + 1, 4 << 20})
+  void storesAsManyPartsAsTheCatalogExpects(int sizeBytes) {
+    content = Arrays.copyOf(content, sizeBytes);
+    UploadedChunk chunk = uploadContent(Integer.MAX_VALUE);
+    assertThat(chunk.sizeBytes()).isEqualTo(sizeBytes);
+    assertThat(directory.resolve("3").toFile().list()).hasSize(Upload.countParts(sizeBytes));
+    assertThat(readFrom(chunk, sizeBytes / 3, 3))
+        .isEqualTo(Arrays.copyOfRange(content, sizeBytes / 3, sizeBytes));
+  }
+
   @Test
   void readsTheLastIntactCopy() throws IOException {
-    UploadedChunk chunk = upload(Integer.MAX_VALUE, NodeRecord.State.UP, List.of());
-    assertThat(chunk.nodeIds()).containsExactlyInAnyOrder(0, 2, 3);
-    try (FileChannel file =
-        FileChannel.open(
-            directory.resolve("0").resolve(chunk.chunkId()), StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.allocate(8), 4_500_000);
+    UploadedChunk chunk = uploadContent(Integer.MAX_VALUE);
+    assertThat(chunk.nodeIds()).containsExactly(0, 2, 3);
+    try (FileChannel file = FileChannel.open(resolveBlobFile(0, 2), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(8), 500_000);
     }
-    Files.delete(directory.resolve("2").resolve(chunk.chunkId()));
-    assertThat(readOnNode1(chunk, 0, 1, 2, 3)).isEqualTo(content);
-    assertFailsWith(ErrorCode.INPUT_LOST, () -> readOnNode1(chunk, 0, 1, 2));
-    network.cutLink("node1", "node3");
-    assertFailsWith(ErrorCode.UNAVAILABLE, () -> readOnNode1(chunk, 0, 1, 2, 3));
+    Files.delete(resolveBlobFile(2, 2));
+    assertThat(readFrom(chunk, 0, 0, 1, 2, 3)).isEqualTo(content);
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> readFrom(chunk, 0, 0, 1, 2));
+    assertFailsWith(ErrorCode.INPUT_LOST, () -> readFrom(chunk, 0, 1));
+    network.openEndpoint("node3").close();
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> readFrom(chunk, 0, 0, 1, 2, 3));
   }
 
   @Test
-  void readsACopyThatOnlyTheLeaderKnows() {
-    UploadedChunk chunk = upload(1, NodeRecord.State.UP, List.of());
-    currentHolders = List.of("node0");
-    assertThat(readOnNode1(chunk, 1, 2, 3)).isEqualTo(content);
-  }
-
-  @Test
-  void listsOnlyTheCopiesThatWereMade() {
-    assertThat(upload(1, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
-    assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0, 2);
-    network.cutLink("node0", "node2");
-    assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
+  void readsACopyThatOnlyTheCatalogNames() {
+    UploadedChunk chunk = uploadContent(1);
+    assertThat(chunk.nodeIds()).containsExactly(0);
+    UploadedChunk moved = new UploadedChunk(chunk.chunkId(), List.of(2), chunk.sizeBytes());
+    assertThat(readFrom(moved, 0, 0, 1, 2, 3)).isEqualTo(content);
   }
 
   @Test
   void countsNoCopyOnAnotherProcessAtTheAddressOfAHolder() {
-    UploadStore otherStore = new UploadStore(directory.resolve("other"));
-    var _ = new UploadService(otherStore, network.openEndpoint("node2"), _ -> List.of());
-    assertThat(upload(3, NodeRecord.State.UP, List.of(3)).nodeIds()).containsExactly(0);
-    assertThat(otherStore.listChunks()).isEmpty();
+    BlobStore otherStore = new BlobStore(directory.resolve("other"));
+    var _ = new BlobClient(network.openEndpoint("node2"), otherStore);
+    spareNodes = List.of(nodes.get(1));
+    assertThat(uploadContent(3).nodeIds()).containsExactlyInAnyOrder(0, 1, 3);
+    assertThat(otherStore.containsBlob(new BlobId(ARTIFACT_ID, 0))).isFalse();
   }
 
   @Test
-  void refusesAnUploadThatWouldTakeTheRoomForRepair() {
-    headroomBytes = content.length - 1;
-    assertFailsWith(ErrorCode.BUSY, () -> upload(3, NodeRecord.State.UP, List.of()));
+  void releasesAnUploadThatIsRefused() {
+    hasHeadroom = false;
+    assertFailsWith(ErrorCode.BUSY, () -> uploadContent(3));
+    waitUntil("the lease is released", () -> releasedIds.contains(ARTIFACT_ID));
+  }
+
+  @Test
+  void refusesAChunkBeyondTheLimit() {
+    content = new byte[UploadedChunk.MAX_SIZE_BYTES + 1];
+    assertFailsWith(ErrorCode.TOO_LARGE, () -> uploadContent(1));
+  }
+
+  @Test
+  void refusesUploadsToANodeThatLoadsLeaveOut() {
+    holderIds = List.of();
+    assertFailsWith(ErrorCode.UNAVAILABLE, () -> uploadContent(3));
     assertThat(directory.resolve("0")).isEmptyDirectory();
   }
 
-  @ParameterizedTest
-  @CsvSource({"DRAINING, 3", "DRAINED, 3", "UP, 0"})
-  void refusesUploadsToANodeThatLoadsLeaveOut(NodeRecord.State state, int excludedId) {
-    assertFailsWith(ErrorCode.UNAVAILABLE, () -> upload(3, state, List.of(excludedId)));
-    assertThat(directory.resolve("0")).isEmptyDirectory();
+  @Test
+  void identifiesNoChunkByAGuessedIdOrAnotherSize() {
+    UploadedChunk chunk = uploadContent(1);
+    String guessedId = new ChunkIds("guess").createId(ARTIFACT_ID, chunk.sizeBytes());
+    List<UploadedChunk> chunks =
+        List.of(
+            chunk,
+            new UploadedChunk(guessedId, List.of(0), chunk.sizeBytes()),
+            new UploadedChunk(chunk.chunkId(), List.of(0), chunk.sizeBytes() - 1));
+    assertThat(services.get(1).identifyUploads(chunks))
+        .extracting(Upload::artifactId)
+        .containsExactly(ARTIFACT_ID, 0L, 0L);
+    services.get(1).releaseChunk(guessedId);
+    assertThat(releasedIds).doesNotContain(ARTIFACT_ID);
   }
 }

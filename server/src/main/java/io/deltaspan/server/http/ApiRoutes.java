@@ -25,7 +25,6 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.ingest.input.LoadPreviewer;
-import io.deltaspan.ingest.input.UploadStore;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.SubmissionServices;
@@ -326,8 +325,7 @@ public record ApiRoutes(
   }
 
   private void releaseUpload(ApiRequest request) {
-    UploadStore.validateChunkId(request.getPathParameter());
-    node.getControlPlane().releaseUpload(request.getPathParameter());
+    uploads.releaseChunk(request.getPathParameter());
   }
 
   private UploadedChunk storeUpload(ApiRequest request) {
@@ -337,7 +335,6 @@ public record ApiRoutes(
             ? request.getBody()
             : PackedUpload.openText(request.getBody(), unpackedBytes),
         request.getCount("copies", Integer.MAX_VALUE),
-        node.getNodeId(),
-        node.getControlPlane()::getClusterView);
+        node.getNodeId());
   }
 }
