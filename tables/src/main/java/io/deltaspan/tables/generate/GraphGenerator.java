@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 public final class GraphGenerator {
   /** The names of the models; docs/benchmarks.md says what each stands for. */
   public static final String MODELS =
-      "transport, float, raster, layers, express, skips, flights, terminals, random or kronecker";
+      "transport, float, raster, layers, express, skips, flights, terminals, free_zones, random, kronecker or attachment";
 
   public static final int MIN_SCALE = 12;
   public static final int MAX_SCALE = 31;
@@ -67,6 +67,8 @@ public final class GraphGenerator {
           case "layers" -> new LayersModel(scale, seed);
           case "express" -> new ExpressModel(scale, seed);
           case "skips" -> new SkipsModel(scale, seed);
+          case "free_zones" -> new FreeZonesModel(scale, seed);
+          case "attachment" -> new AttachmentModel(scale, seed);
           case "random" -> new RandomModel(scale, seed);
           case "kronecker" -> new KroneckerModel(scale, seed);
           default ->

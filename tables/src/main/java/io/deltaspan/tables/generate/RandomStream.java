@@ -10,6 +10,11 @@ final class RandomStream {
     state = mixBits(mixBits(seed) ^ streamId);
   }
 
+  /** Returns the number at {@code index} of a stream with random access. */
+  static long drawBelow(long bound, long seed, long streamId, long index) {
+    return Long.remainderUnsigned(mixBits(mixBits(mixBits(seed) + streamId) ^ index), bound);
+  }
+
   long nextBelow(long bound) {
     return Long.remainderUnsigned(mixBits(state++), bound);
   }

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -46,6 +47,16 @@ class GraphGeneratorTest {
     byte[] text = (Files.readString(file) + depots).getBytes(StandardCharsets.UTF_8);
     assertThat(HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text)))
         .startsWith(digest);
+  }
+
+  /** The independent implementation of these shapes draws other depots. */
+  @ParameterizedTest
+  @CsvSource({"free_zones, 77e1d8dfb86c7569", "attachment, 38589a4d946b34e5"})
+  void producesTheStandardEdges(String model, String digest) throws Exception {
+    MessageDigest hash = MessageDigest.getInstance("SHA-256");
+    GraphGenerator.create(model, 15, 7)
+        .writeEdgeList(new DigestOutputStream(OutputStream.nullOutputStream(), hash));
+    assertThat(HexFormat.of().formatHex(hash.digest())).startsWith(digest);
   }
 
   /** It has no digest, since C's hypot rounds a few lengths differently. */
