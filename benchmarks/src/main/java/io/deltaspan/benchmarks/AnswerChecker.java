@@ -115,18 +115,23 @@ final class AnswerChecker {
     }
   }
 
-  /** Forgets all answers, and runs the oracle for a new sample of {@code depots}. */
-  void expectChangedGraph(OracleStep<SequentialDijkstra> oracleFactory, List<String> depots)
-      throws IOException {
+  /** Checks a depot run on a snapshot of its own by certificate. */
+  void verifyChangedGraph(DeltaspanClient client, Job job, List<String> depots) {
     summariesBySource.clear();
-    if (oracleSourceCount > 0) {
-      SequentialDijkstra dijkstra = logDuration("building the changed graph", oracleFactory);
-      drawSample(depots, oracleSourceCount).parallelStream()
-          .forEach(source -> recordDistances(dijkstra, source, new int[0]));
-    }
+    checkDistances(client, job, depots);
   }
 
-  interface OracleStep<T> {
+  /** Compares the summaries of a new sample of the depots of {@code job} with {@code oracle}. */
+  void checkChangedGraph(SequentialDijkstra oracle, Job job) {
+    drawSample(Objects.requireNonNull(getSummary(job).sources()), oracleSourceCount)
+        .parallelStream()
+        .forEach(
+            summary ->
+                requireEqual(
+                    "summary", runOracle(oracle, summary.source(), new int[0]).summary(), summary));
+  }
+
+  private interface OracleStep<T> {
     T computeResult() throws IOException;
   }
 

@@ -108,11 +108,17 @@ final class BenchmarkCluster implements AutoCloseable {
             status.nodes().stream().mapToInt(ClusterStatus.Node::threadCount).sum());
   }
 
-  @Override
-  public void close() {
+  /** Ends a temporary cluster, so that the oracle can have its memory. */
+  void stopCluster() {
     if (temporary != null) {
       temporary.close();
+      temporary = null;
     }
+  }
+
+  @Override
+  public void close() {
+    stopCluster();
     if (directory != null) {
       TemporaryCluster.deleteRecursively(directory);
     }

@@ -133,10 +133,18 @@ final class DayCommand implements Callable<Integer> {
         traffic.runWhatIf(submission, System.nanoTime(), new Samples());
       }
       runDay(traffic, submissions.subList(warmUpCount, submissions.size()), random);
-      checkResults(client, traffic.listResults(), graph, depots, targets);
+      if (checker.oracleSourceCount == 0 && checker.verifiedSourceCount > 0) {
+        for (DayResult result : traffic.listResults()) {
+          result.expectCertificate(
+              client, sampleDepots(result, depots, checker.verifiedSourceCount), targets);
+        }
+      }
       traffic.listStoredWhatIfs().forEach(result -> result.refresh.deleteData(client));
       client.deleteJob(base.depotRun().jobId());
-      printReport(client, submissions, depots.size() + " by " + targets.size());
+      String nodes = BenchmarkCluster.describeNodes(client);
+      cluster.stopCluster();
+      checkResults(traffic.listResults(), graph, depots, targets);
+      printReport(nodes, submissions, depots.size() + " by " + targets.size());
     }
     return CommandLine.ExitCode.OK;
   }
@@ -193,11 +201,7 @@ final class DayCommand implements Callable<Integer> {
   }
 
   private void checkResults(
-      DeltaspanClient client,
-      List<DayResult> results,
-      BaseGraph graph,
-      List<String> depots,
-      List<String> targets)
+      List<DayResult> results, BaseGraph graph, List<String> depots, List<String> targets)
       throws IOException {
     System.err.println("checking " + results.size() + " results");
     if (checker.oracleSourceCount > 0) {
@@ -207,11 +211,6 @@ final class DayCommand implements Callable<Integer> {
               result ->
                   result.expectOracle(
                       oracle, sampleDepots(result, depots, checker.oracleSourceCount), targets));
-    } else if (checker.verifiedSourceCount > 0) {
-      for (DayResult result : results) {
-        result.expectCertificate(
-            client, sampleDepots(result, depots, checker.verifiedSourceCount), targets);
-      }
     }
     results.parallelStream()
         .forEach(
@@ -228,7 +227,7 @@ final class DayCommand implements Callable<Integer> {
   private static List<String> sampleDepots(DayResult result, List<String> depots, int count) {
     return Stream.concat(
             Stream.of(result.whatIf.depot()),
-            new SplittableRandom(result.whatIf.newEdges().hashCode() ^ result.getJobId().hashCode())
+            new SplittableRandom(result.whatIf.oldEdges().hashCode())
                 .ints(0, depots.size())
                 .mapToObj(depots::get))
         .distinct()
@@ -236,7 +235,7 @@ final class DayCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void printReport(DeltaspanClient client, List<Submission> submissions, String tableSize) {
+  private void printReport(String nodes, List<Submission> submissions, String tableSize) {
     StringJoiner summary = new StringJoiner(" ", "day: ", "");
     long missCount = 0;
     for (String name : List.of("local_s", "scattered_s", "distance_ms", "path_ms")) {
@@ -256,7 +255,7 @@ final class DayCommand implements Callable<Integer> {
                 + "Each result was checked: %d depots by %s, and each read against the table.%n"
                 + "%s misses=%d%n",
             workload.getDescription(),
-            BenchmarkCluster.describeNodes(client),
+            nodes,
             tableSize,
             submissions.stream()
                 .map(each -> List.of(each.whatIf().oldEdges(), each.whatIf().newEdges()))

@@ -1,5 +1,6 @@
 package io.deltaspan.benchmarks;
 
+import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
@@ -10,6 +11,7 @@ import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -99,14 +101,23 @@ final class NightCommand implements Callable<Integer> {
       }
       cluster.startCluster(workload.options.workDirectory);
       DeltaspanClient client = cluster.createClient("night");
-      runNights(client, graph, changes, directory);
+      String nodes = BenchmarkCluster.describeNodes(client);
+      List<Job> depotRuns = runNights(client, graph, changes, directory);
+      cluster.stopCluster();
+      if (checker.oracleSourceCount > 0) {
+        TestGraph base = graph.readGraph();
+        for (int night = 1; night <= nightCount; night++) {
+          System.err.println("checking night " + night);
+          checker.checkChangedGraph(createOracle(base, changes, night), depotRuns.get(night - 1));
+        }
+      }
       commandSpec
           .commandLine()
           .getOut()
           .printf(
               "%s; %s%n%n%s%n%n%s%nnight: %s%n",
               workload.getDescription(),
-              BenchmarkCluster.describeNodes(client),
+              nodes,
               measurements.formatValues(),
               checker.describeSamples(),
               measurements.formatMedians())
@@ -115,20 +126,19 @@ final class NightCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private void runNights(
+  private List<Job> runNights(
       DeltaspanClient client, BaseGraph graph, NightChanges changes, Path directory)
       throws IOException {
     List<String> depots = workload.listDepots(graph);
     Snapshot base = cluster.loadBase(client, workload, graph, measurements);
     measurements.addValue(
         "base_index_bytes_per_edge", (double) base.indexSizeBytes() / base.edgeCount());
+    List<Job> depotRuns = new ArrayList<>();
     Refresh previous = null;
     for (int night = 1; night <= nightCount; night++) {
       for (int part = 0; part < partCount && !isWritten; part++) {
         changes.writePart(directory, night, part, partCount);
       }
-      // Returns the oracle's memory to the host.
-      System.gc();
       Refresh refresh =
           timeRefresh(
               client,
@@ -146,13 +156,13 @@ final class NightCommand implements Callable<Integer> {
         TemporaryCluster.deleteRecursively(NightChanges.getDirectory(directory, night));
       }
       checkSnapshot(client, refresh, graph, changes, night, depots);
-      int checkedNight = night;
-      checker.expectChangedGraph(() -> createOracle(graph, changes, checkedNight), depots);
-      checker.checkDistances(client, refresh.depotRun(), depots);
+      checker.verifyChangedGraph(client, refresh.depotRun(), depots);
+      depotRuns.add(refresh.depotRun());
       if (night == nightCount) {
         refresh.deleteData(client);
       }
     }
+    return depotRuns;
   }
 
   private Refresh timeRefresh(DeltaspanClient client, Refresh.Request request) {
@@ -208,9 +218,7 @@ final class NightCommand implements Callable<Integer> {
                     edge.weight()));
   }
 
-  private static SequentialDijkstra createOracle(BaseGraph graph, NightChanges changes, int night)
-      throws IOException {
-    TestGraph base = graph.readGraph();
+  private static SequentialDijkstra createOracle(TestGraph base, NightChanges changes, int night) {
     EdgeBatch edges = base.edges();
     long[] weights = new long[edges.getEdgeCount()];
     Arrays.parallelSetAll(
