@@ -142,7 +142,7 @@ final class JobCopier implements AutoCloseable {
 
   private JobRequest readOriginal(ControlPlane control, String jobId) {
     JobRecord job = control.getJob(jobId);
-    List<StorageNode> holders =
+    List<StorageNode> replicaNodes =
         control.getClusterView().nodes().stream().map(NodeRecord::node).toList();
     List<List<byte[]>> partsOfStep =
         control.getArtifacts(job.steps().stream().map(CommittedStage::artifactId).toList()).stream()
@@ -157,7 +157,7 @@ final class JobCopier implements AutoCloseable {
                                         new BlobId(artifact.artifactId(), part),
                                         0,
                                         Integer.MAX_VALUE,
-                                        holders))
+                                        replicaNodes))
                         .toList())
             .toList();
     originalOfSpec.put(job.request().spec(), new Original(job, partsOfStep));
@@ -220,7 +220,7 @@ final class JobCopier implements AutoCloseable {
           new ArtifactWriter(
               blobs,
               assignment.artifactId(),
-              part -> assignment.selectHolders(part, first.id()),
+              part -> assignment.selectReplicaNodes(part, first.id()),
               assignment.participants().stream().map(NodeRecord::node).toList(),
               1 << 24);
       CompletableFuture<StageResult> result =

@@ -103,9 +103,9 @@ final class RepairPlanningCommand implements Callable<Integer> {
     SplittableRandom random = new SplittableRandom(seed);
     for (int lostCount = 1; lostCount <= 2; lostCount++) {
       // The machines share a group, which then has a single copy.
-      int[][] holderIds =
-          catalog.getPlacements().tables().firstEntry().getValue().getGroups().holderIds();
-      Arrays.stream(holderIds[random.nextInt(holderIds.length)])
+      int[][] replicaNodeIds =
+          catalog.getPlacements().tables().firstEntry().getValue().getGroups().replicaNodeIds();
+      Arrays.stream(replicaNodeIds[random.nextInt(replicaNodeIds.length)])
           .limit(lostCount)
           .forEach(lostIds::add);
       table.addRow(timeRepair(catalog, lostCount));
@@ -209,7 +209,7 @@ final class RepairPlanningCommand implements Callable<Integer> {
     for (ArtifactEntry artifact : placements.artifacts()) {
       PlacementTable table = placements.getGroups(artifact.tableId());
       for (int part = 0; part < artifact.blobCount(); part++) {
-        for (int nodeId : artifact.findHolderIds(table, part)) {
+        for (int nodeId : artifact.findReplicaNodeIds(table, part)) {
           count += lostIds.contains(nodeId) ? 1 : 0;
         }
       }

@@ -66,7 +66,7 @@ class BenchmarkCommandTest {
   }
 
   @Test
-  void reportsScaleFailuresWithRemedyOnAndOff() {
+  void reportsScaleFailuresWithOptimizationOnAndOff() {
     int exitCode =
         BenchmarkCommand.createCommandLine()
             .setOut(new PrintWriter(output, true))
@@ -81,10 +81,12 @@ class BenchmarkCommandTest {
     assertThat(parseSuperstepCount("adaptive-delta")).isGreaterThan(10 * adaptiveCount);
   }
 
-  /** Returns the supersteps in the table's row with a delta of 1 and {@code disabledRemedy}. */
-  private int parseSuperstepCount(String disabledRemedy) {
+  /**
+   * Returns the supersteps in the table's row with a delta of 1 and {@code disabledOptimization}.
+   */
+  private int parseSuperstepCount(String disabledOptimization) {
     Matcher row =
-        Pattern.compile("no-index +1 +" + disabledRemedy + " +\\S+ +\\S+ +(\\d+) ")
+        Pattern.compile("no-index +1 +" + disabledOptimization + " +\\S+ +\\S+ +(\\d+) ")
             .matcher(output.toString());
     assertThat(row.find()).as(output.toString()).isTrue();
     return Integer.parseInt(row.group(1));

@@ -276,7 +276,7 @@ final class ControlCluster implements AutoCloseable {
             for (int part = 0;
                 part < artifact.partCount() + (artifact.hasManifest() ? 1 : 0);
                 part++) {
-              for (int nodeId : artifact.findHolderIds(part)) {
+              for (int nodeId : artifact.findReplicaNodeIds(part)) {
                 expected.add(List.of(nodeId, new BlobId(artifact.artifactId(), part)));
               }
             }

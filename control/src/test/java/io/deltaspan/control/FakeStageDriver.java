@@ -137,7 +137,7 @@ public final class FakeStageDriver implements StageDriver {
         new ArtifactWriter(
             blobClient,
             assignment.artifactId(),
-            part -> assignment.selectHolders(part, nodes.get(rank).id()),
+            part -> assignment.selectReplicaNodes(part, nodes.get(rank).id()),
             nodes,
             1 << 20);
     CompletableFuture<StageResult> result = new CompletableFuture<>();
@@ -198,13 +198,16 @@ public final class FakeStageDriver implements StageDriver {
   private void readPart(StageAssignment assignment, int part) {
     for (ArtifactRecord artifact : assignment.artifacts()) {
       BlobId id = new BlobId(artifact.artifactId(), part);
-      int[] holderIds = artifact.findHolderIds(part);
-      List<StorageNode> holders =
+      int[] replicaNodeIds = artifact.findReplicaNodeIds(part);
+      List<StorageNode> replicaNodes =
           assignment.readableNodes().stream()
-              .filter(node -> Arrays.stream(holderIds).anyMatch(holderId -> holderId == node.id()))
+              .filter(
+                  node ->
+                      Arrays.stream(replicaNodeIds)
+                          .anyMatch(replicaNodeId -> replicaNodeId == node.id()))
               .toList();
       if (!Arrays.equals(
-          blobClient.readRange(id, 0, Integer.MAX_VALUE, holders), createContent(id))) {
+          blobClient.readRange(id, 0, Integer.MAX_VALUE, replicaNodes), createContent(id))) {
         throw new IllegalStateException(id + " has the wrong content");
       }
     }

@@ -146,7 +146,7 @@ class FaultToleranceTest {
   }
 
   @Test
-  void limitsTheRepetitionsOfALoadWhileAllHoldersOfItsInputMayBeDown() {
+  void limitsTheRepetitionsOfALoadWhileAllReplicaNodesOfItsInputMayBeDown() {
     startCluster(5, 1, TIMINGS);
     List<Integer> voters = getVoterIndexes();
     IntStream.range(0, 5).filter(index -> !voters.contains(index)).forEach(cluster::killNode);

@@ -60,7 +60,7 @@ class GroupMoveTest {
     cluster.getControlPlane().deleteJob(deletedJob.jobId());
     assertThat(getSnapshotArtifact().table().version()).isEqualTo(version);
     assertThat(cluster.getNode(3).store().listBlobs())
-        .as("the new holder receives writes before the move ends")
+        .as("the new replica node receives writes before the move ends")
         .anyMatch(id -> id.artifactId() == lateJob.steps().getFirst().artifactId());
 
     release.complete(null);
@@ -95,22 +95,22 @@ class GroupMoveTest {
   @Test
   void reportsLostPartsAndAdoptsThemFromAnOldDisk() throws IOException {
     startCluster(4);
-    int[] holderIds = getSnapshotArtifact().findHolderIds(0);
-    int oldHolder = findIndex(holderIds[0]);
-    cluster.killNode(oldHolder);
+    int[] replicaNodeIds = getSnapshotArtifact().findReplicaNodeIds(0);
+    int oldReplicaNode = findIndex(replicaNodeIds[0]);
+    cluster.killNode(oldReplicaNode);
     waitUntilSettled(listArtifactIds(snapshot));
 
     BlobId part = new BlobId(snapshot.load().artifactId(), 0);
     holdCopies();
     for (int index = 0; index < 4; index++) {
-      if (index != oldHolder) {
+      if (index != oldReplicaNode) {
         cluster.getNode(index).store().deleteBlob(part);
       }
     }
     release.complete(null);
     waitUntil("the loss is reported", () -> getHealth().equals(new ReplicaHealth(1, 1, 0)));
 
-    cluster.startNode(oldHolder);
+    cluster.startNode(oldReplicaNode);
     waitUntilSettled(listArtifactIds(snapshot));
     assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())
         .isEqualTo(JobState.COMPLETE);
@@ -160,9 +160,9 @@ class GroupMoveTest {
   }
 
   @Test
-  void writesTheManifestElsewhereWhenItsHolderFails() {
+  void writesTheManifestElsewhereWhenItsReplicaNodeFails() {
     startCluster(4);
-    int failingId = getSnapshotArtifact().findHolderIds(FakeStageDriver.PART_COUNT)[0];
+    int failingId = getSnapshotArtifact().findReplicaNodeIds(FakeStageDriver.PART_COUNT)[0];
     String failingAddress = ControlCluster.getAddress(findIndex(failingId));
     long partCount = getSnapshotArtifact().table().listPartsByNode().get(failingId).length - 1L;
     AtomicInteger writeCount = new AtomicInteger();

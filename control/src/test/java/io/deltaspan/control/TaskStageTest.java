@@ -565,10 +565,11 @@ class TaskStageTest {
         .mapToObj(cluster::getNode)
         .forEach(node -> nodesById.put(node.control().getNodeId(), node));
     for (int part = 0; part < TASK_COUNT; part++) {
-      assertThat(artifact.findHolderIds(part)).hasSize(3).doesNotHaveDuplicates();
-      for (int holderId : artifact.findHolderIds(part)) {
-        assertThat(nodesById).containsKey(holderId);
-        assertThat(nodesById.get(holderId).store().readRange(new BlobId(artifactId, part), 0, 9))
+      assertThat(artifact.findReplicaNodeIds(part)).hasSize(3).doesNotHaveDuplicates();
+      for (int replicaNodeId : artifact.findReplicaNodeIds(part)) {
+        assertThat(nodesById).containsKey(replicaNodeId);
+        assertThat(
+                nodesById.get(replicaNodeId).store().readRange(new BlobId(artifactId, part), 0, 9))
             .isEqualTo(FakeTasks.encodeNumber(1L << part));
       }
     }

@@ -73,16 +73,16 @@ class UploadLeaseTest {
     }
     IntStream.range(0, 3).forEach(cluster::startNode);
     advanceClock(Duration.ofHours(1));
-    assertThat(listHolders(abandoned)).containsExactly(0);
+    assertThat(listReplicaNodes(abandoned)).containsExactly(0);
 
     advanceClock(Duration.ofHours(2));
-    waitUntil("the abandoned chunk is deleted", () -> listHolders(abandoned).isEmpty());
-    assertThat(listHolders(recent)).containsExactly(0);
-    assertThat(listHolders(named)).hasSizeGreaterThanOrEqualTo(2);
+    waitUntil("the abandoned chunk is deleted", () -> listReplicaNodes(abandoned).isEmpty());
+    assertThat(listReplicaNodes(recent)).containsExactly(0);
+    assertThat(listReplicaNodes(named)).hasSizeGreaterThanOrEqualTo(2);
     TestRequests.assertFails(ErrorCode.INPUT_LOST, "no live node has", () -> submitLoad(abandoned));
     isBlocked = false;
     assertThat(cluster.awaitJob(load).state()).isEqualTo(JobState.COMPLETE);
-    waitUntil("the job's chunk is deleted", () -> listHolders(named).isEmpty());
+    waitUntil("the job's chunk is deleted", () -> listReplicaNodes(named).isEmpty());
   }
 
   @Test
@@ -93,7 +93,7 @@ class UploadLeaseTest {
     control.admitUpload(upload.artifactId(), 60 << 20);
     waitUntil("the chunk counts", () -> countHeldBytes() >= 60 << 20);
     control.releaseUpload(upload.artifactId());
-    waitUntil("the chunk is deleted", () -> listHolders(upload).isEmpty());
+    waitUntil("the chunk is deleted", () -> listReplicaNodes(upload).isEmpty());
     assertThat(countHeldBytes()).isLessThanOrEqualTo(heldBytes);
   }
 
@@ -101,7 +101,7 @@ class UploadLeaseTest {
   void findsTheCopiesOfAChunkWhoseClientNamesOtherNodes() {
     Upload upload = storeUpload(0);
     var _ = submitLoad(new Upload("chunk", upload.artifactId(), SIZE_BYTES, List.of(-1, 99)));
-    assertThat(listHolders(upload)).hasSize(2).contains(0);
+    assertThat(listReplicaNodes(upload)).hasSize(2).contains(0);
   }
 
   @ParameterizedTest
@@ -110,7 +110,7 @@ class UploadLeaseTest {
     Upload upload = storeUpload(0);
     cluster.network.redirectCalls(getAddress(nodeIndex), NodeProtocol.LIST_COPIES, getAddress(0));
     var _ = submitLoad(upload);
-    assertThat(listHolders(upload)).containsExactly(0, 3 - nodeIndex);
+    assertThat(listReplicaNodes(upload)).containsExactly(0, 3 - nodeIndex);
   }
 
   /** One of the two nodes is the leader's first choice for the second copy. */
@@ -120,7 +120,7 @@ class UploadLeaseTest {
     Upload upload = storeUpload(0);
     cluster.network.redirectCalls(getAddress(nodeIndex), NodeProtocol.MAKE_COPIES, getAddress(0));
     var _ = submitLoad(upload);
-    assertThat(listHolders(upload)).containsExactly(0, 3 - nodeIndex);
+    assertThat(listReplicaNodes(upload)).containsExactly(0, 3 - nodeIndex);
   }
 
   private long countHeldBytes() {
@@ -135,7 +135,7 @@ class UploadLeaseTest {
     cluster.waitUntilHealthy();
     Upload marker = storeUpload(0);
     cluster.getControlPlane().releaseUpload(marker.artifactId());
-    waitUntil("the released chunk is deleted", () -> listHolders(marker).isEmpty());
+    waitUntil("the released chunk is deleted", () -> listReplicaNodes(marker).isEmpty());
   }
 
   private Upload storeUpload(int nodeIndex) {
@@ -155,7 +155,7 @@ class UploadLeaseTest {
         .submitJob(TestRequests.createLoad("g" + upload.artifactId(), null));
   }
 
-  private List<Integer> listHolders(Upload upload) {
+  private List<Integer> listReplicaNodes(Upload upload) {
     return IntStream.range(0, 3)
         .filter(
             index ->

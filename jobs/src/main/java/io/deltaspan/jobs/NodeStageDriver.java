@@ -183,7 +183,7 @@ public final class NodeStageDriver implements StageDriver {
     return new ArtifactWriter(
         blobs,
         assignment.artifactId(),
-        part -> assignment.selectHolders(part, selfId),
+        part -> assignment.selectReplicaNodes(part, selfId),
         assignment.participants().stream().map(NodeRecord::node).toList(),
         ArtifactWriter.computeWindowBytes(memoryBytes));
   }

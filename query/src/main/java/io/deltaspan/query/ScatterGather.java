@@ -24,25 +24,25 @@ import java.util.stream.Stream;
 
 /**
  * Runs the requests of a read on the nodes that store their data, with one call per node. If a call
- * fails or is late, its requests also go to their next holders, and the first answers win. The last
- * resort is this node, which can read any replica. Requests must be idempotent.
+ * fails or is late, its requests also go to their next replica nodes, and the first answers win.
+ * The last resort is this node, which can read any replica. Requests must be idempotent.
  *
  * <p>A call is late relative to the others of its {@link Read}, and only once half of those have
  * ended, so that work which is slow everywhere is not duplicated (journal/scatter-gather.md).
  */
 public final class ScatterGather {
-  /** The kinds of requests, by their duration and by how they choose a holder. */
+  /** The kinds of requests, by their duration and by how they choose a replica node. */
   public enum Workload {
-    /** Takes milliseconds. Always the same holder, whose cache is warm. */
+    /** Takes milliseconds. Always the same replica node, whose cache is warm. */
     LOOKUP(Duration.ofMillis(100), Duration.ofMinutes(1)),
 
-    /** Takes up to seconds, and has small responses. Always the same holder. */
+    /** Takes up to seconds, and has small responses. Always the same replica node. */
     TABLE(Duration.ofMillis(640), Duration.ofMinutes(30)),
 
-    /** Has no waiting client, so it is hedged only at its timeout. Always the same holder. */
+    /** Has no waiting client, so it is hedged only at its timeout. Always the same replica node. */
     BACKGROUND(Duration.ofMinutes(1), Duration.ofMinutes(1)),
 
-    /** Has large responses, which are consumed in order. The holder with the fewest calls. */
+    /** Has large responses, which are consumed in order. The replica node with the fewest calls. */
     BULK(Duration.ofSeconds(1), Duration.ofMinutes(30));
 
     private final Duration minHedgeDelay;
@@ -56,7 +56,7 @@ public final class ScatterGather {
     }
   }
 
-  /** A request that runs on a holder of {@code part}. */
+  /** A request that runs on a replica node of {@code part}. */
   public record Request<Q>(BlobId part, Q content) {}
 
   /** A handler that all nodes have registered. */
@@ -69,8 +69,8 @@ public final class ScatterGather {
   /** Multiplies the hedge delay of a larger read until half of its calls have ended. */
   private static final int EARLY_DELAY_FACTOR = 200;
 
-  /** The pseudo-address of a hedge: each request of the call goes to its own next holder. */
-  private static final String OTHER_HOLDERS = "";
+  /** The pseudo-address of a hedge: each request of the call goes to its own next replica node. */
+  private static final String OTHER_REPLICA_NODES = "";
 
   private final RpcEndpoint endpoint;
   private final Function<BlobId, List<String>> locator;
@@ -78,7 +78,7 @@ public final class ScatterGather {
   /** A lookup has too few calls for a median of its own. */
   private final HedgedCaller lookupCaller;
 
-  /** {@code locator} returns the addresses of a part's live holders, in a stable order. */
+  /** {@code locator} returns the addresses of a part's live replica nodes, in a stable order. */
   public ScatterGather(RpcEndpoint endpoint, Function<BlobId, List<String>> locator) {
     this.endpoint = endpoint;
     this.locator = locator;
@@ -135,7 +135,7 @@ public final class ScatterGather {
     return endpoint.getPeerHealth().isAvoided(address);
   }
 
-  public Optional<String> findFirstHolder(BlobId part) {
+  public Optional<String> findFirstReplicaNode(BlobId part) {
     return locator.apply(part).stream().findFirst();
   }
 
@@ -186,31 +186,31 @@ public final class ScatterGather {
     /** Returns the responses in the order of {@code requests}. Cancelling it ends the calls. */
     public <Q, R> CompletableFuture<List<R>> scatterRequests(
         Service<Q, R> service, List<Request<Q>> requests) {
-      List<List<String>> holders = requests.stream().map(this::chooseHolders).toList();
+      List<List<String>> replicaNodes = requests.stream().map(this::chooseReplicaNodes).toList();
       List<Routed<Q>> routed = new ArrayList<>();
       for (int index = 0; index < requests.size(); index++) {
         Stream<String> addresses =
-            Stream.concat(holders.get(index).stream(), Stream.of(endpoint.getAddress()));
+            Stream.concat(replicaNodes.get(index).stream(), Stream.of(endpoint.getAddress()));
         routed.add(new Routed<>(requests.get(index).content(), addresses.distinct().toList()));
       }
       CompletableFuture<List<R>> responses = callFirstAddresses(service, routed);
       if (workload == Workload.BULK) {
-        var _ = responses.whenComplete((_, _) -> holders.forEach(balancer::finishCall));
+        var _ = responses.whenComplete((_, _) -> replicaNodes.forEach(balancer::finishCall));
       }
       return responses;
     }
 
-    private List<String> chooseHolders(Request<?> request) {
-      List<String> holders = locator.apply(request.part());
+    private List<String> chooseReplicaNodes(Request<?> request) {
+      List<String> replicaNodes = locator.apply(request.part());
       if (workload != Workload.BULK) {
-        return endpoint.getPeerHealth().sortAddresses(holders);
+        return endpoint.getPeerHealth().sortAddresses(replicaNodes);
       }
       List<String> localFirst =
-          holders.stream()
+          replicaNodes.stream()
               .filter(address -> !isAvoided(address))
               .sorted(Comparator.comparing(address -> !address.equals(endpoint.getAddress())))
               .toList();
-      return balancer.startCall(localFirst.isEmpty() ? holders : localFirst);
+      return balancer.startCall(localFirst.isEmpty() ? replicaNodes : localFirst);
     }
 
     private <Q, R> CompletableFuture<List<R>> callFirstAddresses(
@@ -247,7 +247,7 @@ public final class ScatterGather {
       boolean hasOthers = requests.stream().anyMatch(request -> request.addresses().size() > 1);
       CompletableFuture<List<R>> responses =
           caller.callInOrder(
-              (hasOthers ? List.of(first, OTHER_HOLDERS) : List.of(first)).iterator(),
+              (hasOthers ? List.of(first, OTHER_REPLICA_NODES) : List.of(first)).iterator(),
               address ->
                   address.equals(first)
                       ? callNode(service, first, requests.stream().map(Routed::content).toList())

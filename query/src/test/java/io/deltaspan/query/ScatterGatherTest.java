@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 /** Node 0 reads; part p is on three of the nodes 1 to 8, of which the first is 1 + p % 8. */
 @Timeout(30)
 class ScatterGatherTest {
-  private static final int HOLDER_COUNT = 8;
+  private static final int REPLICA_NODE_COUNT = 8;
   private static final int PART_COUNT = 64;
   private static final RpcMethod<Integer, String> METHOD =
       RpcMethod.forJson("test", Integer.class, String.class);
@@ -39,10 +39,10 @@ class ScatterGatherTest {
 
   ScatterGatherTest() {
     network.setSendHook((address, _) -> calledAddresses.add(address));
-    for (int node = 0; node <= HOLDER_COUNT; node++) {
+    for (int node = 0; node <= REPLICA_NODE_COUNT; node++) {
       String address = "node" + node;
       endpoints.add(network.openEndpoint(address));
-      executors.add(new ScatterGather(endpoints.getLast(), ScatterGatherTest::listHolders));
+      executors.add(new ScatterGather(endpoints.getLast(), ScatterGatherTest::listReplicaNodes));
       services.add(
           executors
               .getLast()
@@ -53,11 +53,11 @@ class ScatterGatherTest {
     }
   }
 
-  /** The parts of one first holder have different second holders. */
-  private static List<String> listHolders(BlobId id) {
+  /** The parts of one first replica node have different second replica nodes. */
+  private static List<String> listReplicaNodes(BlobId id) {
     int part = id.partIndex();
-    return IntStream.of(0, 1 + part / HOLDER_COUNT % 3, 5)
-        .mapToObj(offset -> "node" + (1 + (part + offset) % HOLDER_COUNT))
+    return IntStream.of(0, 1 + part / REPLICA_NODE_COUNT % 3, 5)
+        .mapToObj(offset -> "node" + (1 + (part + offset) % REPLICA_NODE_COUNT))
         .toList();
   }
 
@@ -82,7 +82,7 @@ class ScatterGatherTest {
             part ->
                 answer(
                     part,
-                    listHolders(new BlobId(1, part)).stream()
+                    listReplicaNodes(new BlobId(1, part)).stream()
                         .filter(address -> !List.of(failedAddresses).contains(address))
                         .findFirst()
                         .orElse("node0")))
@@ -93,19 +93,19 @@ class ScatterGatherTest {
   void callsEachNodeOnceEvenIfAllAreSlow() {
     handlerExecutor = CompletableFuture.delayedExecutor(700, TimeUnit.MILLISECONDS);
     assertThat(readAllParts()).isEqualTo(listExpectedAnswers());
-    assertThat(calledAddresses).hasSize(HOLDER_COUNT).doesNotHaveDuplicates();
+    assertThat(calledAddresses).hasSize(REPLICA_NODE_COUNT).doesNotHaveDuplicates();
   }
 
   @Test
-  void sendsRequestsOfSilentNodeToTheirOwnNextHolders() {
+  void sendsRequestsOfSilentNodeToTheirOwnNextReplicaNodes() {
     network.cutLink("node0", "node3");
     assertThat(readAllParts()).isEqualTo(listExpectedAnswers("node3"));
     assertThat(endpoints.getFirst().getPeerHealth().drainSuspects()).contains("node3");
   }
 
   @Test
-  void answersItselfWhenAllHoldersOfPartAreLost() {
-    String[] lostAddresses = listHolders(new BlobId(1, 0)).toArray(String[]::new);
+  void answersItselfWhenAllReplicaNodesOfPartAreLost() {
+    String[] lostAddresses = listReplicaNodes(new BlobId(1, 0)).toArray(String[]::new);
     endpoints.stream()
         .filter(endpoint -> List.of(lostAddresses).contains(endpoint.getAddress()))
         .forEach(RpcEndpoint::close);

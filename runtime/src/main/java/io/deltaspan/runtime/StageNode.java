@@ -17,9 +17,9 @@ public interface StageNode {
 
   /**
    * Returns the nodes of the stage that hold a part of the snapshot, or that stand in for its
-   * holders: at least one, the preferred one first, and the same on all nodes.
+   * replica nodes: at least one, the preferred one first, and the same on all nodes.
    */
-  int[] listHolderIds(int snapshotPart);
+  int[] listReplicaNodeIds(int snapshotPart);
 
   /** Returns the factor for timeouts, which is above 1 where many nodes share a processor. */
   default int getTimeoutScale() {

@@ -15,8 +15,8 @@ public interface TaskSet {
   /**
    * One task.
    *
-   * @param homePart the task runs preferably on a holder of this part of the snapshot, or anywhere
-   *     if it is {@link #NO_HOME}. Each node runs its tasks in the order of the list
+   * @param homePart the task runs preferably on a replica node of this part of the snapshot, or
+   *     anywhere if it is {@link #NO_HOME}. Each node runs its tasks in the order of the list
    * @param outputParts the parts that it writes, at least one. Together, the tasks write parts 0 to
    *     n - 1 once each. A part is stored with the parts of the same index of the snapshot and of
    *     its index
@@ -25,7 +25,7 @@ public interface TaskSet {
   record Task(int homePart, int[] outputParts, long cost) {
     public static final int NO_HOME = -1;
 
-    /** Returns a task that writes one part, on a holder of that part. */
+    /** Returns a task that writes one part, on a replica node of that part. */
     public static Task forPart(int partIndex, long cost) {
       return new Task(partIndex, new int[] {partIndex}, cost);
     }

@@ -44,13 +44,13 @@ class ValueFetcherTest {
     }
 
     @Override
-    public int[] listHolderIds(int snapshotPart) {
+    public int[] listReplicaNodeIds(int snapshotPart) {
       return new int[] {0, 1, 2};
     }
 
     @Override
     public int[] listOwnerIds(long key) {
-      return listHolderIds(0);
+      return listReplicaNodeIds(0);
     }
 
     @Override

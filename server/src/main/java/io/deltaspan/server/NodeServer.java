@@ -260,10 +260,10 @@ public final class NodeServer implements AutoCloseable {
     ControlPlane control = node.getControlPlane();
     CatalogLocator locator = new CatalogLocator(control, node::getKnownNodes);
     ArtifactReader artifacts = new ArtifactReader(blobs, cache, locator);
-    ScatterGather holders = new ScatterGather(endpoint, locator::findLiveAddresses);
+    ScatterGather replicaNodes = new ScatterGather(endpoint, locator::findLiveAddresses);
     ReadResources resources = closeOnShutdown(ReadResources.create(executor, config.memoryBytes()));
-    VertexResolver resolver = new VertexResolver(holders, artifacts, resources);
-    WideCellSurvey survey = new WideCellSurvey(holders, artifacts, resources);
+    VertexResolver resolver = new VertexResolver(replicaNodes, artifacts, resources);
+    WideCellSurvey survey = new WideCellSurvey(replicaNodes, artifacts, resources);
     ResultCatalog results =
         new ResultCatalog(
             control,
@@ -276,16 +276,19 @@ public final class NodeServer implements AutoCloseable {
     metrics.observeDecodedColumns(results::getDecodedColumnCount);
     ExportPlanner planner =
         new ExportPlanner(
-            results, resolver, locator, new SplitService(results, artifacts, holders, resources));
+            results,
+            resolver,
+            locator,
+            new SplitService(results, artifacts, replicaNodes, resources));
     SubmissionServices services =
         new SubmissionServices(control, resolver, results, survey, inputs.imports());
     jobRows.complete(new JobRows(types, services, planner, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(
-            new DistanceQuery(results, resolver, holders, resources, config.dataDirectory()),
+            new DistanceQuery(results, resolver, replicaNodes, resources, config.dataDirectory()),
             jobRows.join(),
             new ServerExports(types.getType(ExportJob.class), services),
-            new SnapshotExporter(control, locator, artifacts, holders, resources, survey));
+            new SnapshotExporter(control, locator, artifacts, replicaNodes, resources, survey));
     // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.
     ExecutorService cleaner =
         new ThreadPoolExecutor(

@@ -78,17 +78,18 @@ public final class BlobClient {
   }
 
   /**
-   * Makes one durable copy for each of {@code holders}. A copy that is late or fails goes to one of
-   * {@code spareNodes} on another machine instead. Cancelling the result stops further copies.
+   * Makes one durable copy for each of {@code replicaNodes}. A copy that is late or fails goes to
+   * one of {@code spareNodes} on another machine instead. Cancelling the result stops further
+   * copies.
    */
   public CompletableFuture<PartPlacement> writeReplicas(
       BlobId id,
       byte[] content,
-      List<StorageNode> holders,
+      List<StorageNode> replicaNodes,
       List<StorageNode> spareNodes,
       Duration timeout) {
     int sizeBytes = content.length;
-    CompletableFuture<int[]> copies = writeCopies(id, content, holders, spareNodes, timeout);
+    CompletableFuture<int[]> copies = writeCopies(id, content, replicaNodes, spareNodes, timeout);
     long digest = Manifest.computeDigest(content);
     CompletableFuture<PartPlacement> placement =
         copies.thenApply(nodeIds -> new PartPlacement(id.partIndex(), sizeBytes, digest, nodeIds));
@@ -100,11 +101,11 @@ public final class BlobClient {
   public CompletableFuture<int[]> writeCopies(
       BlobId id,
       byte[] content,
-      List<StorageNode> holders,
+      List<StorageNode> replicaNodes,
       List<StorageNode> spareNodes,
       Duration timeout) {
     byte[] request = new WriteRequest(id, content).encode();
-    return new ReplicatedWrite(endpoint, holders, spareNodes, content.length)
+    return new ReplicatedWrite(endpoint, replicaNodes, spareNodes, content.length)
         .start(
             writes,
             node ->
@@ -117,22 +118,23 @@ public final class BlobClient {
 
   /**
    * Reads from the local copy, or if that is absent, late or fails, with a hedged call to {@code
-   * holders}. Fails with {@code DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some did not
-   * answer.
+   * replica nodes}. Fails with {@code DATA_LOST} if all lack it, and {@code UNAVAILABLE} if some
+   * did not answer.
    */
-  public byte[] readRange(BlobId id, int offset, int length, List<StorageNode> holders) {
-    return readRange(id, offset, length, () -> holders);
+  public byte[] readRange(BlobId id, int offset, int length, List<StorageNode> replicaNodes) {
+    return readRange(id, offset, length, () -> replicaNodes);
   }
 
-  /** The same, for {@code holders} that are looked up only when they are needed. */
-  public byte[] readRange(BlobId id, int offset, int length, Supplier<List<StorageNode>> holders) {
+  /** The same, for {@code replicaNodes} that are looked up only when they are needed. */
+  public byte[] readRange(
+      BlobId id, int offset, int length, Supplier<List<StorageNode>> replicaNodes) {
     ReadRequest request = new ReadRequest(id, offset, length);
     boolean isWhole = length == Integer.MAX_VALUE;
     Supplier<CompletableFuture<byte[]>> readRemote =
         () ->
             (isWhole ? blobReads : rangeReads)
                 .callAny(
-                    holders.get().stream().map(StorageNode::address).toList(),
+                    replicaNodes.get().stream().map(StorageNode::address).toList(),
                     READ,
                     request,
                     TIMEOUT);
@@ -141,7 +143,7 @@ public final class BlobClient {
     if (local != null && awaitSuccess(local, delay.multipliedBy(endpoint.getTimeoutScale()))) {
       return local.join();
     }
-    // A lookup of the holders may wait for a leader, and must not hold up a late local read.
+    // A lookup of the replica nodes may wait for a leader, and must not hold up a late local read.
     List<CompletableFuture<byte[]>> reads =
         local == null
             ? List.of(readRemote.get())

@@ -1,5 +1,6 @@
 package io.deltaspan.storage;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,11 +16,12 @@ import java.util.function.IntFunction;
  * indexes and its results share one table, so that their parts of one index are stored together.
  * The arrays are never changed.
  *
- * @param version the number of changes to the holders; appending groups does not count
+ * @param version the number of changes to the replica nodes; appending groups does not count
  * @param partEnds for each group, the index after its last part
- * @param holderIds for each group, its nodes; the first is preferred for computing
+ * @param replicaNodeIds for each group, its nodes; the first is preferred for computing
  */
-public record PlacementTable(long id, long version, int[] partEnds, int[][] holderIds) {
+public record PlacementTable(
+    long id, long version, int[] partEnds, @JsonProperty("holder_ids") int[][] replicaNodeIds) {
   /** The id of the table of an artifact without parts. */
   public static final long NO_ID = 0;
 
@@ -28,7 +30,8 @@ public record PlacementTable(long id, long version, int[] partEnds, int[][] hold
   }
 
   public boolean hasSameContent(PlacementTable other) {
-    return Arrays.equals(partEnds, other.partEnds) && Arrays.deepEquals(holderIds, other.holderIds);
+    return Arrays.equals(partEnds, other.partEnds)
+        && Arrays.deepEquals(replicaNodeIds, other.replicaNodeIds);
   }
 
   public int countGroups() {
@@ -52,23 +55,23 @@ public record PlacementTable(long id, long version, int[] partEnds, int[][] hold
     return index >= 0 ? index + 1 : -1 - index;
   }
 
-  /** Returns the holders of a part's group, or none for a part beyond the table. */
-  public int[] findHolderIds(int partIndex) {
+  /** Returns the replica nodes of a part's group, or none for a part beyond the table. */
+  public int[] findReplicaNodeIds(int partIndex) {
     int group = findGroup(partIndex);
-    return group < countGroups() ? holderIds[group] : new int[0];
+    return group < countGroups() ? replicaNodeIds[group] : new int[0];
   }
 
-  /** Returns the holders of a part of an artifact that has the given {@code exceptions}. */
-  public int[] findHolderIds(int partIndex, Map<Integer, int[]> exceptions) {
+  /** Returns the replica nodes of a part of an artifact that has the given {@code exceptions}. */
+  public int[] findReplicaNodeIds(int partIndex, Map<Integer, int[]> exceptions) {
     int[] exception = exceptions.isEmpty() ? null : exceptions.get(partIndex);
-    return exception != null ? exception : findHolderIds(partIndex);
+    return exception != null ? exception : findReplicaNodeIds(partIndex);
   }
 
-  /** Returns for each holder the parts of its groups, in ascending order. */
+  /** Returns for each replica node the parts of its groups, in ascending order. */
   public Map<Integer, int[]> listPartsByNode() {
     Int2ObjectMap<IntArrayList> lists = new Int2ObjectOpenHashMap<>();
     for (int group = 0; group < countGroups(); group++) {
-      for (int nodeId : holderIds[group]) {
+      for (int nodeId : replicaNodeIds[group]) {
         IntArrayList parts = lists.computeIfAbsent(nodeId, (int _) -> new IntArrayList());
         // A placement of version 1 can name a node twice.
         int firstPart = Math.max(findFirstPart(group), parts.isEmpty() ? 0 : parts.topInt() + 1);
@@ -82,38 +85,38 @@ public record PlacementTable(long id, long version, int[] partEnds, int[][] hold
     return partsByNode;
   }
 
-  /** Returns the next version, in which the given groups have the given holders. */
-  public PlacementTable replaceHolders(Map<Integer, int[]> holderIdsByGroup) {
-    int[][] changed = holderIds.clone();
-    holderIdsByGroup.forEach((group, nodeIds) -> changed[group] = nodeIds);
+  /** Returns the next version, in which the given groups have the given replica nodes. */
+  public PlacementTable replaceReplicaNodes(Map<Integer, int[]> replicaNodeIdsByGroup) {
+    int[][] changed = replicaNodeIds.clone();
+    replicaNodeIdsByGroup.forEach((group, nodeIds) -> changed[group] = nodeIds);
     return new PlacementTable(id, version + 1, partEnds, changed);
   }
 
   /**
    * Appends groups until the table has {@code partCount} parts. Up to {@code maxGroupParts}
-   * consecutive parts with equal holders form one group.
+   * consecutive parts with equal replica nodes form one group.
    */
   public PlacementTable appendGroups(
-      int partCount, IntFunction<int[]> holderIdsOfPart, int maxGroupParts) {
+      int partCount, IntFunction<int[]> replicaNodeIdsOfPart, int maxGroupParts) {
     IntArrayList ends = new IntArrayList(partEnds);
-    List<int[]> holders = new ArrayList<>(Arrays.asList(holderIds));
+    List<int[]> replicaNodes = new ArrayList<>(Arrays.asList(replicaNodeIds));
     for (int first = countParts(); first < partCount; first = ends.getInt(ends.size() - 1)) {
-      int[] nodeIds = holderIdsOfPart.apply(first);
+      int[] nodeIds = replicaNodeIdsOfPart.apply(first);
       int end = first + 1;
       while (end < partCount
           && end - first < maxGroupParts
-          && Arrays.equals(nodeIds, holderIdsOfPart.apply(end))) {
+          && Arrays.equals(nodeIds, replicaNodeIdsOfPart.apply(end))) {
         end++;
       }
       ends.add(end);
-      holders.add(nodeIds);
+      replicaNodes.add(nodeIds);
     }
-    return new PlacementTable(id, version, ends.toIntArray(), holders.toArray(int[][]::new));
+    return new PlacementTable(id, version, ends.toIntArray(), replicaNodes.toArray(int[][]::new));
   }
 
   public static boolean containsNode(int[] nodeIds, int nodeId) {
-    for (int holderId : nodeIds) {
-      if (holderId == nodeId) {
+    for (int replicaNodeId : nodeIds) {
+      if (replicaNodeId == nodeId) {
         return true;
       }
     }

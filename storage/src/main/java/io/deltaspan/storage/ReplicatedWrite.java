@@ -21,8 +21,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * The write of one blob to its holders. Each copy is a hedged call: if it is late or fails, it also
- * goes to a spare node on a machine that this write has not used.
+ * The write of one blob to its replica nodes. Each copy is a hedged call: if it is late or fails,
+ * it also goes to a spare node on a machine that this write has not used.
  */
 final class ReplicatedWrite {
   /** While no remote copy is durable, the writer's own link may be the slow one. */
@@ -34,7 +34,7 @@ final class ReplicatedWrite {
   private static final int MAX_SPARES_PER_COPY = 3;
 
   private final RpcEndpoint endpoint;
-  private final List<StorageNode> holders;
+  private final List<StorageNode> replicaNodes;
   private final List<StorageNode> spareNodes;
   private final int sizeBytes;
   private final Map<String, StorageNode> usedNodes = new ConcurrentHashMap<>();
@@ -45,25 +45,25 @@ final class ReplicatedWrite {
 
   ReplicatedWrite(
       RpcEndpoint endpoint,
-      List<StorageNode> holders,
+      List<StorageNode> replicaNodes,
       List<StorageNode> spareNodes,
       int sizeBytes) {
     this.endpoint = endpoint;
-    this.holders = holders;
+    this.replicaNodes = replicaNodes;
     this.spareNodes = spareNodes;
     this.sizeBytes = sizeBytes;
-    holders.forEach(holder -> usedNodes.put(holder.address(), holder));
+    replicaNodes.forEach(replicaNode -> usedNodes.put(replicaNode.address(), replicaNode));
   }
 
-  /** Returns for each holder the id of the node that has its copy. */
+  /** Returns for each replica node the id of the node that has its copy. */
   CompletableFuture<int[]> start(
       HedgedCaller caller, Function<StorageNode, CompletableFuture<byte[]>> sender) {
     List<CompletableFuture<String>> copies =
-        holders.stream()
+        replicaNodes.stream()
             .map(
-                holder ->
+                replicaNode ->
                     caller.callInOrder(
-                        new Targets(holder),
+                        new Targets(replicaNode),
                         address -> sendCopy(address, sender),
                         this::adjustDelay))
             .toList();
@@ -127,18 +127,19 @@ final class ReplicatedWrite {
   }
 
   /**
-   * Takes a spare for {@code holder}, in no other holder's zone if possible. The choice depends on
-   * the holders alone, so that a group's late copies stay together and need few new connections.
+   * Takes a spare for {@code replicaNode}, in no other replica node's zone if possible. The choice
+   * depends on the replica nodes alone, so that a group's late copies stay together and need few
+   * new connections.
    */
-  private synchronized Optional<String> takeSpare(StorageNode holder) {
+  private synchronized Optional<String> takeSpare(StorageNode replicaNode) {
     Set<String> machines =
         usedNodes.values().stream().map(StorageNode::machine).collect(Collectors.toSet());
     Set<String> zones =
         usedNodes.values().stream()
-            .filter(node -> !node.equals(holder))
+            .filter(node -> !node.equals(replicaNode))
             .map(StorageNode::resolveZone)
             .collect(Collectors.toSet());
-    long key = Hashing.mixBits(holders.stream().mapToLong(StorageNode::id).sum());
+    long key = Hashing.mixBits(replicaNodes.stream().mapToLong(StorageNode::id).sum());
     Optional<StorageNode> spare =
         spareNodes.stream()
             .filter(node -> !machines.contains(node.machine()) && !isAvoided(node))
@@ -153,23 +154,23 @@ final class ReplicatedWrite {
     return endpoint.getPeerHealth().isAvoided(node.address());
   }
 
-  /** The targets of one copy: its holder, which goes second if it is avoided, and spares. */
+  /** The targets of one copy: its replica node, which goes second if it is avoided, and spares. */
   private final class Targets implements Iterator<String> {
-    private final StorageNode holder;
+    private final StorageNode replicaNode;
     private final Deque<String> addresses = new ArrayDeque<>();
     private int spareCount;
 
-    Targets(StorageNode holder) {
-      this.holder = holder;
-      if (isAvoided(holder)) {
+    Targets(StorageNode replicaNode) {
+      this.replicaNode = replicaNode;
+      if (isAvoided(replicaNode)) {
         addSpare();
       }
-      addresses.add(holder.address());
+      addresses.add(replicaNode.address());
     }
 
     private void addSpare() {
       if (spareCount++ < MAX_SPARES_PER_COPY) {
-        takeSpare(holder).ifPresent(addresses::add);
+        takeSpare(replicaNode).ifPresent(addresses::add);
       }
     }
 

@@ -80,7 +80,7 @@ class BlobClientTest {
   }
 
   @Test
-  void countsNoCopyOnAnotherProcessAtTheAddressOfAHolder() {
+  void countsNoCopyOnAnotherProcessAtTheAddressOfAReplicaNode() {
     nodes.set(2, new StorageNode(2, "c", null, nodes.get(2).address(), 0, "replacement"));
 
     CompletableFuture<PartPlacement> write =
@@ -94,15 +94,17 @@ class BlobClientTest {
 
   @Test
   void retiresTheConnectionToAnotherProcess() {
-    StorageNode holder = new StorageNode(2, "c", null, nodes.get(2).address(), 0, "replacement");
+    StorageNode replicaNode =
+        new StorageNode(2, "c", null, nodes.get(2).address(), 0, "replacement");
 
-    assertThat(clients.getFirst().writeReplicas(ID, CONTENT, List.of(holder), List.of(), TIMEOUT))
+    assertThat(
+            clients.getFirst().writeReplicas(ID, CONTENT, List.of(replicaNode), List.of(), TIMEOUT))
         .failsWithin(TIMEOUT);
     assertThat(endpoints.getFirst().countConnections()).isZero();
   }
 
   @Test
-  void skipsAnExcludedHolderUnlessThereIsNoSpare() {
+  void skipsAnExcludedReplicaNodeUnlessThereIsNoSpare() {
     endpoints.getFirst().getPeerHealth().setExcludedAddresses(Set.of(nodes.get(2).address()));
 
     assertThat(writeBlob(CONTENT, nodes).nodeIds()).containsExactly(0, 1, 4);
@@ -123,7 +125,7 @@ class BlobClientTest {
   }
 
   @Test
-  void readsPastAHungHolderAndOneWithoutACopy() {
+  void readsPastAHungReplicaNodeAndOneWithoutACopy() {
     hangMethod(1, "blob.read");
     stores.get(3).writeBlob(ID, CONTENT);
 
@@ -134,8 +136,9 @@ class BlobClientTest {
 
   @ParameterizedTest
   @CsvSource({"false,DATA_LOST", "true,UNAVAILABLE"})
-  void reportsALossOnlyIfEveryHolderLacksTheBlob(boolean stopsHolder, ErrorCode expectedCode) {
-    if (stopsHolder) {
+  void reportsALossOnlyIfEveryReplicaNodeLacksTheBlob(
+      boolean stopsReplicaNode, ErrorCode expectedCode) {
+    if (stopsReplicaNode) {
       endpoints.get(1).close();
     }
 

@@ -162,19 +162,19 @@ class DeviceFaultTest {
   }
 
   @Test
-  void readGoesToAnotherHolderWhileTheLocalCopyHangs() throws Exception {
+  void readGoesToAnotherReplicaNodeWhileTheLocalCopyHangs() throws Exception {
     MemoryNetwork network = new MemoryNetwork();
     BlobStore remoteStore = new BlobStore(root.resolve("remote"));
     remoteStore.writeBlob(ID, content);
     var _ = new BlobClient(network.openEndpoint("remote"), remoteStore);
     BlobClient client = new BlobClient(network.openEndpoint("local"), store);
-    List<StorageNode> holders =
+    List<StorageNode> replicaNodes =
         List.of(
             new StorageNode(1, "a", null, "local", 0, ""),
             new StorageNode(2, "b", null, "remote", 0, ""));
     try (var _ = TestDevice.hangFile(file)) {
-      assertThat(client.readRange(ID, 0, Integer.MAX_VALUE, holders)).isEqualTo(content);
-      assertThat(client.readRange(ID, 5, 1, holders)).containsExactly(content[5]);
+      assertThat(client.readRange(ID, 0, Integer.MAX_VALUE, replicaNodes)).isEqualTo(content);
+      assertThat(client.readRange(ID, 5, 1, replicaNodes)).containsExactly(content[5]);
     }
   }
 

@@ -28,15 +28,15 @@ class ReplicaSelectorTest {
         IntStream.range(0, 399).mapToObj(id -> createNode(id, id, id, 100)).toList();
     int[] writerCounts = new int[nodes.size()];
     for (StorageNode writer : nodes) {
-      int[] holderIds =
+      int[] replicaNodeIds =
           IntStream.range(0, 200)
               .flatMap(
                   part ->
                       selectForLoad(nodes, writer.id(), part).stream().mapToInt(StorageNode::id))
               .distinct()
               .toArray();
-      assertThat(holderIds).hasSize(17).startsWith(writer.id());
-      IntStream.of(holderIds).forEach(id -> writerCounts[id]++);
+      assertThat(replicaNodeIds).hasSize(17).startsWith(writer.id());
+      IntStream.of(replicaNodeIds).forEach(id -> writerCounts[id]++);
     }
     assertThat(writerCounts).containsOnly(17);
     assertThat(ReplicaSelector.listPreferredIds(NODES, 3, 0)).containsExactly(3);

@@ -92,7 +92,9 @@ record TimedFaults(FaultyCluster cluster, History history, SplittableRandom rand
     nodes.forEach(DiskFaults::wipeDisk);
   }
 
-  /** Impairs two of: the old holder, the new holder, the leader, and any other machine. */
+  /**
+   * Impairs two of: the old replica node, the new replica node, the leader, and any other machine.
+   */
   private void interruptMove(LocalNode source) {
     LocalNode target = cluster.getSpareNode();
     List<LocalNode> candidates = new ArrayList<>(List.of(source, target, chooseNode(_ -> true)));

@@ -50,7 +50,7 @@ class PlacementTest {
         Files.delete(Path.of(node.dataDirectory(), "blobs", blob.getKey()));
       }
       waitUntil("the loss is reported", () -> cluster.getStatus().lostCount() == 1);
-      // The attempt at a repair makes the holders list their copies again.
+      // The attempt at a repair makes the replica nodes list their copies again.
       for (int poll = 0; poll < 50; poll++) {
         assertThat(cluster.run("cluster", "status").output()).contains("parts have no copy left");
       }

@@ -323,7 +323,9 @@ abstract class ReleasedClusterChecks {
         cluster, cluster.runJob("sssp", name, "--sources-file", depotsFile), graph, depots);
   }
 
-  /** After the repair, every part must survive the loss of two more of its released holders. */
+  /**
+   * After the repair, every part must survive the loss of two more of its released replica nodes.
+   */
   @Test
   @Order(5)
   void repairsLostMachineAndRestarts() throws Exception {

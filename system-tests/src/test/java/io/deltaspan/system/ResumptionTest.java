@@ -108,13 +108,13 @@ class ResumptionTest {
     UploadedChunk queuedChunk = uploadEdges(uploadNode);
     Job running = submitLoad(runningChunk);
     Job queued = submitLoad(queuedChunk);
-    assertThat(UploadDurabilityTest.listHolders(cluster, queuedChunk)).isNotEmpty();
+    assertThat(UploadDurabilityTest.listReplicaNodes(cluster, queuedChunk)).isNotEmpty();
     assertThat(client.cancelJob(queued.jobId()).state()).isEqualTo("cancelled");
     client.cancelJob(running.jobId());
     for (UploadedChunk chunk : List.of(runningChunk, queuedChunk)) {
       waitUntil(
           "the upload is deleted",
-          () -> UploadDurabilityTest.listHolders(cluster, chunk).isEmpty());
+          () -> UploadDurabilityTest.listReplicaNodes(cluster, chunk).isEmpty());
     }
   }
 

@@ -42,8 +42,8 @@ class SharedPartCopiesTest {
   /** The last block of a copy is damaged, and no read of the derivation needs it. */
   @Test
   void derivesFromABaseWithDamagedCopies() throws IOException {
-    List<LocalNode> holders = listHoldersOfACell();
-    for (File blob : listBlobs(holders.getFirst())) {
+    List<LocalNode> replicaNodes = listReplicaNodesOfACell();
+    for (File blob : listBlobs(replicaNodes.getFirst())) {
       try (RandomAccessFile file = new RandomAccessFile(blob, "rw")) {
         file.seek(file.length() - 1);
         int lastByte = file.read();
@@ -51,14 +51,14 @@ class SharedPartCopiesTest {
         file.write(~lastByte);
       }
     }
-    assertDerivationSurvivesLossOf(holders.subList(1, 3));
+    assertDerivationSurvivesLossOf(replicaNodes.subList(1, 3));
   }
 
   /** The other nodes cannot restore the base's copies, since directories have the files' names. */
   @Test
-  void derivesFromABaseWithALostHolder() {
-    List<LocalNode> holders = listHoldersOfACell();
-    LocalNode lost = holders.getFirst();
+  void derivesFromABaseWithALostReplicaNode() {
+    List<LocalNode> replicaNodes = listReplicaNodesOfACell();
+    LocalNode lost = replicaNodes.getFirst();
     for (File blob : listBlobs(lost)) {
       cluster
           .getLauncher()
@@ -66,7 +66,7 @@ class SharedPartCopiesTest {
           .forEach(node -> new File(getBlobDirectory(node), blob.getName() + "/entry").mkdirs());
     }
     destroyBlobs(List.of(lost));
-    assertDerivationSurvivesLossOf(holders.subList(1, 3));
+    assertDerivationSurvivesLossOf(replicaNodes.subList(1, 3));
   }
 
   private void assertDerivationSurvivesLossOf(List<LocalNode> nodes) {
@@ -93,8 +93,8 @@ class SharedPartCopiesTest {
     OracleAssertions.assertForest(cluster, cluster.runJob("mst", name), graph);
   }
 
-  /** A snapshot and its index have the same holders for each cell. */
-  private List<LocalNode> listHoldersOfACell() {
+  /** A snapshot and its index have the same replica nodes for each cell. */
+  private List<LocalNode> listReplicaNodesOfACell() {
     List<LocalNode> nodes = cluster.getLauncher().getNodes();
     String name =
         nodes.stream()

@@ -71,19 +71,19 @@ class UploadDurabilityTest {
   }
 
   @Test
-  void survivesTheLossOfItsHoldersTwoAtATime() throws Exception {
+  void survivesTheLossOfItsReplicaNodesTwoAtATime() throws Exception {
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
-    List<LocalNode> holders = listHolders(chunk);
-    assertThat(holders).hasSizeGreaterThanOrEqualTo(3);
+    List<LocalNode> replicaNodes = listReplicaNodes(chunk);
+    assertThat(replicaNodes).hasSizeGreaterThanOrEqualTo(3);
 
-    for (LocalNode node : holders.subList(0, 2)) {
+    for (LocalNode node : replicaNodes.subList(0, 2)) {
       node.kill();
       Files.delete(getFile(node, chunk).toPath());
     }
-    waitUntil("the chunk has three copies", () -> listHolders(chunk).size() >= 3);
+    waitUntil("the chunk has three copies", () -> listReplicaNodes(chunk).size() >= 3);
     cluster.startNodes();
-    holders.get(2).kill();
+    replicaNodes.get(2).kill();
     assertCompletes(load);
   }
 
@@ -96,7 +96,7 @@ class UploadDurabilityTest {
     cluster.getLauncher().kill();
     long pastMillis = System.currentTimeMillis() - Duration.ofHours(7).toMillis();
     for (UploadedChunk each : List.of(unnamed, chunk)) {
-      listHolders(each)
+      listReplicaNodes(each)
           .forEach(node -> assertThat(getFile(node, each).setLastModified(pastMillis)).isTrue());
     }
     cluster.startNodes();
@@ -109,21 +109,21 @@ class UploadDurabilityTest {
   void repairsDamagedCopiesThatNoLoadHasRead() throws Exception {
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
-    List<LocalNode> holders = listHolders(chunk);
-    byte[] intact = Files.readAllBytes(getFile(holders.getFirst(), chunk).toPath());
+    List<LocalNode> replicaNodes = listReplicaNodes(chunk);
+    byte[] intact = Files.readAllBytes(getFile(replicaNodes.getFirst(), chunk).toPath());
     byte[] damaged = intact.clone();
     damaged[damaged.length - 1] ^= 1;
-    for (LocalNode node : holders.subList(0, 2)) {
+    for (LocalNode node : replicaNodes.subList(0, 2)) {
       Files.write(getFile(node, chunk).toPath(), damaged);
     }
     waitUntil(
         "the chunk has three intact copies",
         () ->
-            listHolders(chunk).stream()
+            listReplicaNodes(chunk).stream()
                     .filter(node -> hasContent(getFile(node, chunk), intact))
                     .count()
                 >= 3);
-    holders.get(2).kill();
+    replicaNodes.get(2).kill();
     assertCompletes(load);
   }
 
@@ -140,7 +140,7 @@ class UploadDurabilityTest {
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
     cluster.getLauncher().kill();
-    for (LocalNode node : listHolders(chunk)) {
+    for (LocalNode node : listReplicaNodes(chunk)) {
       Files.delete(getFile(node, chunk).toPath());
     }
     cluster.startNodes();
@@ -159,7 +159,7 @@ class UploadDurabilityTest {
     Job load = submitLoad(chunk);
     client.cancelJob(cancelled.jobId());
     assertCompletes(load);
-    waitUntil("the chunk is deleted", () -> listHolders(chunk).isEmpty());
+    waitUntil("the chunk is deleted", () -> listReplicaNodes(chunk).isEmpty());
     assertThatThrownBy(() -> submitLoad(chunk))
         .isInstanceOfSatisfying(
             DeltaspanException.class,
@@ -180,14 +180,14 @@ class UploadDurabilityTest {
         cluster.run("load", file, "--name=refused", "--directed", "--expected-edge-count=-1");
     assertThat(refusal.error()).contains("must not be negative");
     waitUntil("its chunks are deleted", () -> countBlobsOfRefusedLoad() == 0);
-    assertThat(listHolders(chunk)).hasSizeGreaterThanOrEqualTo(3);
+    assertThat(listReplicaNodes(chunk)).hasSizeGreaterThanOrEqualTo(3);
     assertCompletes(load);
   }
 
   @Test
   void refusesAnUnreadableChunkAsLostButKeepsIt() throws Exception {
     UploadedChunk chunk = uploadOneCopy();
-    Path file = getFile(listHolders(chunk).getFirst(), chunk).toPath();
+    Path file = getFile(listReplicaNodes(chunk).getFirst(), chunk).toPath();
     Path original = Files.move(file, file.resolveSibling("original.bak"));
     // Not even root can read a directory.
     Path entry = Files.createDirectories(file.resolve("nonempty"));
@@ -205,12 +205,12 @@ class UploadDurabilityTest {
   @Test
   void refusesAnUnreadableChunkAsLostWhileCopiesFailForAnotherReason() throws Exception {
     UploadedChunk chunk = uploadOneCopy();
-    LocalNode holder = listHolders(chunk).getFirst();
-    makeUnreadable(holder, chunk);
+    LocalNode replicaNode = listReplicaNodes(chunk).getFirst();
+    makeUnreadable(replicaNode, chunk);
     // A directory in the place of the blob's file fails its write.
     List<Path> directories =
         cluster.getLauncher().getNodes().stream()
-            .filter(node -> node.getIndex() != holder.getIndex())
+            .filter(node -> node.getIndex() != replicaNode.getIndex())
             .map(node -> getFile(node, chunk).toPath())
             .toList();
     for (Path directory : directories) {
@@ -233,15 +233,16 @@ class UploadDurabilityTest {
   void replacesTheUnreadableCopiesOfAQueuedLoad() throws Exception {
     UploadedChunk chunk = uploadOneCopy();
     Job load = submitQueuedLoad(chunk);
-    List<LocalNode> holders = listHolders(chunk);
-    for (LocalNode node : holders.subList(0, 2)) {
+    List<LocalNode> replicaNodes = listReplicaNodes(chunk);
+    for (LocalNode node : replicaNodes.subList(0, 2)) {
       makeUnreadable(node, chunk);
     }
     waitUntil(
         "the chunk has three readable copies",
         () ->
-            listHolders(chunk).stream().filter(node -> getFile(node, chunk).isFile()).count() >= 3);
-    holders.get(2).kill();
+            listReplicaNodes(chunk).stream().filter(node -> getFile(node, chunk).isFile()).count()
+                >= 3);
+    replicaNodes.get(2).kill();
     assertCompletes(load);
   }
 
@@ -256,7 +257,8 @@ class UploadDurabilityTest {
     waitUntil("the node is drained", () -> getState(nodeId).equals("drained"));
     LocalNode drained = cluster.getLauncher().getNodes().getFirst();
     drained.kill();
-    assertThat(listHolders(chunk).stream().filter(node -> node.getIndex() != drained.getIndex()))
+    assertThat(
+            listReplicaNodes(chunk).stream().filter(node -> node.getIndex() != drained.getIndex()))
         .hasSizeGreaterThanOrEqualTo(3);
     assertCompletes(load);
   }
@@ -333,12 +335,12 @@ class UploadDurabilityTest {
     OracleAssertions.assertDistances(cluster, search, GRAPH, List.of("0"));
   }
 
-  private List<LocalNode> listHolders(UploadedChunk chunk) {
-    return listHolders(cluster, chunk);
+  private List<LocalNode> listReplicaNodes(UploadedChunk chunk) {
+    return listReplicaNodes(cluster, chunk);
   }
 
   /** Returns the nodes that have the file of the first part of {@code chunk}. */
-  static List<LocalNode> listHolders(ProcessCluster cluster, UploadedChunk chunk) {
+  static List<LocalNode> listReplicaNodes(ProcessCluster cluster, UploadedChunk chunk) {
     return cluster.getLauncher().getNodes().stream()
         .filter(node -> getFile(node, chunk).exists())
         .toList();

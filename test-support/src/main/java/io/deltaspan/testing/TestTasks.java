@@ -37,7 +37,7 @@ public final class TestTasks {
     }
 
     @Override
-    public int[] listHolderIds(int snapshotPart) {
+    public int[] listReplicaNodeIds(int snapshotPart) {
       return IntStream.range(0, Math.min(REPLICA_COUNT, nodeCount))
           .map(copy -> (snapshotPart / GROUP_PARTS + copy) % nodeCount)
           .toArray();

@@ -40,11 +40,12 @@ final class PieceHedger {
   }
 
   /** {@code fetcher} gets addresses in the order in which to try them. */
-  <T> T fetchPiece(List<String> holders, Function<List<String>, T> fetcher)
+  <T> T fetchPiece(List<String> replicaNodes, Function<List<String>, T> fetcher)
       throws InterruptedException {
-    List<String> fastHolders =
-        holders.stream().filter(address -> !slowAddresses.contains(address)).toList();
-    List<String> addresses = balancer.startCall(fastHolders.isEmpty() ? holders : fastHolders);
+    List<String> fastReplicaNodes =
+        replicaNodes.stream().filter(address -> !slowAddresses.contains(address)).toList();
+    List<String> addresses =
+        balancer.startCall(fastReplicaNodes.isEmpty() ? replicaNodes : fastReplicaNodes);
     CompletionService<T> completions = new ExecutorCompletionService<>(executor);
     long startNanos = recordStart();
     List<Future<T>> attempts = new ArrayList<>();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class DetailsReader {
   interface BlobSource {
     /** Returns at most the first {@code length} bytes of the blob. */
-    byte[] readPrefix(BlobId id, int length, List<StorageNode> holders);
+    byte[] readPrefix(BlobId id, int length, List<StorageNode> replicaNodes);
   }
 
   private static final int PREFIX_BYTES = 512 << 10;
@@ -30,34 +30,37 @@ final class DetailsReader {
             Math.clamp(heapBytes / HEAP_BYTES_PER_LARGE_READ, 1, Integer.MAX_VALUE), true);
   }
 
-  JobDetails readDetails(BlobId id, List<StorageNode> holders) {
-    JobDetails details = readIfSmall(id, holders);
+  JobDetails readDetails(BlobId id, List<StorageNode> replicaNodes) {
+    JobDetails details = readIfSmall(id, replicaNodes);
     if (details != null) {
       return details;
     }
     // No timeout: BUSY would tell a repeated submission that its job was not accepted.
     largeReads.acquireUninterruptibly();
     try {
-      return JobDetails.decodeBlob(blobs.readPrefix(id, Integer.MAX_VALUE, holders));
+      return JobDetails.decodeBlob(blobs.readPrefix(id, Integer.MAX_VALUE, replicaNodes));
     } finally {
       largeReads.release();
     }
   }
 
-  /** Asks all holders at once, since a paused one must not delay the status of a job. */
-  private @Nullable JobDetails readIfSmall(BlobId id, List<StorageNode> holders) {
+  /** Asks all replica nodes at once, since a paused one must not delay the status of a job. */
+  private @Nullable JobDetails readIfSmall(BlobId id, List<StorageNode> replicaNodes) {
     CompletableFuture<byte[]> content = new CompletableFuture<>();
     CompletableFuture<?>[] reads =
-        holders.stream()
+        replicaNodes.stream()
             .map(
-                holder ->
+                replicaNode ->
                     CompletableFuture.runAsync(
-                        () -> content.complete(blobs.readPrefix(id, PREFIX_BYTES, List.of(holder))),
+                        () ->
+                            content.complete(
+                                blobs.readPrefix(id, PREFIX_BYTES, List.of(replicaNode))),
                         Thread::startVirtualThread))
             .toArray(CompletableFuture<?>[]::new);
     CompletableFuture.anyOf(content, CompletableFuture.allOf(reads)).handle((_, _) -> true).join();
-    // After failures of all, one read in turn reports every holder's cause.
-    byte[] prefix = content.isDone() ? content.join() : blobs.readPrefix(id, PREFIX_BYTES, holders);
+    // After failures of all, one read in turn reports every replica node's cause.
+    byte[] prefix =
+        content.isDone() ? content.join() : blobs.readPrefix(id, PREFIX_BYTES, replicaNodes);
     return prefix.length < PREFIX_BYTES ? JobDetails.decodeBlob(prefix) : null;
   }
 }

@@ -53,7 +53,7 @@ public final class RemoteControlPlane implements ControlPlane {
     this(
         leader,
         new DetailsReader(
-            (id, length, holders) -> blobs.readRange(id, 0, length, holders),
+            (id, length, replicaNodes) -> blobs.readRange(id, 0, length, replicaNodes),
             Runtime.getRuntime().maxMemory()),
         () -> UUID.randomUUID().toString(),
         NO_DEADLINE,
@@ -330,7 +330,7 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   private JobDetails readDetailsBlob(LeaderProtocol.JobReply reply) {
-    return details.readDetails(new BlobId(reply.detailsId(), 0), reply.holders());
+    return details.readDetails(new BlobId(reply.detailsId(), 0), reply.replicaNodes());
   }
 
   /** For a command whose repetition after a success changes nothing, and has the same response. */

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param tableVersion the version of the table from which {@code exceptions} differ
  * @param blobCount the parts, including the manifest
  * @param sizeBytes of one copy of all blobs
- * @param exceptions the holders of those blobs that differ from their group's or have no group
- * @param maxGroupParts how many consecutive parts with equal holders may form one new group
+ * @param exceptions the replica nodes of those blobs that differ from their group's or have no
+ *     group
+ * @param maxGroupParts how many consecutive parts with equal replica nodes may form one new group
  * @param origins null if all parts were written; else 0 stands for the new artifact
  */
 public record ArtifactCommit(
@@ -39,7 +40,8 @@ public record ArtifactCommit(
     Map<Integer, int[]> exceptions = new TreeMap<>();
     for (PartPlacement blob : blobs) {
       if (!blob.sharesBlob()
-          && !PlacementTable.hasSameNodes(blob.nodeIds(), table.findHolderIds(blob.partIndex()))) {
+          && !PlacementTable.hasSameNodes(
+              blob.nodeIds(), table.findReplicaNodeIds(blob.partIndex()))) {
         exceptions.put(blob.partIndex(), blob.nodeIds());
       }
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence its number in the order of all commits, or 0 if a command of version 1 added it
  * @param blobCount its parts, including the manifest
  * @param sizeBytes of one copy of all blobs
- * @param exceptions the holders of those blobs that are not stored with their group
+ * @param exceptions the replica nodes of those blobs that are not stored with their group
  * @param references the artifacts that it reads, and that therefore outlive it
  * @param retainCount the references to it beyond that of its first owner, or -1 once it is deleted
  *     and only stores parts that other artifacts share
@@ -120,8 +120,8 @@ public record ArtifactEntry(
         kept);
   }
 
-  public int[] findHolderIds(PlacementTable table, int partIndex) {
-    return table.findHolderIds(partIndex, exceptions);
+  public int[] findReplicaNodeIds(PlacementTable table, int partIndex) {
+    return table.findReplicaNodeIds(partIndex, exceptions);
   }
 
   ArtifactRecord toRecord(PlacementTable table, Map<Integer, int[]> allExceptions) {
@@ -129,16 +129,18 @@ public record ArtifactEntry(
         id, blobCount - (hasManifest ? 1 : 0), hasManifest, table, allExceptions, origins);
   }
 
-  /** Keeps those of {@code holderIdsByPart} that differ from {@code table} as its exceptions. */
-  ArtifactEntry replaceExceptions(PlacementTable table, Map<Integer, int[]> holderIdsByPart) {
-    Map<Integer, int[]> differing = new TreeMap<>(holderIdsByPart);
+  /**
+   * Keeps those of {@code replicaNodeIdsByPart} that differ from {@code table} as its exceptions.
+   */
+  ArtifactEntry replaceExceptions(PlacementTable table, Map<Integer, int[]> replicaNodeIdsByPart) {
+    Map<Integer, int[]> differing = new TreeMap<>(replicaNodeIdsByPart);
     differing
         .entrySet()
         .removeIf(
             entry ->
                 !storesPart(entry.getKey())
                     || PlacementTable.hasSameNodes(
-                        entry.getValue(), table.findHolderIds(entry.getKey())));
+                        entry.getValue(), table.findReplicaNodeIds(entry.getKey())));
     return copyWith(differing, references, retainCount, moveCount);
   }
 

@@ -155,15 +155,15 @@ final class ArtifactTable {
         checkOrigin(commit, part);
         continue;
       }
-      int[] holderIds = commit.exceptions().get(part);
-      if (holderIds == null && table.version() != commit.tableVersion()) {
+      int[] replicaNodeIds = commit.exceptions().get(part);
+      if (replicaNodeIds == null && table.version() != commit.tableVersion()) {
         throw new DeltaspanException(
             ErrorCode.CONFLICT, "placement table " + table.id() + " changed during the commit");
       }
-      holderIds = holderIds != null ? holderIds : table.findHolderIds(part);
-      if (!Arrays.equals(holderIds, checkedIds)) {
-        nodes.checkPlacement("part " + part, holderIds, new int[0]);
-        checkedIds = holderIds;
+      replicaNodeIds = replicaNodeIds != null ? replicaNodeIds : table.findReplicaNodeIds(part);
+      if (!Arrays.equals(replicaNodeIds, checkedIds)) {
+        nodes.checkPlacement("part " + part, replicaNodeIds, new int[0]);
+        checkedIds = replicaNodeIds;
       }
     }
   }
@@ -221,7 +221,7 @@ final class ArtifactTable {
       PlacementTable table = getTable(move.tableId());
       if (move.group() < table.countGroups()) {
         nodes.checkPlacement(
-            "group " + move.group(), move.holderIds(), table.holderIds()[move.group()]);
+            "group " + move.group(), move.replicaNodeIds(), table.replicaNodeIds()[move.group()]);
         movesByTable.computeIfAbsent(table.id(), _ -> new TreeMap<>()).put(move.group(), move);
       }
     }
@@ -229,8 +229,8 @@ final class ArtifactTable {
   }
 
   /**
-   * Changes the holders of groups. The artifacts up to a move's sequence follow their group, with
-   * their exceptions; the blobs of later ones stay where they are.
+   * Changes the replica nodes of groups. The artifacts up to a move's sequence follow their group,
+   * with their exceptions; the blobs of later ones stay where they are.
    */
   void applyMoves(Map<Long, Map<Integer, Command.GroupMove>> movesByTable) {
     Map<Long, PlacementTable> oldTables = new HashMap<>();
@@ -238,9 +238,9 @@ final class ArtifactTable {
         (tableId, moves) -> {
           PlacementTable table = getTable(tableId);
           oldTables.put(tableId, table);
-          Map<Integer, int[]> holderIds = new HashMap<>();
-          moves.forEach((group, move) -> holderIds.put(group, move.holderIds()));
-          putTable(table.replaceHolders(holderIds));
+          Map<Integer, int[]> replicaNodeIds = new HashMap<>();
+          moves.forEach((group, move) -> replicaNodeIds.put(group, move.replicaNodeIds()));
+          putTable(table.replaceReplicaNodes(replicaNodeIds));
         });
     Map<Long, Long> minSequences = new HashMap<>();
     movesByTable.values().stream()
@@ -259,19 +259,20 @@ final class ArtifactTable {
 
   private ArtifactEntry followMoves(
       ArtifactEntry artifact, PlacementTable oldTable, Map<Integer, Command.GroupMove> moves) {
-    Map<Integer, int[]> holderIds = new TreeMap<>(artifact.exceptions());
+    Map<Integer, int[]> replicaNodeIds = new TreeMap<>(artifact.exceptions());
     moves.forEach(
         (group, move) -> {
           int endPart = Math.min(artifact.blobCount(), oldTable.partEnds()[group]);
           for (int part = oldTable.findFirstPart(group); part < endPart; part++) {
             if (artifact.sequence() <= move.throughSequence()) {
-              holderIds.remove(part);
+              replicaNodeIds.remove(part);
             } else {
-              holderIds.putIfAbsent(part, PlacementTable.sortNodes(oldTable.holderIds()[group]));
+              replicaNodeIds.putIfAbsent(
+                  part, PlacementTable.sortNodes(oldTable.replicaNodeIds()[group]));
             }
           }
         });
-    return artifact.replaceExceptions(getTable(oldTable.id()), holderIds);
+    return artifact.replaceExceptions(getTable(oldTable.id()), replicaNodeIds);
   }
 
   List<Long> getReferences(long id) {
@@ -402,12 +403,12 @@ final class ArtifactTable {
   }
 
   private void extendTable(
-      long tableId, int partCount, Map<Integer, int[]> holderIds, int maxGroupParts) {
+      long tableId, int partCount, Map<Integer, int[]> replicaNodeIds, int maxGroupParts) {
     boolean hasArtifacts = tables.containsKey(tableId);
     PlacementTable table =
         getTable(tableId)
             .appendGroups(
-                partCount, part -> Objects.requireNonNull(holderIds.get(part)), maxGroupParts);
+                partCount, part -> Objects.requireNonNull(replicaNodeIds.get(part)), maxGroupParts);
     putTable(table);
     for (ArtifactEntry artifact :
         hasArtifacts ? List.copyOf(artifacts.values()) : List.<ArtifactEntry>of()) {

@@ -1,6 +1,7 @@
 package io.deltaspan.control.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.deltaspan.common.Priority;
@@ -100,8 +101,8 @@ public sealed interface Command {
     }
   }
 
-  /** States that each of {@code holderIds} has all parts of an upload. */
-  record JobUpload(long artifactId, int sizeBytes, int[] holderIds) {}
+  /** States that each of {@code replicaNodeIds} has all parts of an upload. */
+  record JobUpload(long artifactId, int sizeBytes, int[] replicaNodeIds) {}
 
   /**
    * Renews the leases in {@code sizesById}, ends the released and the expired ones, and responds
@@ -126,7 +127,7 @@ public sealed interface Command {
   /**
    * Version 1 of {@link CommitStage}.
    *
-   * @param placement each part's size and holders, encoded against the job's snapshot
+   * @param placement each part's size and replica nodes, encoded against the job's snapshot
    * @param baseVersion the version of the snapshot's placement that it was encoded against
    */
   record CommitStep(
@@ -213,14 +214,18 @@ public sealed interface Command {
   /** Makes {@code failure} the outcome of {@code requestId} unless it has one; responds with it. */
   record RefuseRequest(String requestId, JobRecord.Failure failure) implements Command {}
 
-  /** Replaces the holders of those placement groups that still exist. */
+  /** Replaces the replica nodes of those placement groups that still exist. */
   record MoveGroups(List<GroupMove> moves) implements Command {}
 
   /**
-   * States that {@code holderIds} have every blob of a group, for the artifacts whose {@link
+   * States that {@code replicaNodeIds} have every blob of a group, for the artifacts whose {@link
    * ArtifactEntry#sequence} is at most {@code throughSequence}.
    */
-  record GroupMove(long tableId, int group, int[] holderIds, long throughSequence) {}
+  record GroupMove(
+      long tableId,
+      int group,
+      @JsonProperty("holder_ids") int[] replicaNodeIds,
+      long throughSequence) {}
 
   /** Version 1: replaces the placements of some parts, in those artifacts that still exist. */
   record MoveParts(List<Move> moves) implements Command {}

@@ -82,10 +82,10 @@ public record Placements(
       return sums;
     }
 
-    /** Returns the holders of each group and of each exception. */
-    public Stream<int[]> streamHolderIds() {
+    /** Returns the replica nodes of each group and of each exception. */
+    public Stream<int[]> streamReplicaNodeIds() {
       return Stream.concat(
-          Arrays.stream(groups.holderIds()),
+          Arrays.stream(groups.replicaNodeIds()),
           artifacts.stream().flatMap(artifact -> artifact.exceptions().values().stream()));
     }
   }
@@ -108,7 +108,7 @@ public record Placements(
 
   public boolean hasCopyOn(int nodeId) {
     return tables.values().stream()
-        .flatMap(Table::streamHolderIds)
+        .flatMap(Table::streamReplicaNodeIds)
         .anyMatch(nodeIds -> PlacementTable.containsNode(nodeIds, nodeId));
   }
 }

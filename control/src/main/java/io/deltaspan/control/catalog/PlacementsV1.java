@@ -12,12 +12,12 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Applies the placements of format version 1, which named the holders of every part of every
+ * Applies the placements of format version 1, which named the replica nodes of every part of every
  * artifact. A snapshot becomes a table with one group per part, and the other artifacts keep what
  * differs from it as exceptions, so no data moves.
  *
  * <p>Voters take their images at different positions of the log. The state here therefore depends
- * only on the holders that version 1 had, and not on the entries that led to them.
+ * only on the replica nodes that version 1 had, and not on the entries that led to them.
  */
 record PlacementsV1(ArtifactTable artifacts) {
   /** Version 1 of {@link ArtifactTable.Image}. */
@@ -56,11 +56,11 @@ record PlacementsV1(ArtifactTable artifacts) {
     if (artifact == null || artifact.moveCount() != move.expectedVersion()) {
       return;
     }
-    Map<Integer, int[]> holderIds = new TreeMap<>(artifact.exceptions());
+    Map<Integer, int[]> replicaNodeIds = new TreeMap<>(artifact.exceptions());
     Map<Integer, Command.GroupMove> groupMoves = new TreeMap<>();
     for (Command.ReleasedPart part : move.parts()) {
       int index = Objects.checkIndex(part.partIndex(), artifact.blobCount());
-      holderIds.put(index, PlacementTable.sortNodes(part.nodeIds()));
+      replicaNodeIds.put(index, PlacementTable.sortNodes(part.nodeIds()));
       groupMoves.put(index, new Command.GroupMove(artifact.id(), index, part.nodeIds(), -1));
     }
     if (artifact.id() == artifact.tableId()) {
@@ -68,7 +68,7 @@ record PlacementsV1(ArtifactTable artifacts) {
     }
     artifacts.putArtifact(
         artifact
-            .replaceExceptions(artifacts.getTable(artifact.tableId()), holderIds)
+            .replaceExceptions(artifacts.getTable(artifact.tableId()), replicaNodeIds)
             .replaceMoveCount(artifact.moveCount() + 1));
   }
 
@@ -78,31 +78,32 @@ record PlacementsV1(ArtifactTable artifacts) {
       PlacementTable table =
           PlacementTable.createEmpty(id)
               .appendGroups(parts.size(), index -> parts.get(index).nodeIds(), 1);
-      artifacts.putTable(new PlacementTable(id, moveCount, table.partEnds(), table.holderIds()));
+      artifacts.putTable(
+          new PlacementTable(id, moveCount, table.partEnds(), table.replicaNodeIds()));
     }
-    Map<Integer, int[]> holderIds = new TreeMap<>();
+    Map<Integer, int[]> replicaNodeIds = new TreeMap<>();
     PlacementTable table = artifacts.getTable(tableId);
     for (Command.ReleasedPart part : parts) {
-      if (!Arrays.equals(part.nodeIds(), table.findHolderIds(part.partIndex()))) {
-        holderIds.put(part.partIndex(), PlacementTable.sortNodes(part.nodeIds()));
+      if (!Arrays.equals(part.nodeIds(), table.findReplicaNodeIds(part.partIndex()))) {
+        replicaNodeIds.put(part.partIndex(), PlacementTable.sortNodes(part.nodeIds()));
       }
     }
     long sizeBytes = parts.stream().mapToLong(Command.ReleasedPart::sizeBytes).sum();
     artifacts.putArtifact(
         ArtifactEntry.create(id, tableId, 0, parts.size(), false, sizeBytes)
-            .replaceExceptions(table, holderIds)
+            .replaceExceptions(table, replicaNodeIds)
             .replaceMoveCount(moveCount));
   }
 
-  /** Reads the parts' sizes, and then the holders of those that differ from the base's. */
+  /** Reads the parts' sizes, and then the replica nodes of those that differ from the base's. */
   private List<Command.ReleasedPart> decodeParts(byte[] encoded, long baseId) {
     ByteReader input = new ByteReader(encoded);
     int[] sizes = input.getPackedInts();
-    int[][] holders = new int[sizes.length][];
+    int[][] replicaNodes = new int[sizes.length][];
     while (input.hasRemaining()) {
       int index = input.getVarInt();
-      holders[index] = new int[input.getVarInt()];
-      Arrays.setAll(holders[index], _ -> input.getVarInt());
+      replicaNodes[index] = new int[input.getVarInt()];
+      Arrays.setAll(replicaNodes[index], _ -> input.getVarInt());
     }
     PlacementTable base = artifacts.getTable(baseId);
     return IntStream.range(0, sizes.length)
@@ -111,7 +112,9 @@ record PlacementsV1(ArtifactTable artifacts) {
                 new Command.ReleasedPart(
                     index,
                     sizes[index],
-                    holders[index] != null ? holders[index] : base.findHolderIds(index)))
+                    replicaNodes[index] != null
+                        ? replicaNodes[index]
+                        : base.findReplicaNodeIds(index)))
         .toList();
   }
 }

@@ -63,7 +63,9 @@ final class UploadTable {
     }
   }
 
-  /** Fails unless each of {@code uploads} is an artifact, or has a lease and enough holders. */
+  /**
+   * Fails unless each of {@code uploads} is an artifact, or has a lease and enough replica nodes.
+   */
   void checkUploads(List<Command.JobUpload> uploads, NodeTable nodes) {
     for (Command.JobUpload upload : uploads) {
       if (!artifacts.isReadable(upload.artifactId())) {
@@ -71,7 +73,7 @@ final class UploadTable {
           throw new DeltaspanException(
               ErrorCode.INPUT_LOST, "an uploaded chunk has been deleted; upload the file again");
         }
-        nodes.checkPlacement("upload " + upload.artifactId(), upload.holderIds(), new int[0]);
+        nodes.checkPlacement("upload " + upload.artifactId(), upload.replicaNodeIds(), new int[0]);
       }
     }
   }
@@ -91,12 +93,19 @@ final class UploadTable {
   /** The artifact has its own placement table of one group. */
   private static ArtifactCommit describeArtifact(Command.JobUpload upload) {
     int partCount = Upload.countParts(upload.sizeBytes());
-    Map<Integer, int[]> holderIds =
+    Map<Integer, int[]> replicaNodeIds =
         IntStream.range(0, partCount)
             .boxed()
-            .collect(Collectors.toMap(part -> part, _ -> upload.holderIds()));
+            .collect(Collectors.toMap(part -> part, _ -> upload.replicaNodeIds()));
     return new ArtifactCommit(
-        upload.artifactId(), 0, partCount, false, upload.sizeBytes(), holderIds, partCount, null);
+        upload.artifactId(),
+        0,
+        partCount,
+        false,
+        upload.sizeBytes(),
+        replicaNodeIds,
+        partCount,
+        null);
   }
 
   void releaseEndedJobs(Predicate<String> isUnfinished) {

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds half-broken machines. Late writes and transfers only make a node a suspect; it is excluded
- * when {@link NodeChecker} confirms the fault, and readmitted when it no longer does.
+ * Finds gray failures. Late writes and transfers only make a node a suspect; it is excluded when
+ * {@link NodeChecker} confirms the fault, and readmitted when it no longer does.
  */
 public final class HealthMonitor {
   private record Link(int reporterId, int peerId) {}

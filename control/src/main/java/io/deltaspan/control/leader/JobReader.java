@@ -31,13 +31,13 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
       return new LeaderProtocol.JobReply(
           status, withDetails ? entry.job().details() : null, 0, List.of());
     }
-    List<StorageNode> holders =
-        Arrays.stream(catalog.getArtifact(entry.detailsId()).findHolderIds(0))
+    List<StorageNode> replicaNodes =
+        Arrays.stream(catalog.getArtifact(entry.detailsId()).findReplicaNodeIds(0))
             .mapToObj(membership.getMembers()::get)
             .filter(Objects::nonNull)
             .map(member -> member.entry().toStorageNode())
             .toList();
-    return new LeaderProtocol.JobReply(status, null, entry.detailsId(), holders);
+    return new LeaderProtocol.JobReply(status, null, entry.detailsId(), replicaNodes);
   }
 
   JobStatus[] listJobs(JobFilter filter) {

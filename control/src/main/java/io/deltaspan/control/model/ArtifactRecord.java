@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable set of blobs and their current replicas.
  *
  * @param partCount the parts with content. A manifest is stored after them, if there is one
- * @param exceptions the holders of those parts that are not stored with their group
+ * @param exceptions the replica nodes of those parts that are not stored with their group
  * @param origins null if the artifact stores all its parts
  */
 public record ArtifactRecord(
@@ -26,8 +26,8 @@ public record ArtifactRecord(
     return new BlobId(origins == null ? artifactId : origins.findArtifactId(partIndex), partIndex);
   }
 
-  public int[] findHolderIds(int partIndex) {
-    return table.findHolderIds(partIndex, exceptions);
+  public int[] findReplicaNodeIds(int partIndex) {
+    return table.findReplicaNodeIds(partIndex, exceptions);
   }
 
   public ArtifactRecord replaceTable(PlacementTable newTable) {

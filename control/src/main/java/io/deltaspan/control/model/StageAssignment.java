@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned
  * @param snapshot null for a load
  * @param artifacts the plan's inputs, the snapshot's first
- * @param movingGroups the new holders of those groups of the snapshot's table that are moving
+ * @param movingGroups the new replica nodes of those groups of the snapshot's table that are moving
  * @param participants the nodes that compute and that may receive replicas, in rank order
  * @param readableNodes every node that may serve reads, participants included
  */
@@ -50,21 +50,23 @@ public record StageAssignment(
   }
 
   /**
-   * Places an output part on the holders of its group or, in a load, first on its writer. Other
-   * participants stand in for holders that take no part in the stage.
+   * Places an output part on the replica nodes of its group or, in a load, first on its writer.
+   * Other participants stand in for replica nodes that take no part in the stage.
    */
-  public List<StorageNode> selectHolders(int partIndex, int writerId) {
-    return selectHolders(participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);
+  public List<StorageNode> selectReplicaNodes(int partIndex, int writerId) {
+    return selectReplicaNodes(
+        participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);
   }
 
-  /** Like {@link #selectHolders(int, int)}, but among {@code nodes}. */
-  public List<StorageNode> selectHolders(List<StorageNode> nodes, int partIndex, int writerId) {
+  /** Like {@link #selectReplicaNodes(int, int)}, but among {@code nodes}. */
+  public List<StorageNode> selectReplicaNodes(
+      List<StorageNode> nodes, int partIndex, int writerId) {
     PlacementTable table = findOutputTable();
     int group = table.findGroup(partIndex);
     int[] preferredIds =
         snapshot == null
             ? ReplicaSelector.listPreferredIds(nodes, writerId, partIndex)
-            : movingGroups.getOrDefault(group, table.findHolderIds(partIndex));
+            : movingGroups.getOrDefault(group, table.findReplicaNodeIds(partIndex));
     long key =
         table.id() << 32 | (group < table.countGroups() ? table.findFirstPart(group) : partIndex);
     return ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);

@@ -16,7 +16,8 @@ public record Upload(String chunkId, long artifactId, int sizeBytes, List<Intege
   public static final int PART_BYTES = 2 << 20;
 
   /** A leased artifact id, and the nodes for its parts; none if the asking node may not upload. */
-  public record Grant(long artifactId, List<StorageNode> holders, List<StorageNode> spareNodes) {}
+  public record Grant(
+      long artifactId, List<StorageNode> replicaNodes, List<StorageNode> spareNodes) {}
 
   /** An empty chunk has one part. */
   public static int countParts(int sizeBytes) {

@@ -29,7 +29,7 @@ final class DiskUsage {
       long[] groupBytes = table.estimateGroupBytes();
       groupBytesByTable.put(table.getGroups().id(), groupBytes);
       for (int group = 0; group < groupBytes.length; group++) {
-        for (int nodeId : table.getGroups().holderIds()[group]) {
+        for (int nodeId : table.getGroups().replicaNodeIds()[group]) {
           if (nodeId < storedBytes.length) {
             storedBytes[nodeId] += groupBytes[group];
           }
@@ -94,10 +94,10 @@ final class DiskUsage {
     return Math.min(node.usableBytes() / 2, node.usableBytes() - getCapacity(node) / 10);
   }
 
-  void recordMove(Move.Group group, int oldHolderId, int targetId) {
+  void recordMove(Move.Group group, int oldReplicaNodeId, int targetId) {
     plannedBytes[targetId] += getGroupBytes(group);
-    if (oldHolderId < leavingBytes.length) {
-      leavingBytes[oldHolderId] += getGroupBytes(group);
+    if (oldReplicaNodeId < leavingBytes.length) {
+      leavingBytes[oldReplicaNodeId] += getGroupBytes(group);
     }
   }
 

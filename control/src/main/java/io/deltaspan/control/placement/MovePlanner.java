@@ -19,15 +19,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the moves that give every placement group its copies. It replaces a holder that has lost
- * its disk, is overdue, is draining, shares a machine or a zone with another holder, or cannot
- * store the copies that it lacks. If no group needs that, it plans the shares of new nodes.
+ * Plans the moves that give every placement group its copies. It replaces a replica node that has
+ * lost its disk, is overdue, is draining, shares a machine or a zone with another replica node, or
+ * cannot store the copies that it lacks. If no group needs that, it plans the shares of new nodes.
  *
  * <p>A plan takes time in proportion to the groups plus the artifacts, not to their product. Not
  * thread-safe.
  */
 public final class MovePlanner {
-  /** The consecutive failures to make copies after which a holder is replaced. */
+  /** The consecutive failures to make copies after which a replica node is replaced. */
   private static final int MAX_FAILURE_COUNT = 3;
 
   private final ShareBalancer balancer = new ShareBalancer();
@@ -57,10 +57,10 @@ public final class MovePlanner {
     List<Move> moves = new ArrayList<>();
     for (Defect defect : defects) {
       boolean hasSource =
-          defect.hasLiveHolder
+          defect.hasLiveReplicaNode
               || surplusNodes.stream()
                   .anyMatch(node -> node.hasSurplusCopy(defect.table, defect.group.index()));
-      // Without a source the holders stay, since one of them may return.
+      // Without a source the replica nodes stay, since one of them may return.
       if ((hasSource || usage.getGroupBytes(defect.group) == 0)
           && !movingGroups.contains(defect.group)
           && !deferredGroups.contains(defect.group)) {
@@ -80,11 +80,11 @@ public final class MovePlanner {
     final PlacementTable table;
     final Move.Group group;
 
-    /** Nodes that lack a blob of the group, as its holders or as those of an exception. */
+    /** Nodes that lack a blob of the group, as its replica nodes or as those of an exception. */
     final BitSet lackingIds = new BitSet();
 
     int copyCount;
-    boolean hasLiveHolder;
+    boolean hasLiveReplicaNode;
     boolean hasException;
 
     /**
@@ -96,19 +96,19 @@ public final class MovePlanner {
       this.table = table;
       group = new Move.Group(table.id(), groupIndex);
       copyCount = view.getReplicaCount();
-      addPlacement(getHolderIds(), view);
-      int[] registeredIds = view.selectNodes(getHolderIds(), _ -> true);
+      addPlacement(getReplicaNodeIds(), view);
+      int[] registeredIds = view.selectNodes(getReplicaNodeIds(), _ -> true);
       needsRepair |= view.sharesMachine(registeredIds) || view.sharesZone(registeredIds);
     }
 
-    int[] getHolderIds() {
-      return table.holderIds()[group.index()];
+    int[] getReplicaNodeIds() {
+      return table.replicaNodeIds()[group.index()];
     }
 
     void addException(int[] nodeIds, ReplicaView view) {
       hasException = true;
       addPlacement(nodeIds, view);
-      Arrays.stream(getHolderIds())
+      Arrays.stream(getReplicaNodeIds())
           .filter(nodeId -> !PlacementTable.containsNode(nodeIds, nodeId))
           .forEach(lackingIds::set);
     }
@@ -118,7 +118,7 @@ public final class MovePlanner {
       int[] damagedIds =
           view.selectNodes(liveIds, node -> node.hasMissingCopy(table, group.index()));
       Arrays.stream(damagedIds).forEach(lackingIds::set);
-      hasLiveHolder |= liveIds.length > 0;
+      hasLiveReplicaNode |= liveIds.length > 0;
       needsRepair |=
           damagedIds.length > 0
               || view.selectNodes(nodeIds, MovePlanner::isRetained).length < view.getReplicaCount();
@@ -130,13 +130,13 @@ public final class MovePlanner {
     PlacementTable groups = table.getGroups();
     Map<Integer, Defect> defectsByGroup = new TreeMap<>();
     for (int index = 0; index < groups.countGroups(); index++) {
-      if (view.isSound(groups.holderIds()[index])) {
+      if (view.isSound(groups.replicaNodeIds()[index])) {
         continue;
       }
       int group = index;
       int[] soundIds =
           view.selectNodes(
-              groups.holderIds()[group],
+              groups.replicaNodeIds()[group],
               node -> isRetained(node) && !node.hasMissingCopy(groups, group));
       if (soundIds.length != view.getReplicaCount()
           || view.sharesMachine(soundIds)
@@ -165,52 +165,54 @@ public final class MovePlanner {
   }
 
   private Optional<Move> planMove(Defect defect, ReplicaView view, DiskUsage usage) {
-    int[] holderIds = Arrays.copyOf(defect.getHolderIds(), view.getReplicaCount());
+    int[] replicaNodeIds = Arrays.copyOf(defect.getReplicaNodeIds(), view.getReplicaCount());
     IntArrayList retainedIds = new IntArrayList();
     Deque<Integer> openSlots = new ArrayDeque<>();
-    for (int slot = 0; slot < holderIds.length; slot++) {
-      NodeStatus holder = view.findNode(holderIds[slot]);
-      if (holder == null) {
+    for (int slot = 0; slot < replicaNodeIds.length; slot++) {
+      NodeStatus replicaNode = view.findNode(replicaNodeIds[slot]);
+      if (replicaNode == null) {
         // Slots without data are filled first, in case there are too few targets for all.
         openSlots.addFirst(slot);
-      } else if (!isRetained(holder)
-          || isUnable(holder, defect)
-          || view.hasMachineOf(retainedIds.toIntArray(), holder)
-          || view.hasZoneOf(retainedIds.toIntArray(), holder)) {
+      } else if (!isRetained(replicaNode)
+          || isUnable(replicaNode, defect)
+          || view.hasMachineOf(retainedIds.toIntArray(), replicaNode)
+          || view.hasZoneOf(retainedIds.toIntArray(), replicaNode)) {
         openSlots.addLast(slot);
       } else {
-        retainedIds.add(holder.getId());
+        retainedIds.add(replicaNode.getId());
       }
     }
     for (int slot : openSlots) {
       NodeStatus target =
-          selectTarget(defect, holderIds, slot, retainedIds.toIntArray(), view, usage);
+          selectTarget(defect, replicaNodeIds, slot, retainedIds.toIntArray(), view, usage);
       lacksTarget |= target == null;
       if (target != null) {
-        usage.recordMove(defect.group, holderIds[slot], target.getId());
-        holderIds[slot] = target.getId();
+        usage.recordMove(defect.group, replicaNodeIds[slot], target.getId());
+        replicaNodeIds[slot] = target.getId();
         retainedIds.add(target.getId());
       }
     }
     int[] targetIds =
         view.selectNodes(
-            holderIds,
+            replicaNodeIds,
             node ->
                 node.isWritable()
                     && (defect.lackingIds.get(node.getId())
-                        || !PlacementTable.containsNode(defect.getHolderIds(), node.getId())));
+                        || !PlacementTable.containsNode(defect.getReplicaNodeIds(), node.getId())));
     return targetIds.length > 0 || defect.hasException
-        ? Optional.of(new Move(defect.group, holderIds, defect.copyCount, targetIds, 0))
+        ? Optional.of(new Move(defect.group, replicaNodeIds, defect.copyCount, targetIds, 0))
         : Optional.empty();
   }
 
-  /** An excluded holder receives no copy, so a move that kept it would wait for its return. */
-  private static boolean isUnable(NodeStatus holder, Defect defect) {
-    return holder.live()
-        && defect.lackingIds.get(holder.getId())
-        && (holder.usableBytes() == 0
-            || (holder.excluded() && defect.needsRepair)
-            || holder.failureCount() >= MAX_FAILURE_COUNT);
+  /**
+   * An excluded replica node receives no copy, so a move that kept it would wait for its return.
+   */
+  private static boolean isUnable(NodeStatus replicaNode, Defect defect) {
+    return replicaNode.live()
+        && defect.lackingIds.get(replicaNode.getId())
+        && (replicaNode.usableBytes() == 0
+            || (replicaNode.excluded() && defect.needsRepair)
+            || replicaNode.failureCount() >= MAX_FAILURE_COUNT);
   }
 
   /**
@@ -219,21 +221,21 @@ public final class MovePlanner {
    */
   private static @Nullable NodeStatus selectTarget(
       Defect defect,
-      int[] holderIds,
+      int[] replicaNodeIds,
       int slot,
       int[] retainedIds,
       ReplicaView view,
       DiskUsage usage) {
-    int[] otherIds = holderIds.clone();
+    int[] otherIds = replicaNodeIds.clone();
     otherIds[slot] = 0;
     otherIds = view.selectNodes(otherIds, _ -> true);
-    NodeStatus holder = view.findNode(holderIds[slot]);
-    // A holder whose only fault is its zone is replaced only by a node in an unused zone.
+    NodeStatus replicaNode = view.findNode(replicaNodeIds[slot]);
+    // A replica node whose only fault is its zone is replaced only by a node in an unused zone.
     boolean isZoneMove =
-        holder != null
-            && isRetained(holder)
-            && !isUnable(holder, defect)
-            && !view.hasMachineOf(retainedIds, holder);
+        replicaNode != null
+            && isRetained(replicaNode)
+            && !isUnable(replicaNode, defect)
+            && !view.hasMachineOf(retainedIds, replicaNode);
     long groupBytes = usage.getGroupBytes(defect.group);
     NodeStatus best = null;
     int bestRank = Integer.MAX_VALUE;
@@ -241,7 +243,7 @@ public final class MovePlanner {
     for (NodeStatus node : view.getNodes()) {
       long limitBytes = isZoneMove ? usage.getZoneMoveLimit(node) : usage.getRepairLimit(node);
       if (!node.isWritable()
-          || node.getId() == holderIds[slot]
+          || node.getId() == replicaNodeIds[slot]
           || !usage.fitsWithin(node, groupBytes, limitBytes)
           || view.hasMachineOf(otherIds, node)) {
         continue;

@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
  *
  * <p>Repair gets stuck only at a group that fits on none of the surviving machines that lack it,
  * and at most {@code replicaCount - 1} have it. That cannot happen if one of the others has room
- * for a copy of everything. Nor can it if their capacities and the holders' present bytes add up to
- * all copies of everything. So the bound holds for any order of repair and any preference among the
- * targets, such as that for an unused zone (journal/room-for-repair.md).
+ * for a copy of everything. Nor can it if their capacities and the replica nodes' present bytes add
+ * up to all copies of everything. So the bound holds for any order of repair and any preference
+ * among the targets, such as that for an unused zone (journal/room-for-repair.md).
  */
 public final class RepairCapacity {
   /**
@@ -79,25 +79,26 @@ public final class RepairCapacity {
 
   /**
    * Returns the least sum over all choices of {@code lostCount} machines, which add nothing, and
-   * {@code holderCount} others, which add only what they store.
+   * {@code replicaNodeCount} others, which add only what they store.
    */
-  private static long sumWorstCase(Collection<Machine> machines, int lostCount, int holderCount) {
-    // The most that a choice of up to [lost][holders] machines takes from totalBytes.
-    long[][] excludedBytes = new long[lostCount + 1][holderCount + 1];
+  private static long sumWorstCase(
+      Collection<Machine> machines, int lostCount, int replicaNodeCount) {
+    // The most that a choice of up to [lost][replica nodes] machines takes from totalBytes.
+    long[][] excludedBytes = new long[lostCount + 1][replicaNodeCount + 1];
     long totalBytes = 0;
     for (Machine machine : machines) {
       long capacityBytes = machine.storedBytes + machine.packableBytes;
       totalBytes += capacityBytes;
       for (int lost = lostCount; lost >= 0; lost--) {
-        for (int holders = holderCount; holders >= 0; holders--) {
-          long ifLost = lost == 0 ? 0 : excludedBytes[lost - 1][holders] + capacityBytes;
-          long ifHolder =
-              holders == 0 ? 0 : excludedBytes[lost][holders - 1] + machine.packableBytes;
-          excludedBytes[lost][holders] =
-              Math.max(excludedBytes[lost][holders], Math.max(ifLost, ifHolder));
+        for (int replicaNodes = replicaNodeCount; replicaNodes >= 0; replicaNodes--) {
+          long ifLost = lost == 0 ? 0 : excludedBytes[lost - 1][replicaNodes] + capacityBytes;
+          long ifReplicaNode =
+              replicaNodes == 0 ? 0 : excludedBytes[lost][replicaNodes - 1] + machine.packableBytes;
+          excludedBytes[lost][replicaNodes] =
+              Math.max(excludedBytes[lost][replicaNodes], Math.max(ifLost, ifReplicaNode));
         }
       }
     }
-    return totalBytes - excludedBytes[lostCount][holderCount];
+    return totalBytes - excludedBytes[lostCount][replicaNodeCount];
   }
 }

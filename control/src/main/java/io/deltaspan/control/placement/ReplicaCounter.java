@@ -35,8 +35,8 @@ public final class ReplicaCounter {
     PlacementTable groups = table.getGroups();
     long[] blobCounts = table.sumByGroup(_ -> 1);
     for (int group = 0; group < groups.countGroups(); group++) {
-      if (!view.isSound(groups.holderIds()[group])) {
-        addParts(view.selectLive(groups.holderIds()[group]), blobCounts[group]);
+      if (!view.isSound(groups.replicaNodeIds()[group])) {
+        addParts(view.selectLive(groups.replicaNodeIds()[group]), blobCounts[group]);
       }
     }
     for (ArtifactEntry artifact : table.getArtifacts()) {
@@ -60,9 +60,10 @@ public final class ReplicaCounter {
         continue;
       }
       if (part < groups.countParts()) {
-        addParts(view.selectLive(groups.findHolderIds(part)), -1);
+        addParts(view.selectLive(groups.findReplicaNodeIds(part)), -1);
       }
-      addParts(view.selectSources(artifact.findHolderIds(groups, part), artifact.id(), part), 1);
+      addParts(
+          view.selectSources(artifact.findReplicaNodeIds(groups, part), artifact.id(), part), 1);
     }
   }
 

@@ -18,7 +18,7 @@ public final class ReplicaView {
   /** Whether there are enough zones to give each copy of a part its own. */
   private final boolean separatesZones;
 
-  // Indexed by node id. A status request and a plan look up each holder of each group.
+  // Indexed by node id. A status request and a plan look up each replica node of each group.
   private final @Nullable NodeStatus[] nodesById;
   private final boolean[] soundNodes;
   private final int[] machineIndexes;
@@ -72,24 +72,29 @@ public final class ReplicaView {
     return node != null && node.isMissing(artifactId, partIndex);
   }
 
-  /** Returns whether a group on {@code holderIds} is certainly in order. It is the common case. */
-  boolean isSound(int[] holderIds) {
-    for (int nodeId : holderIds) {
+  /**
+   * Returns whether a group on {@code replicaNodeIds} is certainly in order. It is the common case.
+   */
+  boolean isSound(int[] replicaNodeIds) {
+    for (int nodeId : replicaNodeIds) {
       if (nodeId >= soundNodes.length || !soundNodes[nodeId]) {
         return false;
       }
     }
-    return holderIds.length == replicaCount && !sharesMachine(holderIds) && !sharesZone(holderIds);
+    return replicaNodeIds.length == replicaCount
+        && !sharesMachine(replicaNodeIds)
+        && !sharesZone(replicaNodeIds);
   }
 
-  /** Returns the live ones of {@code holderIds}. */
-  int[] selectLive(int[] holderIds) {
-    return selectNodes(holderIds, NodeStatus::live);
+  /** Returns the live ones of {@code replicaNodeIds}. */
+  int[] selectLive(int[] replicaNodeIds) {
+    return selectNodes(replicaNodeIds, NodeStatus::live);
   }
 
-  /** Returns the live ones of the blob's {@code holderIds} that are not known to lack it. */
-  public int[] selectSources(int[] holderIds, long artifactId, int partIndex) {
-    return selectNodes(holderIds, node -> node.live() && !node.isMissing(artifactId, partIndex));
+  /** Returns the live ones of the blob's {@code replicaNodeIds} that are not known to lack it. */
+  public int[] selectSources(int[] replicaNodeIds, long artifactId, int partIndex) {
+    return selectNodes(
+        replicaNodeIds, node -> node.live() && !node.isMissing(artifactId, partIndex));
   }
 
   /** Returns whether those of {@code sourceIds} that have an inventory are on enough machines. */

@@ -76,7 +76,7 @@ final class ShareBalancer {
       this.usage = usage;
       partCounts = new int[view.getIdLimit()];
       for (int group = 0; group < table.countGroups(); group++) {
-        for (int nodeId : view.selectLive(table.holderIds()[group])) {
+        for (int nodeId : view.selectLive(table.replicaNodeIds()[group])) {
           partCounts[nodeId] += countParts(group);
         }
       }
@@ -111,34 +111,38 @@ final class ShareBalancer {
       }
     }
 
-    /** Returns the slot of the fullest holder above {@code minLoad} that may be replaced, or -1. */
+    /**
+     * Returns the slot of the fullest replica node above {@code minLoad} that may be replaced, or
+     * -1.
+     */
     private int selectDonor(int group, NodeStatus target, double minLoad) {
-      int[] holderIds = table.holderIds()[group];
-      if (!view.isReplicated(holderIds) || PlacementTable.containsNode(holderIds, target.getId())) {
+      int[] replicaNodeIds = table.replicaNodeIds()[group];
+      if (!view.isReplicated(replicaNodeIds)
+          || PlacementTable.containsNode(replicaNodeIds, target.getId())) {
         return -1;
       }
-      return IntStream.range(0, holderIds.length)
-          .filter(slot -> computeLoad(holderIds[slot], 0) > minLoad)
+      return IntStream.range(0, replicaNodeIds.length)
+          .filter(slot -> computeLoad(replicaNodeIds[slot], 0) > minLoad)
           .filter(
               slot -> {
-                int[] changed = replaceSlot(holderIds, slot, target);
+                int[] changed = replaceSlot(replicaNodeIds, slot, target);
                 return !view.sharesMachine(changed) && !view.sharesZone(changed);
               })
           .boxed()
-          .max(Comparator.comparingDouble(slot -> computeLoad(holderIds[slot], 0)))
+          .max(Comparator.comparingDouble(slot -> computeLoad(replicaNodeIds[slot], 0)))
           .orElse(-1);
     }
 
     private Move moveGroup(Move.Group group, int slot, NodeStatus target) {
-      int[] holderIds = table.holderIds()[group.index()];
-      partCounts[holderIds[slot]] -= countParts(group.index());
+      int[] replicaNodeIds = table.replicaNodeIds()[group.index()];
+      partCounts[replicaNodeIds[slot]] -= countParts(group.index());
       partCounts[target.getId()] += countParts(group.index());
-      usage.recordMove(group, holderIds[slot], target.getId());
+      usage.recordMove(group, replicaNodeIds[slot], target.getId());
       // The sizes are estimates, so the target itself stops before it is full.
       return new Move(
           group,
-          replaceSlot(holderIds, slot, target),
-          holderIds.length + 1,
+          replaceSlot(replicaNodeIds, slot, target),
+          replicaNodeIds.length + 1,
           new int[] {target.getId()},
           target.usableBytes() / 6);
     }
@@ -151,8 +155,8 @@ final class ShareBalancer {
       return table.partEnds()[group] - table.findFirstPart(group);
     }
 
-    private static int[] replaceSlot(int[] holderIds, int slot, NodeStatus node) {
-      int[] changed = holderIds.clone();
+    private static int[] replaceSlot(int[] replicaNodeIds, int slot, NodeStatus node) {
+      int[] changed = replicaNodeIds.clone();
       changed[slot] = node.getId();
       return changed;
     }

@@ -24,10 +24,11 @@ public final class SurplusCopies {
             (artifact, blobIds) -> {
               for (int part : surplus.getParts(artifact.id())) {
                 PlacementTable table = placements.getGroups(artifact.tableId());
-                int[] namedIds = artifact.findHolderIds(table, part);
+                int[] namedIds = artifact.findReplicaNodeIds(table, part);
                 if (!artifact.storesPart(part)
                     || (!PlacementTable.containsNode(namedIds, node.getId())
-                        && !PlacementTable.containsNode(table.findHolderIds(part), node.getId())
+                        && !PlacementTable.containsNode(
+                            table.findReplicaNodeIds(part), node.getId())
                         && !movingGroups.contains(new Move.Group(table.id(), table.findGroup(part)))
                         && view.isReplicated(view.selectSources(namedIds, artifact.id(), part)))) {
                   blobIds.accept(new BlobId(artifact.id(), part));

@@ -41,14 +41,14 @@ public final class Transfer {
             .toList();
   }
 
-  /** Returns the group's holders before the move. */
-  public int[] getOldHolderIds() {
-    return table.getGroups().holderIds()[move.group().index()];
+  /** Returns the group's replica nodes before the move. */
+  public int[] getOldReplicaNodeIds() {
+    return table.getGroups().replicaNodeIds()[move.group().index()];
   }
 
   /** Streams the nodes that the group or its exceptions name before the move. */
-  public IntStream streamOldHolderIds() {
-    return Stream.concat(Stream.of(getOldHolderIds()), streamExceptions())
+  public IntStream streamOldReplicaNodeIds() {
+    return Stream.concat(Stream.of(getOldReplicaNodeIds()), streamExceptions())
         .flatMapToInt(Arrays::stream)
         .distinct();
   }
@@ -58,19 +58,19 @@ public final class Transfer {
    * nothing if the move cannot be completed now and only restores missing copies.
    */
   public Optional<Command.GroupMove> findResult() {
-    int[] registeredIds = view.selectNodes(move.holderIds(), _ -> true);
+    int[] registeredIds = view.selectNodes(move.replicaNodeIds(), _ -> true);
     int[] unwritableIds =
-        Arrays.stream(move.holderIds()).filter(nodeId -> !isWritable(nodeId)).toArray();
+        Arrays.stream(move.replicaNodeIds()).filter(nodeId -> !isWritable(nodeId)).toArray();
     boolean isBlocked =
         view.sharesMachine(registeredIds)
             || Arrays.stream(unwritableIds)
-                .anyMatch(nodeId -> !PlacementTable.containsNode(getOldHolderIds(), nodeId))
+                .anyMatch(nodeId -> !PlacementTable.containsNode(getOldReplicaNodeIds(), nodeId))
             || (unwritableIds.length > 0 && hasExceptionWithout(unwritableIds));
     return isBlocked
         ? Optional.empty()
         : Optional.of(
             new Command.GroupMove(
-                move.group().tableId(), move.group().index(), move.holderIds(), sequence));
+                move.group().tableId(), move.group().index(), move.replicaNodeIds(), sequence));
   }
 
   /** Streams the copies lazily, by artifact. */
@@ -80,8 +80,8 @@ public final class Transfer {
         .mapMulti(
             (artifact, copies) -> {
               for (int part : streamParts(artifact).toArray()) {
-                int[] namedIds = artifact.findHolderIds(table.getGroups(), part);
-                for (int nodeId : completes ? move.holderIds() : namedIds) {
+                int[] namedIds = artifact.findReplicaNodeIds(table.getGroups(), part);
+                for (int nodeId : completes ? move.replicaNodeIds() : namedIds) {
                   if (isWritable(nodeId)
                       && (!PlacementTable.containsNode(namedIds, nodeId)
                           || view.isMissing(nodeId, artifact.id(), part))) {
@@ -94,7 +94,7 @@ public final class Transfer {
 
   private Copy createCopy(ArtifactEntry artifact, int part, int[] namedIds, int targetId) {
     IntArrayList sourceIds = new IntArrayList(view.selectSources(namedIds, artifact.id(), part));
-    // Spreads the reads over the holders.
+    // Spreads the reads over the replica nodes.
     Collections.rotate(sourceIds, Hashing.selectBucket(artifact.id() + part, namedIds.length));
     for (NodeStatus node : surplusNodes) {
       if (Objects.requireNonNull(node.inventory()).surplus().containsBlob(artifact.id(), part)) {

@@ -41,9 +41,14 @@ public final class LeaderProtocol {
   /** Reads a job once it is terminal, or after {@code waitMillis}. */
   public record JobQuery(String jobId, long waitMillis, boolean withDetails) {}
 
-  /** A job and, if the query asked for them, either its details or the holders of their blob. */
+  /**
+   * A job and, if the query asked for them, either its details or the replica nodes of their blob.
+   */
   public record JobReply(
-      JobStatus status, @Nullable JobDetails details, long detailsId, List<StorageNode> holders) {}
+      JobStatus status,
+      @Nullable JobDetails details,
+      long detailsId,
+      List<StorageNode> replicaNodes) {}
 
   /** An idempotency key, and the digest of the request that it comes with. */
   public record KeyQuery(String user, String idempotencyKey, long requestDigest) {}

@@ -40,12 +40,12 @@ public record ArtifactPublisher(
     int[] preferredIds =
         reconciler
             .getMovingGroups(tableId)
-            .getOrDefault(0, context.catalog().getTable(tableId).findHolderIds(0));
+            .getOrDefault(0, context.catalog().getTable(tableId).findReplicaNodeIds(0));
     return CompletableFuture.supplyAsync(
         () -> {
           PartPlacement blob =
               writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId);
-          // With explicit holders, the commit does not depend on the table's version.
+          // With explicit replica nodes, the commit does not depend on the table's version.
           return ArtifactCommit.describeBlobs(
               PlacementTable.createEmpty(tableId), List.of(blob), false);
         },
@@ -69,7 +69,8 @@ public record ArtifactPublisher(
       List<StorageNode> nodes =
           participants.stream().map(member -> member.entry().toStorageNode()).toList();
       int[] preferredIds =
-          listIds(assignment.selectHolders(nodes, parts.size(), participants.getFirst().getId()));
+          listIds(
+              assignment.selectReplicaNodes(nodes, parts.size(), participants.getFirst().getId()));
       written.add(
           writeBlob(
               new BlobId(artifactId, parts.size()),
@@ -97,7 +98,7 @@ public record ArtifactPublisher(
         }
       }
     } finally {
-      inventories.recheckHolders(participants);
+      inventories.recheckReplicaNodes(participants);
     }
   }
 
@@ -106,9 +107,10 @@ public record ArtifactPublisher(
       BlobId id, byte[] content, List<StorageNode> nodes, int[] preferredIds, long key) {
     int replicaCount = context.catalog().getSettings().countReplicas();
     context.checkLeading();
-    List<StorageNode> holders = ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+    List<StorageNode> replicaNodes =
+        ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
     return Futures.awaitResult(
-        blobs.writeReplicas(id, content, holders, nodes, context.timings().callTimeout()));
+        blobs.writeReplicas(id, content, replicaNodes, nodes, context.timings().callTimeout()));
   }
 
   private static int[] listIds(List<StorageNode> nodes) {

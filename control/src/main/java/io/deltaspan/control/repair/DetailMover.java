@@ -43,15 +43,15 @@ public record DetailMover(
   private void moveBacklog() {
     while (!context.tasks().isClosed()) {
       List<JobEntry> batch = context.catalog().listUnmovedJobs(MAX_BATCH_JOBS, MAX_BATCH_BYTES);
-      List<Member> holders =
+      List<Member> replicaNodes =
           Exclusions.removeExcluded(
               membership.getMembers().values().stream()
                   .filter(member -> member.isUp() && member.getUsableBytes() > 0)
                   .toList(),
               context.catalog().getSettings().countReplicas());
       if (batch.isEmpty()
-          || Member.countMachines(holders) < context.catalog().getSettings().countReplicas()
-          || !moveBatch(batch, holders)
+          || Member.countMachines(replicaNodes) < context.catalog().getSettings().countReplicas()
+          || !moveBatch(batch, replicaNodes)
           || context.catalog().countUnmovedJobs() < MAX_BATCH_JOBS / 4) {
         return;
       }
@@ -59,12 +59,13 @@ public record DetailMover(
   }
 
   /** Returns whether every write succeeded. */
-  private boolean moveBatch(List<JobEntry> batch, List<Member> holders) {
+  private boolean moveBatch(List<JobEntry> batch, List<Member> replicaNodes) {
     List<byte[]> summaries = batch.stream().map(entry -> driver.summarizeJob(entry.job())).toList();
     List<String> jobIds = batch.stream().map(entry -> entry.status().jobId()).toList();
     long[] artifactIds =
         Json.fromTree(context.commitCommand(new Command.OpenDetails(jobIds)), long[].class);
-    List<StorageNode> nodes = holders.stream().map(each -> each.entry().toStorageNode()).toList();
+    List<StorageNode> nodes =
+        replicaNodes.stream().map(each -> each.entry().toStorageNode()).toList();
     List<Future<ArtifactCommit>> writes = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       writes.add(
@@ -83,7 +84,7 @@ public record DetailMover(
       }
     }
     context.commitCommand(new Command.CommitDetails(written));
-    inventories.recheckHolders(holders);
+    inventories.recheckReplicaNodes(replicaNodes);
     return written.size() == batch.size();
   }
 }

@@ -87,14 +87,14 @@ public final class InventoryCollector {
   }
 
   /**
-   * Call after a commit that names copies on {@code holders}, as they were before the write. A loss
-   * between the write and the commit is in no inventory yet.
+   * Call after a commit that names copies on {@code replicaNodes}, as they were before the write. A
+   * loss between the write and the commit is in no inventory yet.
    */
-  void recheckHolders(Collection<Member> holders) {
+  void recheckReplicaNodes(Collection<Member> replicaNodes) {
     Map<Integer, Member> members = membership.getMembers();
-    holders.stream()
-        .filter(holder -> !holder.hasSameDisk(members.get(holder.getId())))
-        .forEach(holder -> invalidateInventory(holder.getId()));
+    replicaNodes.stream()
+        .filter(replicaNode -> !replicaNode.hasSameDisk(members.get(replicaNode.getId())))
+        .forEach(replicaNode -> invalidateInventory(replicaNode.getId()));
   }
 
   /** One cause fails several moves at once, so at most one failure counts per probe timeout. */

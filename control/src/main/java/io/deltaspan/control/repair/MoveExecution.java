@@ -112,8 +112,8 @@ final class MoveExecution {
   }
 
   /**
-   * Returns whether a target may have lost a copy or has become faulty, or an old or a new holder
-   * has gone down.
+   * Returns whether a target may have lost a copy or has become faulty, or an old or a new replica
+   * node has gone down.
    */
   boolean isInterrupted(Map<Integer, Member> currentMembers) {
     return listTargets().stream()
@@ -122,7 +122,7 @@ final class MoveExecution {
                     !target.hasSameDisk(currentMembers.get(target.getId()))
                         || (!target.isFaulty()
                             && currentMembers.getOrDefault(target.getId(), target).isFaulty()))
-        || Stream.of(transfer.getOldHolderIds(), move.holderIds())
+        || Stream.of(transfer.getOldReplicaNodeIds(), move.replicaNodeIds())
             .flatMapToInt(Arrays::stream)
             .anyMatch(nodeId -> isLive(members.get(nodeId)) && !isLive(currentMembers.get(nodeId)));
   }
@@ -153,8 +153,8 @@ final class MoveExecution {
 
   /** Returning exceptions to their group adds no redundancy, so it must not slow down jobs. */
   private boolean yieldsToJobs() {
-    return move.copyCount() >= move.holderIds().length
-        && PlacementTable.hasSameNodes(transfer.getOldHolderIds(), move.holderIds())
+    return move.copyCount() >= move.replicaNodeIds().length
+        && PlacementTable.hasSameNodes(transfer.getOldReplicaNodeIds(), move.replicaNodeIds())
         && !context.catalog().listUnfinishedJobs().isEmpty();
   }
 

@@ -45,10 +45,10 @@ import org.slf4j.LoggerFactory;
  * Brings the disks and the placement groups into agreement: it restores copies, empties draining
  * nodes, fills new ones, returns exceptions to their groups and deletes surplus copies.
  *
- * <p>A move first directs new writes to the group's new holders, then copies the committed blobs,
- * and then replaces the holders in one log entry. Only that entry is replicated, so a move that
- * fails or loses its leader leaves nothing but surplus copies. One thread makes all decisions, so a
- * deletion never races with a move of the same leader.
+ * <p>A move first directs new writes to the group's new replica nodes, then copies the committed
+ * blobs, and then replaces the replica nodes in one log entry. Only that entry is replicated, so a
+ * move that fails or loses its leader leaves nothing but surplus copies. One thread makes all
+ * decisions, so a deletion never races with a move of the same leader.
  */
 public final class Reconciler {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
@@ -69,7 +69,7 @@ public final class Reconciler {
   /** Nodes whose copies or groups have changed since their inventory was last requested. */
   private final Set<Integer> changedIds = new HashSet<>();
 
-  /** Attempts that may still read from the former holders of a group. */
+  /** Attempts that may still read from the former replica nodes of a group. */
   private final Set<Long> outdatedAttemptIds = new HashSet<>();
 
   /** Moves whose commit has failed, and may still be applied. */
@@ -103,16 +103,16 @@ public final class Reconciler {
             () -> reconcileGroups(isInUse));
   }
 
-  /** Returns the new holders of those groups of a table that are moving. */
+  /** Returns the new replica nodes of those groups of a table that are moving. */
   public Map<Integer, int[]> getMovingGroups(long tableId) {
-    Map<Integer, int[]> holderIds = new TreeMap<>();
+    Map<Integer, int[]> replicaNodeIds = new TreeMap<>();
     running.forEach(
         (group, execution) -> {
           if (group.tableId() == tableId) {
-            holderIds.put(group.index(), execution.getMove().holderIds());
+            replicaNodeIds.put(group.index(), execution.getMove().replicaNodeIds());
           }
         });
-    return holderIds;
+    return replicaNodeIds;
   }
 
   /** Runs {@code action} while this leader moves no group. */
@@ -134,7 +134,8 @@ public final class Reconciler {
           if (view.isComplete()) {
             return health;
           }
-          // A part that is known to be lost stays so while its holders list their copies again.
+          // A part that is known to be lost stays so while its replica nodes list their copies
+          // again.
           ReplicaHealth latest =
               ReplicaCounter.countParts(placements, inventories.getLatestView(members));
           return new ReplicaHealth(
@@ -289,14 +290,14 @@ public final class Reconciler {
 
   /** Updates the inventories after the commit of a move has, or may have, been applied. */
   private void recheckMove(MoveExecution execution) {
-    inventories.recheckHolders(execution.listTargets());
+    inventories.recheckReplicaNodes(execution.listTargets());
     if (execution.hasFoundLostBlob()) {
       execution.listTargets().forEach(target -> inventories.invalidateInventory(target.getId()));
     }
     execution.listTargets().forEach(target -> changedIds.add(target.getId()));
-    execution.getTransfer().streamOldHolderIds().forEach(changedIds::add);
+    execution.getTransfer().streamOldReplicaNodeIds().forEach(changedIds::add);
     if (!PlacementTable.hasSameNodes(
-        execution.getTransfer().getOldHolderIds(), execution.getMove().holderIds())) {
+        execution.getTransfer().getOldReplicaNodeIds(), execution.getMove().replicaNodeIds())) {
       outdatedAttemptIds.addAll(fences.getFence().artifactIds());
     }
   }

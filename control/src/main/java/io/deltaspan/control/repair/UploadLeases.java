@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 public final class UploadLeases {
   private static final int IDS_PER_BATCH = 256;
 
-  /** The machines beyond the holders that may take a late or failed copy. */
+  /** The machines beyond the replica nodes that may take a late or failed copy. */
   private static final int SPARE_COUNT = 6;
 
   /** While leases exist, the log records the retention clock at least this often. */
@@ -71,9 +71,11 @@ public final class UploadLeases {
             new int[] {nodeId},
             artifactId,
             Math.min(replicaCount + SPARE_COUNT, Member.countMachines(workers)));
-    int holderCount = Math.min(replicaCount, nodes.size());
+    int replicaNodeCount = Math.min(replicaCount, nodes.size());
     return new Upload.Grant(
-        artifactId, nodes.subList(0, holderCount), nodes.subList(holderCount, nodes.size()));
+        artifactId,
+        nodes.subList(0, replicaNodeCount),
+        nodes.subList(replicaNodeCount, nodes.size()));
   }
 
   /** Counts a written upload as stored data, or fails with {@code BUSY}. */

@@ -33,9 +33,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Commits the uploads of one submission as artifacts. A client may name wrong holders, and a copy
- * may be lost while no placement names it, so the holders list their parts first, and the missing
- * copies are made.
+ * Commits the uploads of one submission as artifacts. A client may name wrong replica nodes, and a
+ * copy may be lost while no placement names it, so the replica nodes list their parts first, and
+ * the missing copies are made.
  */
 public final class UploadPublisher {
   /** Bounds the memory of a node that makes copies. */
@@ -49,7 +49,7 @@ public final class UploadPublisher {
   private final InventoryCollector inventories;
 
   // The state of the current round.
-  private final Map<BlobId, Set<Integer>> holderIdsByBlob = new HashMap<>();
+  private final Map<BlobId, Set<Integer>> replicaNodeIdsByBlob = new HashMap<>();
   private final Set<Integer> silentIds = new HashSet<>();
   private final Map<Integer, List<NodeProtocol.BlobSources>> copiesByTarget = new HashMap<>();
   private Map<Integer, Member> members = Map.of();
@@ -81,7 +81,7 @@ public final class UploadPublisher {
         try {
           return commit.apply(placed);
         } finally {
-          inventories.recheckHolders(members.values());
+          inventories.recheckReplicaNodes(members.values());
         }
       }
       if (asksAll && context.getNanos() - deadlineNanos > 0) {
@@ -103,7 +103,7 @@ public final class UploadPublisher {
 
   /** Asks the live nodes that {@code uploads} name, or all. */
   private void listParts(List<Upload> uploads, boolean asksAll) {
-    holderIdsByBlob.clear();
+    replicaNodeIdsByBlob.clear();
     silentIds.clear();
     Set<Long> artifactIds = uploads.stream().map(Upload::artifactId).collect(Collectors.toSet());
     LongSummaryStatistics range = artifactIds.stream().mapToLong(id -> id).summaryStatistics();
@@ -125,7 +125,8 @@ public final class UploadPublisher {
                 .filter(parts -> artifactIds.contains(parts.artifactId()))
                 .flatMap(StoredParts::streamBlobIds)
                 .forEach(
-                    id -> holderIdsByBlob.computeIfAbsent(id, _ -> new HashSet<>()).add(nodeId));
+                    id ->
+                        replicaNodeIdsByBlob.computeIfAbsent(id, _ -> new HashSet<>()).add(nodeId));
           } catch (DeltaspanException _) {
             silentIds.add(nodeId);
           }
@@ -169,12 +170,12 @@ public final class UploadPublisher {
       if (hasAskedAll && silentIds.isEmpty()) {
         requireCopies(upload, parts);
       }
-      int[] holderIds = selectHolders(upload, parts, candidates, replicaCount);
-      if (holderIds.length == replicaCount
-          && Arrays.stream(holderIds).allMatch(nodeId -> holdsAll(nodeId, parts))) {
-        placed.add(new Command.JobUpload(upload.artifactId(), upload.sizeBytes(), holderIds));
+      int[] replicaNodeIds = selectReplicaNodes(upload, parts, candidates, replicaCount);
+      if (replicaNodeIds.length == replicaCount
+          && Arrays.stream(replicaNodeIds).allMatch(nodeId -> holdsAll(nodeId, parts))) {
+        placed.add(new Command.JobUpload(upload.artifactId(), upload.sizeBytes(), replicaNodeIds));
       } else if (hasAskedAll) {
-        Arrays.stream(holderIds).forEach(nodeId -> planCopies(upload, parts, nodeId));
+        Arrays.stream(replicaNodeIds).forEach(nodeId -> planCopies(upload, parts, nodeId));
       }
     }
     return placed;
@@ -182,12 +183,13 @@ public final class UploadPublisher {
 
   /** A node unlists a part after a read error, which may have passed, so it is read once more. */
   private void requireCopies(Upload upload, List<BlobId> parts) {
-    if (parts.stream().anyMatch(id -> getHolderIds(id).isEmpty() && unlistedIds.contains(id))) {
+    if (parts.stream()
+        .anyMatch(id -> getReplicaNodeIds(id).isEmpty() && unlistedIds.contains(id))) {
       throw upload.createLostError();
     }
   }
 
-  private int[] selectHolders(
+  private int[] selectReplicaNodes(
       Upload upload, List<BlobId> parts, List<Member> candidates, int replicaCount) {
     List<Member> eligible =
         candidates.stream()
@@ -198,7 +200,7 @@ public final class UploadPublisher {
                             && !failuresByTarget.containsKey(member.getId())))
             .toList();
     int[] preferredIds =
-        getHolderIds(parts.getFirst()).stream()
+        getReplicaNodeIds(parts.getFirst()).stream()
             .sorted(Comparator.comparing(nodeId -> !holdsAll(nodeId, parts)))
             .mapToInt(nodeId -> nodeId)
             .toArray();
@@ -214,10 +216,10 @@ public final class UploadPublisher {
 
   private void planCopies(Upload upload, List<BlobId> parts, int targetId) {
     for (BlobId id : parts) {
-      Set<Integer> holderIds = getHolderIds(id);
-      if (!holderIds.contains(targetId)) {
+      Set<Integer> replicaNodeIds = getReplicaNodeIds(id);
+      if (!replicaNodeIds.contains(targetId)) {
         int[] sourceIds =
-            (holderIds.isEmpty() ? upload.nodeIds() : holderIds)
+            (replicaNodeIds.isEmpty() ? upload.nodeIds() : replicaNodeIds)
                 .stream().filter(members::containsKey).distinct().mapToInt(each -> each).toArray();
         copiesByTarget
             .computeIfAbsent(targetId, _ -> new ArrayList<>())
@@ -241,7 +243,7 @@ public final class UploadPublisher {
       if (!copies.isEmpty()) {
         copies.stream()
             .map(NodeProtocol.BlobSources::blobId)
-            .filter(id -> getHolderIds(id).isEmpty())
+            .filter(id -> getReplicaNodeIds(id).isEmpty())
             .forEach(unlistedIds::add);
         NodeProtocol.CopyRequest request =
             new NodeProtocol.CopyRequest(
@@ -267,12 +269,12 @@ public final class UploadPublisher {
         });
   }
 
-  private Set<Integer> getHolderIds(BlobId id) {
-    return holderIdsByBlob.getOrDefault(id, Set.of());
+  private Set<Integer> getReplicaNodeIds(BlobId id) {
+    return replicaNodeIdsByBlob.getOrDefault(id, Set.of());
   }
 
   private boolean holdsAll(int nodeId, List<BlobId> parts) {
-    return parts.stream().allMatch(id -> getHolderIds(id).contains(nodeId));
+    return parts.stream().allMatch(id -> getReplicaNodeIds(id).contains(nodeId));
   }
 
   private static List<StorageNode> listStorageNodes(Collection<Member> nodes) {

@@ -24,7 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The parts of a task stage, each of whose copies its holder confirmed after the last task.
+ * The parts of a task stage, each of whose copies its replica node confirmed after the last task.
  *
  * @param nodes the nodes that answered, as they were before their confirmations
  */
@@ -33,8 +33,8 @@ record ConfirmedParts(List<PartPlacement> parts, List<Member> nodes, TaskProgram
   private static final int MEDIAN_FACTOR = 3;
 
   /**
-   * Asks the holders and the writers of the durable parts of {@code ledger}. Returns nothing, and
-   * rejects the nodes concerned in {@code poller}, if one of them fails or is late.
+   * Asks the replica nodes and the writers of the durable parts of {@code ledger}. Returns nothing,
+   * and rejects the nodes concerned in {@code poller}, if one of them fails or is late.
    */
   static Optional<ConfirmedParts> request(
       StageAttempt.Services services,
@@ -49,8 +49,8 @@ record ConfirmedParts(List<PartPlacement> parts, List<Member> nodes, TaskProgram
       int writerId = ledger.getWriterId(part.partIndex());
       writtenParts.computeIfAbsent(writerId, _ -> new IntArrayList()).add(part.partIndex());
       heldParts.computeIfAbsent(writerId, _ -> new IntArrayList());
-      for (int holderId : part.nodeIds()) {
-        heldParts.computeIfAbsent(holderId, _ -> new IntArrayList()).add(part.partIndex());
+      for (int replicaNodeId : part.nodeIds()) {
+        heldParts.computeIfAbsent(replicaNodeId, _ -> new IntArrayList()).add(part.partIndex());
       }
     }
     Map<Integer, Member> members = services.membership().getMembers();

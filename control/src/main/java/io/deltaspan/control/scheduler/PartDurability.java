@@ -59,8 +59,8 @@ final class PartDurability {
       placements[part] = placement;
       writerIds[part] = writerId;
       boolean isDurable = true;
-      for (int holderId : placement.nodeIds()) {
-        isDurable &= reports.containsKey(holderId);
+      for (int replicaNodeId : placement.nodeIds()) {
+        isDurable &= reports.containsKey(replicaNodeId);
       }
       durableParts.set(part, isDurable);
     }
@@ -95,16 +95,16 @@ final class PartDurability {
 
   /** Returns for each recoverable part the nodes that can write it again. */
   Map<Integer, List<Integer>> listRecoverableParts() {
-    Map<Integer, List<Integer>> holderIdsByPart = new HashMap<>();
+    Map<Integer, List<Integer>> replicaNodeIdsByPart = new HashMap<>();
     reports.forEach(
         (nodeId, report) -> {
           for (int part : canRewrite(report) ? report.heldParts() : new int[0]) {
             if (part < partCount && !durableParts.get(part)) {
-              holderIdsByPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(nodeId);
+              replicaNodeIdsByPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(nodeId);
             }
           }
         });
-    return holderIdsByPart;
+    return replicaNodeIdsByPart;
   }
 
   /** Returns the parts of a durable stage in order. */

@@ -177,7 +177,7 @@ final class RetryPolicy {
     boolean retries =
         switch (failure.code()) {
           case UNAVAILABLE -> !attempt.hasStalled() || ++stallCount < MAX_STALLS;
-          case DATA_LOST -> plan.hasAbsentHolders() || ++dataLossCount < MAX_DATA_LOSSES;
+          case DATA_LOST -> plan.hasAbsentReplicaNodes() || ++dataLossCount < MAX_DATA_LOSSES;
           case INPUT_LOST -> ++inputLossCount < MAX_INPUT_LOSSES;
           case INSUFFICIENT_CAPACITY -> sharedMemory || plan.avoidsNodes() || enlargeWorkers(plan);
           case BUSY -> true;

@@ -181,7 +181,8 @@ public final class StageAttempt {
     } catch (NodeFailure failure) {
       return findDiskFailure().or(() -> Optional.of(JobRecord.Failure.fromThrowable(failure)));
     } catch (RuntimeException | OutOfMemoryError failure) {
-      // Most failures here mean that the job was cancelled, or the log or a holder is unavailable.
+      // Most failures here mean that the job was cancelled, or the log or a replica node is
+      // unavailable.
       DeltaspanException cause = DeltaspanException.from(failure);
       boolean permanent =
           cause.getCode() == ErrorCode.INTERNAL || cause.getCode() == ErrorCode.TOO_LARGE;
@@ -252,7 +253,7 @@ public final class StageAttempt {
     }
     StagePlan stage = isCollective ? planned.withMemoryShare(grant.memoryShare()) : planned;
     artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
-    // From here on, the holders that the assignment names keep their copies.
+    // From here on, the replica nodes that the assignment names keep their copies.
     services.fences().addAttempt(artifactId);
     StageAssignment assignment =
         createAssignment(artifactId, stage, draft.snapshot(), draft.inputJob());
@@ -357,7 +358,8 @@ public final class StageAttempt {
         context.catalog().getSettings().countReplicas());
   }
 
-  private void commitStage(StageAssignment assignment, List<Member> holders, StageResult result) {
+  private void commitStage(
+      StageAssignment assignment, List<Member> replicaNodes, StageResult result) {
     long stageBytes = result.writtenParts().stream().mapToLong(PartPlacement::sizeBytes).sum();
     diskShortage = services.disk().findShortage(getJob(), stageBytes).orElse(null);
     if (diskShortage != null) {
@@ -369,7 +371,7 @@ public final class StageAttempt {
         .publisher()
         .publishStep(
             assignment,
-            holders,
+            replicaNodes,
             result.writtenParts(),
             artifact -> new Command.CommitStage(jobId, step, result.lastStep(), artifact));
     if (assignment.plan().output() == StagePlan.Output.CHECKPOINT) {

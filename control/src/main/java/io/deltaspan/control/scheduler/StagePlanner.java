@@ -34,7 +34,8 @@ public final class StagePlanner {
   /**
    * The nodes of a stage.
    *
-   * @param hasAbsentHolders whether a copy of the stage's input is on a node that it may not read
+   * @param hasAbsentReplicaNodes whether a copy of the stage's input is on a node that it may not
+   *     read
    * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
    * @param avoidsNodes whether {@code unreliable} nodes were left out
    */
@@ -44,7 +45,7 @@ public final class StagePlanner {
       UnreliableNodes unreliable,
       boolean avoidsNodes,
       List<Member> readableNodes,
-      boolean hasAbsentHolders,
+      boolean hasAbsentReplicaNodes,
       long largerWorkerBytes) {
     List<Member> participants() {
       return workers.participants();
@@ -94,7 +95,7 @@ public final class StagePlanner {
       artifacts.add(catalog.getArtifact(detailsId));
     }
     // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
-    // holder.
+    // replica node.
     Set<Member> candidateSet = Set.copyOf(candidates);
     List<Member> liveNodes = members.values().stream().filter(Member::live).toList();
     List<Member> readableNodes =
@@ -115,9 +116,9 @@ public final class StagePlanner {
                 .formatted(part.get().partIndex(), part.get().artifactId()));
       }
     }
-    boolean hasAbsentHolders =
+    boolean hasAbsentReplicaNodes =
         readableNodes.size() < members.size()
-            && hasAbsentHolders(artifacts, getIds(readableNodes), members.keySet());
+            && hasAbsentReplicaNodes(artifacts, getIds(readableNodes), members.keySet());
     int replicaCount = catalog.getSettings().countReplicas();
     WorkerAllocation workers = WorkerAllocation.select(request, candidates, replicaCount, demand);
     return new Plan(
@@ -126,7 +127,7 @@ public final class StagePlanner {
         unreliable,
         candidates.size() < usable.size(),
         readableNodes,
-        hasAbsentHolders,
+        hasAbsentReplicaNodes,
         workers.findLargerWorkerBytes(request, candidates, replicaCount).orElse(0L));
   }
 
@@ -180,8 +181,9 @@ public final class StagePlanner {
       // The uploads of an earlier release's job are no artifacts, and its attempt fails anyway.
       ArtifactEntry artifact = catalog.findArtifact(upload.artifactId()).orElse(null);
       for (int part = 0; artifact != null && part < artifact.blobCount(); part++) {
-        int[] holderIds = artifact.findHolderIds(catalog.getTable(artifact.tableId()), part);
-        if (view.selectSources(holderIds, artifact.id(), part).length == 0) {
+        int[] replicaNodeIds =
+            artifact.findReplicaNodeIds(catalog.getTable(artifact.tableId()), part);
+        if (view.selectSources(replicaNodeIds, artifact.id(), part).length == 0) {
           throw upload.createLostError();
         }
       }
@@ -255,7 +257,7 @@ public final class StagePlanner {
     for (ArtifactRecord artifact : artifacts) {
       for (int part = 0; part < artifact.partCount(); part++) {
         BlobId blobId = artifact.resolveBlob(part);
-        if (Arrays.stream(artifact.findHolderIds(part))
+        if (Arrays.stream(artifact.findReplicaNodeIds(part))
             .noneMatch(
                 nodeId ->
                     readableIds.contains(nodeId)
@@ -267,11 +269,12 @@ public final class StagePlanner {
     return Optional.empty();
   }
 
-  private static boolean hasAbsentHolders(
+  private static boolean hasAbsentReplicaNodes(
       List<ArtifactRecord> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
     return artifacts.stream()
         .flatMap(
-            artifact -> IntStream.range(0, artifact.partCount()).mapToObj(artifact::findHolderIds))
+            artifact ->
+                IntStream.range(0, artifact.partCount()).mapToObj(artifact::findReplicaNodeIds))
         .flatMapToInt(Arrays::stream)
         .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
   }

@@ -132,7 +132,7 @@ final class TaskCoordinator {
     }
   }
 
-  /** Returns once the holders have confirmed all copies of all parts. */
+  /** Returns once the replica nodes have confirmed all copies of all parts. */
   ConfirmedParts awaitParts() {
     while (true) {
       long seenVersion = answers.getVersion();
@@ -253,15 +253,16 @@ final class TaskCoordinator {
     ledger
         .listRecoverableParts()
         .forEach(
-            (part, holderIds) -> {
+            (part, replicaNodeIds) -> {
               Rewrite previous = rewritesByPart.get(part);
-              int previousIndex = previous == null ? -1 : holderIds.indexOf(previous.nodeId());
+              int previousIndex = previous == null ? -1 : replicaNodeIds.indexOf(previous.nodeId());
               if (previous == null
                   || previousIndex < 0
                   || !previous.avoidedIds().containsAll(avoidedIds)
                   || nowNanos - previous.deadlineNanos() > 0) {
                 int nodeId =
-                    holderIds.get((previous == null ? part : previousIndex + 1) % holderIds.size());
+                    replicaNodeIds.get(
+                        (previous == null ? part : previousIndex + 1) % replicaNodeIds.size());
                 rewritesByPart.put(part, new Rewrite(nodeId, avoidedIds, deadlineNanos));
                 partsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(part);
               }

@@ -27,28 +27,30 @@ public final class NodeAssigner {
    * Returns the node of each item, as an index into {@code threadCounts}.
    *
    * @param order the order in which the items choose
-   * @param holdersOfItem the nodes that store an item
-   * @param prefersFirstHolder whether an item goes to its first holder while that has room
+   * @param replicaNodesOfItem the nodes that store an item
+   * @param prefersFirstReplicaNode whether an item goes to its first replica node while that has
+   *     room
    */
   public static int[] assignNodes(
       int[] order,
       long[] sizes,
-      IntFunction<int[]> holdersOfItem,
+      IntFunction<int[]> replicaNodesOfItem,
       int[] threadCounts,
-      boolean prefersFirstHolder) {
+      boolean prefersFirstReplicaNode) {
     double share = (double) Arrays.stream(sizes).sum() / Arrays.stream(threadCounts).sum();
     double limit = TOLERANCE * Math.max(share, (double) Arrays.stream(sizes).max().orElse(0));
     int[] allNodes = IntStream.range(0, threadCounts.length).toArray();
     double[] loadsPerThread = new double[threadCounts.length];
     int[] nodeOfItem = new int[sizes.length];
     Arrays.fill(nodeOfItem, -1);
-    // The passes try the first holder, the least loaded holder, and the least loaded node.
-    for (int pass = prefersFirstHolder ? 0 : 1; pass < 3; pass++) {
+    // The passes try the first replica node, the least loaded replica node, and the least loaded
+    // node.
+    for (int pass = prefersFirstReplicaNode ? 0 : 1; pass < 3; pass++) {
       for (int item : order) {
         if (nodeOfItem[item] >= 0) {
           continue;
         }
-        int[] candidates = pass == 2 ? allNodes : holdersOfItem.apply(item);
+        int[] candidates = pass == 2 ? allNodes : replicaNodesOfItem.apply(item);
         int bestNode = -1;
         double bestLoad = Double.POSITIVE_INFINITY;
         for (int index = 0; index < candidates.length && (pass > 0 || index == 0); index++) {

@@ -18,7 +18,7 @@ final class StageLayout {
   private final StageAssignment assignment;
   private final PlacementTable table;
   private final Int2IntMap indexesById = new Int2IntOpenHashMap();
-  private final Map<Integer, int[]> holderIdsByPart = new ConcurrentHashMap<>();
+  private final Map<Integer, int[]> replicaNodeIdsByPart = new ConcurrentHashMap<>();
 
   StageLayout(StageAssignment assignment) {
     this.assignment = assignment;
@@ -48,19 +48,19 @@ final class StageLayout {
     return assignment.participants().get(indexesById.getOrDefault(nodeId, -1));
   }
 
-  /** Returns the holders of a part's group, with stand-ins for those that take no part. */
-  int[] listHolderIds(int partIndex) {
-    int[] holderIds = table.findHolderIds(partIndex);
-    boolean isComplete = holderIds.length > 0;
-    for (int holderId : holderIds) {
-      isComplete &= isParticipant(holderId);
+  /** Returns the replica nodes of a part's group, with stand-ins for those that take no part. */
+  int[] listReplicaNodeIds(int partIndex) {
+    int[] replicaNodeIds = table.findReplicaNodeIds(partIndex);
+    boolean isComplete = replicaNodeIds.length > 0;
+    for (int replicaNodeId : replicaNodeIds) {
+      isComplete &= isParticipant(replicaNodeId);
     }
     return isComplete
-        ? holderIds
-        : holderIdsByPart.computeIfAbsent(
+        ? replicaNodeIds
+        : replicaNodeIdsByPart.computeIfAbsent(
             partIndex,
             _ ->
-                assignment.selectHolders(partIndex, 0).stream()
+                assignment.selectReplicaNodes(partIndex, 0).stream()
                     .mapToInt(StorageNode::id)
                     .toArray());
   }
@@ -87,7 +87,7 @@ final class StageLayout {
   }
 
   int[] listHomeIds(TaskSet.Task task) {
-    return listHolderIds(
+    return listReplicaNodeIds(
         task.homePart() == TaskSet.Task.NO_HOME ? task.outputParts()[0] : task.homePart());
   }
 }

@@ -95,7 +95,7 @@ final class StagePartWriter {
         new ArtifactWriter(
             services.blobs(),
             assignment.artifactId(),
-            part -> assignment.selectHolders(nodes, part, 0),
+            part -> assignment.selectReplicaNodes(nodes, part, 0),
             nodes,
             services.writeWindowBytes());
     writers.add(writer);

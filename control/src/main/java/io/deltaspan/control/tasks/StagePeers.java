@@ -75,8 +75,8 @@ final class StagePeers implements StageNode {
   }
 
   @Override
-  public int[] listHolderIds(int snapshotPart) {
-    return layout.listHolderIds(snapshotPart).clone();
+  public int[] listReplicaNodeIds(int snapshotPart) {
+    return layout.listReplicaNodeIds(snapshotPart).clone();
   }
 
   @Override

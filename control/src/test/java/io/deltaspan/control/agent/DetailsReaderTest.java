@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DetailsReaderTest {
-  private static final List<StorageNode> HOLDERS =
+  private static final List<StorageNode> REPLICA_NODES =
       IntStream.range(0, 3)
           .mapToObj(id -> new StorageNode(id, "machine-" + id, null, "node-" + id, 0, ""))
           .toList();
@@ -69,7 +69,7 @@ class DetailsReaderTest {
         Stream.generate(
                 () ->
                     CompletableFuture.supplyAsync(
-                        () -> reader.readDetails(new BlobId(1, 0), HOLDERS),
+                        () -> reader.readDetails(new BlobId(1, 0), REPLICA_NODES),
                         Thread::startVirtualThread))
             .limit(8)
             .toList();

@@ -457,7 +457,7 @@ class CatalogTest {
 
     commitStep(jobId, artifactId, PARTS, true);
     assertThat(catalog.getArtifact(artifactId).exceptions()).containsOnlyKeys(0);
-    assertThat(catalog.getArtifact(artifactId).findHolderIds(0)).containsExactly(1, 2, 3);
+    assertThat(catalog.getArtifact(artifactId).findReplicaNodeIds(0)).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -471,8 +471,8 @@ class CatalogTest {
     commitStep(jobId, redirectedId, List.of(createPart(0, 4, 2, 1)), true);
 
     moveGroup(snapshot.load().artifactId(), sequence, 1, 2, 4);
-    assertThat(catalog.getArtifact(earlierId).findHolderIds(0)).containsExactly(1, 2, 4);
-    assertThat(catalog.getArtifact(laterId).findHolderIds(0)).containsExactly(1, 2, 3);
+    assertThat(catalog.getArtifact(earlierId).findReplicaNodeIds(0)).containsExactly(1, 2, 4);
+    assertThat(catalog.getArtifact(laterId).findReplicaNodeIds(0)).containsExactly(1, 2, 3);
     assertThat(catalog.getArtifact(redirectedId).exceptions()).isEmpty();
   }
 
@@ -507,13 +507,14 @@ class CatalogTest {
     ArtifactRecord result = catalog.getArtifact(artifactId);
     assertThat(table.countGroups()).isLessThan(parts.size());
     assertThat(parts)
-        .allMatch(part -> Arrays.equals(part.nodeIds(), result.findHolderIds(part.partIndex())));
+        .allMatch(
+            part -> Arrays.equals(part.nodeIds(), result.findReplicaNodeIds(part.partIndex())));
   }
 
-  private void moveGroup(long tableId, long throughSequence, int... holderIds) {
+  private void moveGroup(long tableId, long throughSequence, int... replicaNodeIds) {
     apply(
         new Command.MoveGroups(
-            List.of(new Command.GroupMove(tableId, 0, holderIds, throughSequence))));
+            List.of(new Command.GroupMove(tableId, 0, replicaNodeIds, throughSequence))));
   }
 
   /** Applies each command to a catalog that is restored from the snapshot of the previous one. */

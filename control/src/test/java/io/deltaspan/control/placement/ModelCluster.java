@@ -78,9 +78,11 @@ final class ModelCluster {
     return Catalog.decodeResponse(catalog.applyCommand(Catalog.encodeCommand(1, 0, command)));
   }
 
-  /** Loads a snapshot whose part p is on the nodes that {@code holderIdsOfPart} returns for p. */
-  SnapshotRecord loadSnapshot(String name, int partCount, IntFunction<int[]> holderIdsOfPart) {
-    commitStep(writeStep(TestRequests.createLoad(name, null), partCount, holderIdsOfPart));
+  /**
+   * Loads a snapshot whose part p is on the nodes that {@code replicaNodeIdsOfPart} returns for p.
+   */
+  SnapshotRecord loadSnapshot(String name, int partCount, IntFunction<int[]> replicaNodeIdsOfPart) {
+    commitStep(writeStep(TestRequests.createLoad(name, null), partCount, replicaNodeIdsOfPart));
     return catalog.getSnapshot(name);
   }
 
@@ -91,7 +93,7 @@ final class ModelCluster {
         writeStep(
             createDerivation(name, stored.artifactId()),
             stored.partCount(),
-            part -> changedParts.contains(part) ? stored.findHolderIds(part) : new int[0]);
+            part -> changedParts.contains(part) ? stored.findReplicaNodeIds(part) : new int[0]);
     step.parts()
         .replaceAll(
             part ->
@@ -107,7 +109,7 @@ final class ModelCluster {
     return Json.fromTree(fields.put("snapshot_artifact_id", baseId), JobRequest.class);
   }
 
-  /** Writes a result beside the snapshot, as far as its holders are up. */
+  /** Writes a result beside the snapshot, as far as its replica nodes are up. */
   Step writeResult(SnapshotRecord snapshot, int partCount) {
     PlacementTable table = catalog.getTable(snapshot.load().artifactId());
     List<StorageNode> upNodes =
@@ -116,7 +118,7 @@ final class ModelCluster {
         TestRequests.createQuery("ana", snapshot, 1),
         partCount,
         part ->
-            ReplicaSelector.selectNodes(upNodes, table.findHolderIds(part), part, 3).stream()
+            ReplicaSelector.selectNodes(upNodes, table.findReplicaNodeIds(part), part, 3).stream()
                 .mapToInt(StorageNode::id)
                 .toArray());
   }
@@ -204,26 +206,27 @@ final class ModelCluster {
     }
   }
 
-  /** Returns the holders that the catalog names for each blob. */
-  Map<BlobId, int[]> listHolders() {
-    Map<BlobId, int[]> holderIds = new HashMap<>();
+  /** Returns the replica nodes that the catalog names for each blob. */
+  Map<BlobId, int[]> listReplicaNodes() {
+    Map<BlobId, int[]> replicaNodeIds = new HashMap<>();
     for (ArtifactEntry artifact : catalog.getPlacements().artifacts()) {
       ArtifactRecord record = catalog.getArtifact(artifact.id());
       for (int part = 0; part < artifact.blobCount(); part++) {
-        holderIds.put(new BlobId(artifact.id(), part), record.findHolderIds(part));
+        replicaNodeIds.put(new BlobId(artifact.id(), part), record.findReplicaNodeIds(part));
       }
     }
-    return holderIds;
+    return replicaNodeIds;
   }
 
-  private Step writeStep(JobRequest request, int partCount, IntFunction<int[]> holderIdsOfPart) {
+  private Step writeStep(
+      JobRequest request, int partCount, IntFunction<int[]> replicaNodeIdsOfPart) {
     String jobId =
         Json.fromTree(applyCommand(new Command.SubmitJob(request)), JobStatus.class).jobId();
     long artifactId =
         applyCommand(new Command.OpenStage(jobId, StagePlan.createStep(List.of()))).asLong();
     List<PartPlacement> parts = new ArrayList<>();
     for (int part = 0; part < partCount; part++) {
-      parts.add(new PartPlacement(part, PART_BYTES, 0, holderIdsOfPart.apply(part)));
+      parts.add(new PartPlacement(part, PART_BYTES, 0, replicaNodeIdsOfPart.apply(part)));
       for (int nodeId : parts.getLast().nodeIds()) {
         nodes.get(nodeId).blobs.add(new BlobId(artifactId, part));
       }

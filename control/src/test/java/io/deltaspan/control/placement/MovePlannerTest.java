@@ -19,7 +19,7 @@ class MovePlannerTest {
   private ModelCluster cluster = new ModelCluster(6);
 
   @Test
-  void countsAHolderThatIsDownButWaitsBeforeReplacingIt() {
+  void countsAReplicaNodeThatIsDownButWaitsBeforeReplacingIt() {
     loadWithResult(1, _ -> new int[] {1, 2, 3});
     cluster.nodes.get(3).live = false;
     cluster.nodes.get(3).mayReturn = true;
@@ -47,7 +47,7 @@ class MovePlannerTest {
     loadWithResult(1, _ -> new int[] {1, 2, 3});
     cluster.nodes.get(3).live = false;
     assertThat(cluster.reconcileGroups()).isEqualTo(1);
-    assertThat(cluster.listHolders().values()).containsOnly(new int[] {1, 2, 6});
+    assertThat(cluster.listReplicaNodes().values()).containsOnly(new int[] {1, 2, 6});
     assertThat(cluster.nodes.get(6).blobs).hasSize(2);
   }
 
@@ -77,7 +77,7 @@ class MovePlannerTest {
   }
 
   @Test
-  void reportsALostGroupAndKeepsItsHoldersUntilASurplusCopyAppears() {
+  void reportsALostGroupAndKeepsItsReplicaNodesUntilASurplusCopyAppears() {
     loadWithResult(1, _ -> new int[] {1, 2, 3});
     IntStream.of(1, 2, 3).forEach(id -> cluster.nodes.get(id).live = false);
     assertThat(cluster.countParts()).isEqualTo(new ReplicaHealth(2, 2, 0));
@@ -102,14 +102,14 @@ class MovePlannerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repairsWithoutAnExcludedHolderThatLacksAResult(boolean losesSubstitute) {
+  void repairsWithoutAnExcludedReplicaNodeThatLacksAResult(boolean losesSubstitute) {
     SnapshotRecord snapshot = loadWithResult(1, _ -> new int[] {1, 2, 3});
     cluster.nodes.get(1).excluded = true;
     ModelCluster.Step step = cluster.writeResult(snapshot, 1);
     cluster.commitStep(step);
     assertThat(cluster.planMoves(Set.of()))
         .as("moves while no copy is lost")
-        .allMatch(move -> move.holderIds()[0] == 1);
+        .allMatch(move -> move.replicaNodeIds()[0] == 1);
 
     int substituteId = IntStream.of(step.parts().getFirst().nodeIds()).max().orElseThrow();
     cluster.nodes.get(losesSubstitute ? substituteId : 2).live = false;
@@ -135,8 +135,8 @@ class MovePlannerTest {
       assertThat(cluster.countParts()).isEqualTo(new ReplicaHealth(0, 0, 0));
       IntStream.of(downIds).forEach(id -> cluster.nodes.get(id).live = true);
       cluster.reconcileGroups();
-      for (int[] holderIds : cluster.listHolders().values()) {
-        assertThat(IntStream.of(holderIds).map(id -> (id - 1) / 2))
+      for (int[] replicaNodeIds : cluster.listReplicaNodes().values()) {
+        assertThat(IntStream.of(replicaNodeIds).map(id -> (id - 1) / 2))
             .containsExactlyInAnyOrder(0, 1, 2);
       }
       assertThat(cluster.nodes.values())
@@ -200,8 +200,8 @@ class MovePlannerTest {
         .hasSizeBetween(1, 3);
   }
 
-  private SnapshotRecord loadWithResult(int partCount, IntFunction<int[]> holderIdsOfPart) {
-    SnapshotRecord snapshot = cluster.loadSnapshot("roads", partCount, holderIdsOfPart);
+  private SnapshotRecord loadWithResult(int partCount, IntFunction<int[]> replicaNodeIdsOfPart) {
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads", partCount, replicaNodeIdsOfPart);
     cluster.commitStep(cluster.writeResult(snapshot, partCount));
     return snapshot;
   }

@@ -55,7 +55,7 @@ class RandomMovesTest {
     assertThat(cluster.countParts()).isEqualTo(new ReplicaHealth(0, 0, 0));
     assertThat(cluster.catalog.getPlacements().artifacts())
         .allMatch(each -> each.exceptions().isEmpty());
-    Set<BlobId> blobIds = cluster.listHolders().keySet();
+    Set<BlobId> blobIds = cluster.listReplicaNodes().keySet();
     assertThat(
             cluster.nodes.values().stream()
                 .flatMap(node -> node.blobs.stream())
@@ -103,7 +103,7 @@ class RandomMovesTest {
    */
   private void restoreOldDisk(ModelCluster.Node node) {
     if (cluster.nodes.values().stream().allMatch(other -> other.live)) {
-      Set<BlobId> committedIds = cluster.listHolders().keySet();
+      Set<BlobId> committedIds = cluster.listReplicaNodes().keySet();
       node.blobs.removeIf(id -> committedIds.contains(id) && random.nextBoolean());
       transfers.clear();
       assertThat(cluster.countParts()).isEqualTo(countEachPart());
@@ -113,11 +113,11 @@ class RandomMovesTest {
 
   private void checkCopies() {
     cluster
-        .listHolders()
+        .listReplicaNodes()
         .forEach(
-            (blobId, holderIds) -> {
+            (blobId, replicaNodeIds) -> {
               long copyCount =
-                  IntStream.of(holderIds)
+                  IntStream.of(replicaNodeIds)
                       .distinct()
                       .filter(id -> cluster.nodes.get(id).blobs.contains(blobId))
                       .count();
@@ -139,11 +139,11 @@ class RandomMovesTest {
             .count();
     List<List<String>> zonesOfCopies = new ArrayList<>();
     cluster
-        .listHolders()
+        .listReplicaNodes()
         .forEach(
-            (blobId, holderIds) ->
+            (blobId, replicaNodeIds) ->
                 zonesOfCopies.add(
-                    IntStream.of(holderIds)
+                    IntStream.of(replicaNodeIds)
                         .filter(
                             id ->
                                 cluster.nodes.get(id).live

@@ -20,7 +20,7 @@ class RepairCapacityTest {
 
   private record Node(int machine, int zone, String fileSystem) {}
 
-  private record Group(int sizeBytes, List<Node> holders) {}
+  private record Group(int sizeBytes, List<Node> replicaNodes) {}
 
   /** Random disks, and groups that are placed and repaired one copy at a time. */
   private static final class Simulation {
@@ -76,7 +76,7 @@ class RepairCapacityTest {
             dataBytes += group.sizeBytes;
             groups.add(group);
             addCopies(group, nodes, freeBytes, (_, _) -> 0);
-            group.holders.forEach(
+            group.replicaNodes.forEach(
                 node -> storedBytes.merge(node, (long) group.sizeBytes, Long::sum));
           }
         }
@@ -86,21 +86,24 @@ class RepairCapacityTest {
     /** Returns whether the group has all its copies. It prefers an unused zone. */
     boolean addCopies(
         Group group, List<Node> targets, Map<String, Long> free, Comparator<Node> preference) {
-      while (group.holders.size() < replicaCount) {
+      while (group.replicaNodes.size() < replicaCount) {
         Collections.shuffle(targets, random);
         Comparator<Node> byZone =
             Comparator.comparing(
-                node -> group.holders.stream().anyMatch(holder -> holder.zone == node.zone));
+                node ->
+                    group.replicaNodes.stream()
+                        .anyMatch(replicaNode -> replicaNode.zone == node.zone));
         Optional<Node> target =
             targets.stream()
                 .filter(node -> free.get(node.fileSystem) >= group.sizeBytes)
-                .filter(node -> group.holders.stream().noneMatch(h -> h.machine == node.machine))
+                .filter(
+                    node -> group.replicaNodes.stream().noneMatch(h -> h.machine == node.machine))
                 .min(byZone.thenComparing(preference));
         if (target.isEmpty()) {
           return false;
         }
         free.merge(target.get().fileSystem, (long) -group.sizeBytes, Long::sum);
-        group.holders.add(target.get());
+        group.replicaNodes.add(target.get());
       }
       return true;
     }
@@ -122,10 +125,10 @@ class RepairCapacityTest {
       return groups.stream()
           .allMatch(
               group -> {
-                List<Node> holders = new ArrayList<>(group.holders);
-                holders.retainAll(survivors);
+                List<Node> replicaNodes = new ArrayList<>(group.replicaNodes);
+                replicaNodes.retainAll(survivors);
                 return addCopies(
-                    new Group(group.sizeBytes, holders),
+                    new Group(group.sizeBytes, replicaNodes),
                     survivors,
                     free,
                     Comparator.comparingLong(node -> sign * free.get(node.fileSystem)));

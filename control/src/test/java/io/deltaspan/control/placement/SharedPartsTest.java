@@ -97,8 +97,8 @@ class SharedPartsTest {
     for (SnapshotRecord snapshot : snapshots) {
       ArtifactRecord artifact = cluster.catalog.getArtifact(snapshot.load().artifactId());
       for (int part = 0; part < PART_COUNT; part++) {
-        assertThat(artifact.findHolderIds(part)).hasSize(3).doesNotHaveDuplicates();
-        for (int nodeId : artifact.findHolderIds(part)) {
+        assertThat(artifact.findReplicaNodeIds(part)).hasSize(3).doesNotHaveDuplicates();
+        for (int nodeId : artifact.findReplicaNodeIds(part)) {
           expected.computeIfAbsent(nodeId, _ -> new HashSet<>()).add(artifact.resolveBlob(part));
         }
       }

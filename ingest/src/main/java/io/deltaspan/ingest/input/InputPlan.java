@@ -165,7 +165,7 @@ final class InputPlan {
       int rank =
           blocks != null
               ? blocks.get(chunk.indexInFile()).rank()
-              : findHolderIds(chunk).stream()
+              : findReplicaNodeIds(chunk).stream()
                   .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
                   .min(leastLoaded)
                   .filter(
@@ -190,7 +190,7 @@ final class InputPlan {
     return ranks;
   }
 
-  private List<Integer> findHolderIds(Chunk chunk) {
+  private List<Integer> findReplicaNodeIds(Chunk chunk) {
     return files.get(chunk.fileIndex()) instanceof UploadedFile file
         ? file.getChunksByOffset()
             .floorEntry(chunk.offset() + chunk.sizeBytes() / 2)

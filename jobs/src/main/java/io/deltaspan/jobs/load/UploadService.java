@@ -71,7 +71,7 @@ public final class UploadService {
    */
   public UploadedChunk acceptUpload(InputStream content, int maxCopyCount, int nodeId) {
     Upload.Grant grant = control.get().openUpload(nodeId);
-    if (grant.holders().isEmpty()) {
+    if (grant.replicaNodes().isEmpty()) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "node " + nodeId + " takes no part in loads now; upload to a node whose state is up");
@@ -106,10 +106,10 @@ public final class UploadService {
   /** Each part is replicated while the next one is received. */
   private List<WrittenPart> writeParts(InputStream content, Upload.Grant grant, int maxCopyCount)
       throws IOException {
-    List<StorageNode> holders = grant.holders().stream().limit(maxCopyCount).toList();
+    List<StorageNode> replicaNodes = grant.replicaNodes().stream().limit(maxCopyCount).toList();
     byte[] head = content.readNBytes(SMALL_CHUNK_BYTES);
     if (head.length < SMALL_CHUNK_BYTES) {
-      return List.of(Futures.awaitResult(writePart(grant, holders, 0, head)));
+      return List.of(Futures.awaitResult(writePart(grant, replicaNodes, 0, head)));
     }
     List<CompletableFuture<WrittenPart>> writes = new ArrayList<>();
     acquireBuffer();
@@ -124,7 +124,7 @@ public final class UploadService {
         // A small chunk does not wait for the window.
         window.acquireUninterruptibly();
         writes.add(
-            writePart(grant, holders, writes.size(), part)
+            writePart(grant, replicaNodes, writes.size(), part)
                 .whenComplete((_, _) -> window.release()));
       }
     } finally {
@@ -137,12 +137,12 @@ public final class UploadService {
 
   /** Reports every failure in the result, and has copied {@code part} when it returns. */
   private CompletableFuture<WrittenPart> writePart(
-      Upload.Grant grant, List<StorageNode> holders, int partIndex, byte[] part) {
+      Upload.Grant grant, List<StorageNode> replicaNodes, int partIndex, byte[] part) {
     BlobId id = new BlobId(grant.artifactId(), partIndex);
     int sizeBytes = part.length;
     return CompletableFuture.completedFuture(part)
         .thenCompose(
-            bytes -> blobs.writeCopies(id, bytes, holders, grant.spareNodes(), WRITE_TIMEOUT))
+            bytes -> blobs.writeCopies(id, bytes, replicaNodes, grant.spareNodes(), WRITE_TIMEOUT))
         .thenApply(nodeIds -> new WrittenPart(sizeBytes, nodeIds));
   }
 
@@ -168,24 +168,24 @@ public final class UploadService {
     return chunks.stream().map(chunkIds::identifyUpload).toList();
   }
 
-  /** Returns a reader that asks the catalog for a chunk's holders if the named ones fail. */
+  /** Returns a reader that asks the catalog for a chunk's replica nodes if the named ones fail. */
   UploadedFile.UploadReader createReader(Map<Integer, StorageNode> readableNodes) {
-    Map<Long, List<StorageNode>> currentHolders = new ConcurrentHashMap<>();
+    Map<Long, List<StorageNode>> currentReplicaNodes = new ConcurrentHashMap<>();
     return (chunk, offset, target) -> {
       long artifactId = ChunkIds.parseArtifactId(chunk.chunkId());
-      List<StorageNode> holders =
-          currentHolders.getOrDefault(
+      List<StorageNode> replicaNodes =
+          currentReplicaNodes.getOrDefault(
               artifactId, selectNodes(chunk.nodeIds().stream(), readableNodes));
       try {
-        readRange(chunk, offset, target.duplicate(), holders);
+        readRange(chunk, offset, target.duplicate(), replicaNodes);
       } catch (DeltaspanException failure) {
         ArtifactRecord artifact = control.get().getArtifacts(List.of(artifactId)).getFirst();
         List<StorageNode> current =
-            selectNodes(Arrays.stream(artifact.findHolderIds(0)).boxed(), readableNodes);
-        if (holders.containsAll(current)) {
+            selectNodes(Arrays.stream(artifact.findReplicaNodeIds(0)).boxed(), readableNodes);
+        if (replicaNodes.containsAll(current)) {
           throw failure;
         }
-        currentHolders.put(artifactId, current);
+        currentReplicaNodes.put(artifactId, current);
         readRange(chunk, offset, target.duplicate(), current);
       }
     };
@@ -197,16 +197,16 @@ public final class UploadService {
   }
 
   private void readRange(
-      UploadedChunk chunk, int offset, ByteBuffer target, List<StorageNode> holders) {
+      UploadedChunk chunk, int offset, ByteBuffer target, List<StorageNode> replicaNodes) {
     long artifactId = ChunkIds.parseArtifactId(chunk.chunkId());
     for (int position = offset, length; target.hasRemaining(); position += length) {
       int start = position % Upload.PART_BYTES;
       length = Math.min(target.remaining(), Upload.PART_BYTES - start);
       BlobId id = new BlobId(artifactId, position / Upload.PART_BYTES);
       try {
-        target.put(blobs.readRange(id, start, length, holders), 0, length);
+        target.put(blobs.readRange(id, start, length, replicaNodes), 0, length);
       } catch (DeltaspanException failure) {
-        throw failure.getCode() == ErrorCode.DATA_LOST || holders.isEmpty()
+        throw failure.getCode() == ErrorCode.DATA_LOST || replicaNodes.isEmpty()
             ? chunkIds.identifyUpload(chunk).createLostError()
             : failure;
       }

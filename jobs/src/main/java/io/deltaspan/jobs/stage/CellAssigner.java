@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 public final class CellAssigner {
   /** Consecutive cells are neighbors, and a load writes them first on the same node. */
   public enum Order {
-    /** Prefers each cell's first holder, so a node has one region and few edges leave it. */
+    /** Prefers each cell's first replica node, so a node has one region and few edges leave it. */
     CONTIGUOUS,
 
     /** Assigns consecutive cells to different workers, so every wavefront is shared by many. */
@@ -22,18 +22,21 @@ public final class CellAssigner {
   /**
    * Returns the rank of each cell.
    *
-   * @param holdersOfCell indexes into {@code threadCounts} of the nodes that store a cell
+   * @param replicaNodesOfCell indexes into {@code threadCounts} of the nodes that store a cell
    * @param threadCounts workers of each node; ranks are consecutive in this order
    */
   static int[] assignCells(
-      long[] cellSizes, IntFunction<int[]> holdersOfCell, int[] threadCounts, Order cellOrder) {
+      long[] cellSizes,
+      IntFunction<int[]> replicaNodesOfCell,
+      int[] threadCounts,
+      Order cellOrder) {
     boolean isContiguous = cellOrder == Order.CONTIGUOUS;
     int[] order =
         isContiguous
             ? NodeAssigner.sortBySize(cellSizes)
             : IntStream.range(0, cellSizes.length).toArray();
     int[] nodeOfCell =
-        NodeAssigner.assignNodes(order, cellSizes, holdersOfCell, threadCounts, isContiguous);
+        NodeAssigner.assignNodes(order, cellSizes, replicaNodesOfCell, threadCounts, isContiguous);
     int[] endRanks = threadCounts.clone();
     Arrays.parallelPrefix(endRanks, Integer::sum);
     long[] workerLoads = new long[endRanks[endRanks.length - 1]];

@@ -12,9 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the holders of a blob read their whole copies, and replace a lost one from the others. */
+/**
+ * Has the replica nodes of a blob read their whole copies, and replace a lost one from the others.
+ */
 public final class CopyVerifier {
-  private record Request(BlobId id, List<StorageNode> holders) {}
+  private record Request(BlobId id, List<StorageNode> replicaNodes) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CopyVerifier.class);
   private static final RpcMethod<Request, Boolean> VERIFY =
@@ -28,34 +30,38 @@ public final class CopyVerifier {
     endpoint.register(
         VERIFY,
         request -> {
-          blobs.copyBlob(request.id(), request.holders());
+          blobs.copyBlob(request.id(), request.replicaNodes());
           return true;
         });
   }
 
-  /** Returns those of {@code holders} that have not confirmed an intact copy. */
-  List<StorageNode> listUnconfirmed(BlobId id, List<StorageNode> holders) {
-    Request request = new Request(id, holders);
+  /** Returns those of {@code replicaNodes} that have not confirmed an intact copy. */
+  List<StorageNode> listUnconfirmed(BlobId id, List<StorageNode> replicaNodes) {
+    Request request = new Request(id, replicaNodes);
     Duration timeout = TIMEOUT.multipliedBy(endpoint.getTimeoutScale());
     List<CompletableFuture<Boolean>> answers =
-        holders.stream()
+        replicaNodes.stream()
             .map(
-                holder ->
+                replicaNode ->
                     endpoint
                         .callProcess(
-                            holder.address(), holder.incarnation(), VERIFY, request, timeout)
+                            replicaNode.address(),
+                            replicaNode.incarnation(),
+                            VERIFY,
+                            request,
+                            timeout)
                         .exceptionally(
                             failure -> {
                               LOG.info(
                                   "node {} has not confirmed {}: {}",
-                                  holder.id(),
+                                  replicaNode.id(),
                                   id,
                                   failure.getMessage());
                               return false;
                             }))
             .toList();
-    return holders.stream()
-        .filter(holder -> !Futures.awaitResult(answers.get(holders.indexOf(holder))))
+    return replicaNodes.stream()
+        .filter(replicaNode -> !Futures.awaitResult(answers.get(replicaNodes.indexOf(replicaNode))))
         .toList();
   }
 }

@@ -42,7 +42,7 @@ public final class StageContext {
   private final ArtifactReader reader;
   private final CopyVerifier verifier;
 
-  /** Holders that have failed to confirm a copy, and are not asked again. */
+  /** Replica nodes that have failed to confirm a copy, and are not asked again. */
   private final Set<StorageNode> unconfirmedNodes = ConcurrentHashMap.newKeySet();
 
   private final Queue<PartPlacement> sharedParts = new ConcurrentLinkedQueue<>();
@@ -64,8 +64,8 @@ public final class StageContext {
             cache,
             new ReplicaLocator() {
               @Override
-              public List<StorageNode> findHolders(BlobId id, boolean refresh) {
-                return Arrays.stream(getHolderIds(id.artifactId(), id.partIndex()))
+              public List<StorageNode> findReplicaNodes(BlobId id, boolean refresh) {
+                return Arrays.stream(getReplicaNodeIds(id.artifactId(), id.partIndex()))
                     .mapToObj(readableNodes::get)
                     .filter(Objects::nonNull)
                     .toList();
@@ -91,15 +91,15 @@ public final class StageContext {
   public void sharePart(Worker worker, ArtifactRecord input, int partIndex) {
     worker.getExchange().checkAborted();
     BlobId blob = input.resolveBlob(partIndex);
-    int[] holderIds = input.findHolderIds(partIndex);
-    List<StorageNode> holders =
+    int[] replicaNodeIds = input.findReplicaNodeIds(partIndex);
+    List<StorageNode> replicaNodes =
         participants.stream()
-            .filter(node -> PlacementTable.containsNode(holderIds, node.id()))
+            .filter(node -> PlacementTable.containsNode(replicaNodeIds, node.id()))
             .filter(node -> !unconfirmedNodes.contains(node))
             .toList();
-    if (holders.stream().map(StorageNode::machine).distinct().count()
+    if (replicaNodes.stream().map(StorageNode::machine).distinct().count()
         >= assignment.replicaCount()) {
-      List<StorageNode> unconfirmed = verifier.listUnconfirmed(blob, holders);
+      List<StorageNode> unconfirmed = verifier.listUnconfirmed(blob, replicaNodes);
       if (unconfirmed.isEmpty()) {
         sharedParts.add(PartPlacement.shareBlob(blob));
         return;
@@ -180,7 +180,7 @@ public final class StageContext {
         CellAssigner.assignCells(
             Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray(),
             cell ->
-                Arrays.stream(getHolderIds(artifactId, cell))
+                Arrays.stream(getReplicaNodeIds(artifactId, cell))
                     .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
                     .filter(index -> index >= 0)
                     .toArray(),
@@ -189,7 +189,7 @@ public final class StageContext {
     return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
   }
 
-  private int[] getHolderIds(long artifactId, int partIndex) {
-    return Objects.requireNonNull(artifacts.get(artifactId)).findHolderIds(partIndex);
+  private int[] getReplicaNodeIds(long artifactId, int partIndex) {
+    return Objects.requireNonNull(artifacts.get(artifactId)).findReplicaNodeIds(partIndex);
   }
 }

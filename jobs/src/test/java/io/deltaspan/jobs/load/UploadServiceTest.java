@@ -40,7 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 0 receives the uploads, nodes 2 and 3 are the other holders, and node 1 reads. */
+/** Node 0 receives the uploads, nodes 2 and 3 are the other replica nodes, and node 1 reads. */
 class UploadServiceTest {
   private static final long ARTIFACT_ID = (1L << 53) - 1;
 
@@ -50,7 +50,7 @@ class UploadServiceTest {
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Object> releasedIds = new CopyOnWriteArrayList<>();
   private byte[] content = new byte[5_000_000];
-  private List<Integer> holderIds = List.of(0, 2, 3);
+  private List<Integer> replicaNodeIds = List.of(0, 2, 3);
   private List<StorageNode> spareNodes = List.of();
   private boolean hasHeadroom = true;
 
@@ -76,10 +76,10 @@ class UploadServiceTest {
     switch (methodName) {
       case "openUpload" -> {
         return new Upload.Grant(
-            ARTIFACT_ID, holderIds.stream().map(nodes::get).toList(), spareNodes);
+            ARTIFACT_ID, replicaNodeIds.stream().map(nodes::get).toList(), spareNodes);
       }
       case "getArtifacts" -> {
-        int[][] groups = {holderIds.stream().mapToInt(id -> id).toArray()};
+        int[][] groups = {replicaNodeIds.stream().mapToInt(id -> id).toArray()};
         PlacementTable table = new PlacementTable(ARTIFACT_ID, 0, new int[] {3}, groups);
         return List.of(new ArtifactRecord(ARTIFACT_ID, 3, false, table, Map.of(), null));
       }
@@ -152,7 +152,7 @@ class UploadServiceTest {
   }
 
   @Test
-  void countsNoCopyOnAnotherProcessAtTheAddressOfAHolder() {
+  void countsNoCopyOnAnotherProcessAtTheAddressOfAReplicaNode() {
     BlobStore otherStore = new BlobStore(directory.resolve("other"));
     var _ = new BlobClient(network.openEndpoint("node2"), otherStore);
     spareNodes = List.of(nodes.get(1));
@@ -175,7 +175,7 @@ class UploadServiceTest {
 
   @Test
   void refusesUploadsToANodeThatLoadsLeaveOut() {
-    holderIds = List.of();
+    replicaNodeIds = List.of();
     assertFailsWith(ErrorCode.UNAVAILABLE, () -> uploadContent(3));
     assertThat(directory.resolve("0")).isEmptyDirectory();
   }

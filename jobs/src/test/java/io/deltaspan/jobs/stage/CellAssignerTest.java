@@ -19,7 +19,7 @@ class CellAssignerTest {
   }
 
   @Test
-  void balancedCellsStayOnTheirFirstHolder() {
+  void balancedCellsStayOnTheirFirstReplicaNode() {
     int[] ranks =
         CellAssigner.assignCells(
             SIZES,
@@ -34,9 +34,9 @@ class CellAssignerTest {
   @Test
   void interleavingSpreadsEveryRegionOverAllWorkersAndKeepsCellsLocal() {
     SplittableRandom random = new SplittableRandom(2);
-    int[][] holders = new int[SIZES.length][];
+    int[][] replicaNodes = new int[SIZES.length][];
     Arrays.setAll(
-        holders,
+        replicaNodes,
         cell ->
             IntStream.concat(IntStream.of(cell / 40), random.ints(0, 8))
                 .distinct()
@@ -45,7 +45,7 @@ class CellAssignerTest {
     int[] threadCounts = {2, 2, 2, 2, 2, 2, 2, 2};
     int[] ranks =
         CellAssigner.assignCells(
-            SIZES, cell -> holders[cell], threadCounts, CellAssigner.Order.INTERLEAVED);
+            SIZES, cell -> replicaNodes[cell], threadCounts, CellAssigner.Order.INTERLEAVED);
     for (int first = 0; first < SIZES.length; first += 40) {
       assertThat(Arrays.stream(ranks, first, first + 40).distinct().count())
           .isGreaterThanOrEqualTo(14);
@@ -53,7 +53,9 @@ class CellAssignerTest {
     assertThat(
             IntStream.range(0, SIZES.length)
                 .filter(
-                    cell -> Arrays.stream(holders[cell]).noneMatch(node -> node == ranks[cell] / 2))
+                    cell ->
+                        Arrays.stream(replicaNodes[cell])
+                            .noneMatch(node -> node == ranks[cell] / 2))
                 .count())
         .isLessThan(10);
     assertThat(computeImbalance(ranks, 16)).isLessThan(1.1);

@@ -28,10 +28,10 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
         BlobId id = resolveBlob(part);
         try {
           // Locating a blob may fetch all placements of its artifact from the leader.
-          return client.readRange(id, offset, length, () -> locator.findHolders(part, false));
+          return client.readRange(id, offset, length, () -> locator.findReplicaNodes(part, false));
         } catch (DeltaspanException _) {
           // The local copy may be damaged, or a repair may have moved the blob.
-          return client.readRange(id, offset, length, locator.findHolders(part, true));
+          return client.readRange(id, offset, length, locator.findReplicaNodes(part, true));
         }
       }
 

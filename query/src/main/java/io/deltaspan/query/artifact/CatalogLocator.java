@@ -85,8 +85,8 @@ public final class CatalogLocator implements ReplicaLocator {
   }
 
   @Override
-  public List<StorageNode> findHolders(BlobId id, boolean refresh) {
-    return findHolderRecords(id, refresh).stream().map(NodeRecord::node).toList();
+  public List<StorageNode> findReplicaNodes(BlobId id, boolean refresh) {
+    return findReplicaNodeRecords(id, refresh).stream().map(NodeRecord::node).toList();
   }
 
   @Override
@@ -127,23 +127,25 @@ public final class CatalogLocator implements ReplicaLocator {
     }
   }
 
-  /** Returns the holders that are not known to be down. */
-  public List<NodeRecord> findLiveHolders(BlobId id) {
-    return findHolderRecords(id, false).stream()
-        .filter(holder -> holder.state() != NodeRecord.State.DOWN)
+  /** Returns the replica nodes that are not known to be down. */
+  public List<NodeRecord> findLiveReplicaNodes(BlobId id) {
+    return findReplicaNodeRecords(id, false).stream()
+        .filter(replicaNode -> replicaNode.state() != NodeRecord.State.DOWN)
         .toList();
   }
 
   public List<String> findLiveAddresses(BlobId id) {
-    return findLiveHolders(id).stream().map(holder -> holder.node().address()).toList();
+    return findLiveReplicaNodes(id).stream()
+        .map(replicaNode -> replicaNode.node().address())
+        .toList();
   }
 
-  private List<NodeRecord> findHolderRecords(BlobId id, boolean refresh) {
+  private List<NodeRecord> findReplicaNodeRecords(BlobId id, boolean refresh) {
     if (refresh) {
       refreshPlacements(id.artifactId());
     }
     Map<Integer, NodeRecord> nodeOfId = nodes.get(NODES_KEY);
-    return Arrays.stream(getArtifact(id.artifactId()).findHolderIds(id.partIndex()))
+    return Arrays.stream(getArtifact(id.artifactId()).findReplicaNodeIds(id.partIndex()))
         .mapToObj(nodeOfId::get)
         .filter(Objects::nonNull)
         .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))

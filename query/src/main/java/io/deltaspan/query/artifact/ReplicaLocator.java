@@ -7,8 +7,10 @@ import java.util.List;
 /** Knows where the copies of a blob are. */
 @FunctionalInterface
 public interface ReplicaLocator {
-  /** Returns the holders, live ones first; {@code refresh} asks not to use cached placements. */
-  List<StorageNode> findHolders(BlobId id, boolean refresh);
+  /**
+   * Returns the replica nodes, live ones first; {@code refresh} asks not to use cached placements.
+   */
+  List<StorageNode> findReplicaNodes(BlobId id, boolean refresh);
 
   /** Returns the blob that has the content of a part, which another artifact may store. */
   default BlobId resolveBlob(BlobId part) {

@@ -20,8 +20,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Has the holders measure what a snapshot has not recorded: its {@link WideCells}, decoded edges
- * and {@link WeightLength}.
+ * Has the replica nodes measure what a snapshot has not recorded: its {@link WideCells}, decoded
+ * edges and {@link WeightLength}.
  */
 public final class WideCellSurvey {
   private record Task(BlobId cell, boolean directed, WeightFormat format, int edgeCount) {}
@@ -35,7 +35,7 @@ public final class WideCellSurvey {
   /** The cell's bytes and its decoded columns. */
   private static final long BYTES_PER_EDGE = 64;
 
-  private final ScatterGather holders;
+  private final ScatterGather replicaNodes;
   private final ScatterGather.Service<Task, Measurement> measuring;
   private final Cache<Long, Totals> results = Caffeine.newBuilder().maximumSize(256).build();
   private final SingleFlight<Long, Totals> surveys = new SingleFlight<>();
@@ -46,10 +46,11 @@ public final class WideCellSurvey {
 
   private final SingleFlight<BlobId, Measurement> cellReads = new SingleFlight<>();
 
-  public WideCellSurvey(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {
-    this.holders = holders;
+  public WideCellSurvey(
+      ScatterGather replicaNodes, ArtifactReader artifacts, ReadResources resources) {
+    this.replicaNodes = replicaNodes;
     measuring =
-        holders.registerService(
+        replicaNodes.registerService(
             RpcMethod.forJson("cells.measure-wide", Task.class, Measurement.class),
             task -> submitMeasurement(artifacts, resources, task));
   }
@@ -124,7 +125,7 @@ public final class WideCellSurvey {
                     .gather(Gatherers.windowFixed(WINDOW_CELL_COUNT))
                     .flatMap(
                         requests ->
-                            holders
+                            replicaNodes
                                 .gatherResponses(ScatterGather.Workload.TABLE, measuring, requests)
                                 .stream())
                     .toList()));

@@ -40,20 +40,20 @@ final class ColumnService {
   private final ReadResources resources;
   private final ColumnCache columns;
 
-  ColumnService(ResultCatalog results, ScatterGather holders, ReadResources resources) {
+  ColumnService(ResultCatalog results, ScatterGather replicaNodes, ReadResources resources) {
     this.results = results;
     this.resources = resources;
     columns = new ColumnCache(resources.requestBytes());
     distanceReading =
-        holders.registerService(
+        replicaNodes.registerService(
             RpcMethod.forJson("query.distances", VertexLookup.class, long[].class),
             lookup -> submitLookup(lookup.column(), result -> readDistances(result, lookup)));
     vertexTracing =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), ARCS),
             lookup -> submitLookup(lookup.column(), result -> traceVertices(result, lookup)));
     hubTracing =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS),
             lookup -> submitLookup(lookup.column(), result -> traceHubs(result, lookup)));
   }

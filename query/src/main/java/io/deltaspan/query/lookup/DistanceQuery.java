@@ -45,14 +45,14 @@ public final class DistanceQuery {
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 8;
 
-  /** The arcs that each holder prefetches in {@link RemoteCells#prepareHolders}. */
+  /** The arcs that each replica node prefetches in {@link RemoteCells#prepareReplicaNodes}. */
   private static final int WARM_UP_ARC_COUNT = 4096;
 
   private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
 
   private final ResultCatalog results;
   private final VertexResolver resolver;
-  private final ScatterGather holders;
+  private final ScatterGather replicaNodes;
   private final ReadResources resources;
   private final ColumnService columns;
   private final Path spillDirectory;
@@ -67,15 +67,15 @@ public final class DistanceQuery {
   public DistanceQuery(
       ResultCatalog results,
       VertexResolver resolver,
-      ScatterGather holders,
+      ScatterGather replicaNodes,
       ReadResources resources,
       Path spillDirectory) {
     this.spillDirectory = spillDirectory;
     this.results = results;
     this.resolver = resolver;
-    this.holders = holders;
+    this.replicaNodes = replicaNodes;
     this.resources = resources;
-    columns = new ColumnService(results, holders, resources);
+    columns = new ColumnService(results, replicaNodes, resources);
     hubArcs =
         Caffeine.newBuilder()
             .maximumWeight(resources.requestBytes() / 4 / BYTES_PER_ARC)
@@ -107,7 +107,7 @@ public final class DistanceQuery {
   private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
     if (preparedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null) {
-      Thread.startVirtualThread(cells::prepareHolders);
+      Thread.startVirtualThread(cells::prepareReplicaNodes);
     }
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
@@ -155,7 +155,7 @@ public final class DistanceQuery {
         : result.layout().weightFormat().format(distance);
   }
 
-  /** The cells of one source, on their holders. */
+  /** The cells of one source, on their replica nodes. */
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
     private final ResultCatalog.Result result;
@@ -201,7 +201,7 @@ public final class DistanceQuery {
     }
 
     private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
-      int[] starts = ScatterGather.cutRuns(listFirstHolders(), MAX_RANGE_CELL_COUNT);
+      int[] starts = ScatterGather.cutRuns(listFirstReplicaNodes(), MAX_RANGE_CELL_COUNT);
       List<Request<HubLookup>> requests = new ArrayList<>();
       for (int run = 0; run + 1 < starts.length; run++) {
         HubLookup lookup =
@@ -209,35 +209,36 @@ public final class DistanceQuery {
                 createColumn(starts[run]), starts[run + 1], hubIndexes, distance, minHubKey);
         requests.add(new Request<>(result.getBlobId(starts[run]), lookup));
       }
-      return holders.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
+      return replicaNodes.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
           .flatMap(List::stream)
           .toList();
     }
 
     /**
-     * Traces one vertex on every holder at once, and ignores the outcome. A route meets its nodes
-     * in turn, and would otherwise wait for each to connect, open the result and load the code.
+     * Traces one vertex on every replica node at once, and ignores the outcome. A route meets its
+     * nodes in turn, and would otherwise wait for each to connect, open the result and load the
+     * code.
      */
-    void prepareHolders() {
-      List<Optional<String>> firstHolders = listFirstHolders();
+    void prepareReplicaNodes() {
+      List<Optional<String>> firstReplicaNodes = listFirstReplicaNodes();
       Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
-      for (int cell = 0; cell < firstHolders.size(); cell++) {
+      for (int cell = 0; cell < firstReplicaNodes.size(); cell++) {
         if (result.layout().cellVertexCounts()[cell] > 0) {
           TraceLookup lookup =
               new TraceLookup(createColumn(cell), new int[1], 0, WARM_UP_ARC_COUNT);
           requests.putIfAbsent(
-              firstHolders.get(cell), new Request<>(result.getBlobId(cell), lookup));
+              firstReplicaNodes.get(cell), new Request<>(result.getBlobId(cell), lookup));
         }
       }
       var _ =
-          holders
+          replicaNodes
               .startRead(Workload.BACKGROUND)
               .scatterRequests(columns.vertexTracing, List.copyOf(requests.values()));
     }
 
-    private List<Optional<String>> listFirstHolders() {
+    private List<Optional<String>> listFirstReplicaNodes() {
       return IntStream.range(0, result.layout().countCells())
-          .mapToObj(cell -> holders.findFirstHolder(result.getBlobId(cell)))
+          .mapToObj(cell -> replicaNodes.findFirstReplicaNode(result.getBlobId(cell)))
           .toList();
     }
 
@@ -253,7 +254,7 @@ public final class DistanceQuery {
                           result.getBlobId(cell.cellIndex()),
                           lookup.apply(createColumn(cell.cellIndex()), cell.localIndexes())))
               .toList();
-      return holders.gatherResponses(Workload.LOOKUP, service, requests);
+      return replicaNodes.gatherResponses(Workload.LOOKUP, service, requests);
     }
 
     private Column createColumn(int cellIndex) {

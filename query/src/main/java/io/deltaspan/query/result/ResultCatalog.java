@@ -36,8 +36,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the results of complete jobs. The node that gets a request asks the leader; the holders
- * that it calls ask that node, since hundreds of them would queue at the leader.
+ * Opens the results of complete jobs. The node that gets a request asks the leader; the replica
+ * nodes that it calls ask that node, since hundreds of them would queue at the leader.
  */
 public final class ResultCatalog {
   /**
@@ -75,7 +75,7 @@ public final class ResultCatalog {
       return Stream.concat(Stream.of(snapshot.load().artifactId()), resultIds).toList();
     }
 
-    /** Returns a blob of the result, on whose holders the cell's reads run. */
+    /** Returns a blob of the result, on whose replica nodes the cell's reads run. */
     public BlobId getBlobId(int cellIndex) {
       return new BlobId(job.steps().getFirst().artifactId(), cellIndex);
     }
@@ -84,7 +84,7 @@ public final class ResultCatalog {
   /**
    * Names a result in a call, with the node that has checked it and can describe it.
    *
-   * @param hasLargeDetails whether a holder must read the job's blob instead of a description
+   * @param hasLargeDetails whether a replica node must read the job's blob instead of a description
    */
   public record Reference(
       String jobId,
@@ -240,8 +240,9 @@ public final class ResultCatalog {
   }
 
   /**
-   * Starts a holder's part of a read, and pins the job until that ends. A holder without memory for
-   * the result refuses at once, since the node that has the request can read any replica itself.
+   * Starts a replica node's part of a read, and pins the job until that ends. A replica node
+   * without memory for the result refuses at once, since the node that has the request can read any
+   * replica itself.
    */
   public <T> CompletableFuture<T> startRead(
       Reference reference, Function<Result, CompletableFuture<T>> reader) {

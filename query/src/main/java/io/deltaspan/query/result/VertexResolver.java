@@ -86,7 +86,7 @@ public final class VertexResolver {
   private static final int MAX_CALL_SIZE = 4096;
   private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
 
-  private final ScatterGather holders;
+  private final ScatterGather replicaNodes;
   private final ArtifactReader artifacts;
   private final ScatterGather.Service<Lookup, long[]> resolving;
   private final ScatterGather.Service<Lookup, String[]> nameReading;
@@ -97,14 +97,15 @@ public final class VertexResolver {
    */
   private final Cache<Long, LoadDetail> details = Caffeine.newBuilder().maximumSize(16).build();
 
-  public VertexResolver(ScatterGather holders, ArtifactReader artifacts, ReadResources resources) {
-    this.holders = holders;
+  public VertexResolver(
+      ScatterGather replicaNodes, ArtifactReader artifacts, ReadResources resources) {
+    this.replicaNodes = replicaNodes;
     this.artifacts = artifacts;
     resolving =
-        holders.registerService(
+        replicaNodes.registerService(
             RESOLVE, lookup -> resources.lookups().submitTask(0, () -> findAddresses(lookup)));
     nameReading =
-        holders.registerService(
+        replicaNodes.registerService(
             READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
   }
 
@@ -152,7 +153,7 @@ public final class VertexResolver {
   public long[] resolveAddresses(SnapshotRecord snapshot, String role, List<String> texts) {
     LoadDetail detail = decodeDetail(snapshot);
     long[] addresses = computeKeys(snapshot, role, texts);
-    callHolders(
+    callReplicaNodes(
         snapshot,
         resolving,
         addresses,
@@ -191,7 +192,7 @@ public final class VertexResolver {
 
   private void visitNames(
       SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
-    callHolders(
+    callReplicaNodes(
         snapshot,
         nameReading,
         addresses,
@@ -199,8 +200,8 @@ public final class VertexResolver {
         sink);
   }
 
-  /** Looks up {@code values} by requests to {@code service} on the holders of their parts. */
-  private <T> void callHolders(
+  /** Looks up {@code values} by requests to {@code service} on the replica nodes of their parts. */
+  private <T> void callReplicaNodes(
       SnapshotRecord snapshot,
       ScatterGather.Service<Lookup, T> service,
       long[] values,
@@ -238,7 +239,7 @@ public final class VertexResolver {
           batches.size() <= MAX_LOOKUP_COUNT
               ? ScatterGather.Workload.LOOKUP
               : ScatterGather.Workload.TABLE;
-      for (T response : holders.gatherResponses(workload, service, requests)) {
+      for (T response : replicaNodes.gatherResponses(workload, service, requests)) {
         IntArrayList batch = batches.get(start++);
         for (int position = 0; position < batch.size(); position++) {
           sink.acceptValue(response, position, batch.getInt(position));

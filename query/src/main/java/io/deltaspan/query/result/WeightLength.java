@@ -8,7 +8,8 @@ import java.util.function.IntSupplier;
  * Bounds the length of a snapshot's weights as text, by which its exports are cut.
  *
  * @param recordedBytes the layout's bound, which omits the cells that a release has stored
- * @param survey returns the bound of all cells. It may call their holders, so no task may call it
+ * @param survey returns the bound of all cells. It may call their replica nodes, so no task may
+ *     call it
  */
 public record WeightLength(int recordedBytes, IntSupplier survey) {
   public int boundBytes(TableFormat format) {

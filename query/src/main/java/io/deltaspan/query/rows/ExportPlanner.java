@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts an export into splits. A table has few rows per cell, so consecutive cells form a batch that
- * is fetched at once, and its plan needs no call to their holders.
+ * is fetched at once, and its plan needs no call to their replica nodes.
  */
 public record ExportPlanner(
     ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService splits) {
@@ -124,7 +124,9 @@ public record ExportPlanner(
     return true;
   }
 
-  /** Returns a bound on the length of a row as CSV, or 0 if only the cells' holders know one. */
+  /**
+   * Returns a bound on the length of a row as CSV, or 0 if only the cells' replica nodes know one.
+   */
   private static int boundRowBytes(ExportSelection selection, @Nullable List<String> targets) {
     ResultCatalog.Result result = selection.result();
     if (targets == null
@@ -147,7 +149,7 @@ public record ExportPlanner(
         + selection.getDistanceBytes();
   }
 
-  /** Asks the holders of those cells whose {@code bounds} exceed a split. */
+  /** Asks the replica nodes of those cells whose {@code bounds} exceed a split. */
   private List<CellSize> measureCells(
       ExportSelection selection, List<ExportPiece> firstSplits, long[] bounds) {
     List<ExportPiece> largeCells =
@@ -199,8 +201,8 @@ public record ExportPlanner(
   private ExportPlan.CellPieces describeCell(
       ResultCatalog.Result result, ExportPiece first, int splitCount, @Nullable Integer batch) {
     List<String> addresses =
-        locator.findLiveHolders(result.getBlobId(first.cell())).stream()
-            .filter(holder -> !splits.isAvoided(holder.node().address()))
+        locator.findLiveReplicaNodes(result.getBlobId(first.cell())).stream()
+            .filter(replicaNode -> !splits.isAvoided(replicaNode.node().address()))
             .map(NodeRecord::httpAddress)
             .toList();
     return new ExportPlan.CellPieces(

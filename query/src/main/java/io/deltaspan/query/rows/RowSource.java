@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 
 /**
- * The rows of one result or snapshot, as splits that the holders of its cells encode. A split
+ * The rows of one result or snapshot, as splits that the replica nodes of its cells encode. A split
  * always has the same bytes. An instance keeps nothing decoded, so its user may hang.
  */
 public interface RowSource {

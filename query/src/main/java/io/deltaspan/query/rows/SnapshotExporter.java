@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotExporter {
   /**
-   * Everything that a holder needs to encode the splits of one snapshot.
+   * Everything that a replica node needs to encode the splits of one snapshot.
    *
    * @param idsPerCell the edge ids that each cell has for the rows of isolated vertices
    */
@@ -82,7 +82,7 @@ public final class SnapshotExporter {
   private final ControlPlane control;
   private final CatalogLocator locator;
   private final ArtifactReader artifacts;
-  private final ScatterGather holders;
+  private final ScatterGather replicaNodes;
   private final WideCellSurvey weightSurvey;
   private final ScatterGather.Service<Task, byte[]> encoding;
   private final ScatterGather.Service<Task, CellSize> measuring;
@@ -94,17 +94,17 @@ public final class SnapshotExporter {
       ControlPlane control,
       CatalogLocator locator,
       ArtifactReader artifacts,
-      ScatterGather holders,
+      ScatterGather replicaNodes,
       ReadResources resources,
       WideCellSurvey weightSurvey) {
     this.weightSurvey = weightSurvey;
     this.control = control;
     this.locator = locator;
     this.artifacts = artifacts;
-    this.holders = holders;
+    this.replicaNodes = replicaNodes;
     RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
     encoding =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("edges.encode", codec, RpcMethod.Codec.BYTES),
             task ->
                 resources.submitRead(
@@ -112,7 +112,7 @@ public final class SnapshotExporter {
                     3L * SplitPlanner.MAX_SPLIT_BYTES,
                     () -> encodeSplit(task.source(), task.split())));
     measuring =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("edges.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
             task ->
                 resources.tables().submitTask(0, () -> measureCell(task.source(), task.split())));
@@ -137,7 +137,7 @@ public final class SnapshotExporter {
         ExportSelection.requireValid(
             split.cell() >= 0 && split.cell() < description.layout().countCells(),
             "the snapshot has no cell " + split.cell());
-        return holders
+        return replicaNodes
             .gatherResponses(
                 Workload.BULK, encoding, List.of(createRequest(description.source(), split)))
             .getFirst();
@@ -146,7 +146,7 @@ public final class SnapshotExporter {
       @Override
       public Function<ExportPiece, Future<List<byte[]>>> openReader(ExportRequest export) {
         Source source = findPlanned(name, export).source();
-        ScatterGather.Read read = holders.startRead(Workload.BULK);
+        ScatterGather.Read read = replicaNodes.startRead(Workload.BULK);
         return split -> read.scatterRequests(encoding, List.of(createRequest(source, split)));
       }
     };
@@ -173,7 +173,9 @@ public final class SnapshotExporter {
                 requests ->
                     source.textIds() == null && !needsSurvey(source, request)
                         ? requests.stream().map(each -> measureCell(source, each.content().split()))
-                        : holders.gatherResponses(Workload.TABLE, measuring, requests).stream())
+                        : replicaNodes
+                            .gatherResponses(Workload.TABLE, measuring, requests)
+                            .stream())
             .toList();
     List<ExportPlan.CellPieces> cells = new ArrayList<>();
     Map<CsvIdNote, String> idNotes = new EnumMap<>(CsvIdNote.class);
@@ -200,7 +202,7 @@ public final class SnapshotExporter {
                   * Math.min(rowsPerSplit, rowCount));
       if (rowCount > 0) {
         List<String> addresses =
-            locator.findLiveHolders(new BlobId(source.artifactId(), cell)).stream()
+            locator.findLiveReplicaNodes(new BlobId(source.artifactId(), cell)).stream()
                 .map(NodeRecord::httpAddress)
                 .toList();
         cells.add(

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
-/** Has the holders of an export's cells measure and encode its splits. */
+/** Has the replica nodes of an export's cells measure and encode its splits. */
 public final class SplitService {
   /** The splits of one cell, and the largest one's size as CSV. */
   record CellSize(int splitCount, long maxSplitBytes, Map<CsvIdNote, String> idNotes) {}
@@ -33,14 +33,14 @@ public final class SplitService {
    */
   private record Task(ResultCatalog.Reference result, ExportPiece split, long maxRowBytes) {}
 
-  private record TaskKey(int group, Optional<String> firstHolder) {}
+  private record TaskKey(int group, Optional<String> firstReplicaNode) {}
 
   /** Bounds the duration of a task, and its open writers. */
   private static final int MAX_TASK_CELL_COUNT = 32;
 
   private final ResultCatalog results;
   private final ArtifactReader artifacts;
-  private final ScatterGather holders;
+  private final ScatterGather replicaNodes;
   private final ReadResources resources;
   private final ScatterGather.Service<Task, byte[]> encoding;
   private final ScatterGather.Service<Task, CellSize> measuring;
@@ -48,19 +48,19 @@ public final class SplitService {
   public SplitService(
       ResultCatalog results,
       ArtifactReader artifacts,
-      ScatterGather holders,
+      ScatterGather replicaNodes,
       ReadResources resources) {
     this.results = results;
     this.artifacts = artifacts;
-    this.holders = holders;
+    this.replicaNodes = replicaNodes;
     this.resources = resources;
     RpcMethod.Codec<Task> codec = RpcMethod.Codec.forJson(Task.class);
     encoding =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("export.encode", codec, RpcMethod.Codec.BYTES),
             task -> results.startRead(task.result(), result -> submitEncoding(result, task)));
     measuring =
-        holders.registerService(
+        replicaNodes.registerService(
             new RpcMethod<>("export.measure", codec, RpcMethod.Codec.forJson(CellSize.class)),
             task -> results.startRead(task.result(), result -> submitMeasurement(result, task)));
   }
@@ -88,7 +88,7 @@ public final class SplitService {
 
   /** Returns whether a node was late recently, or is excluded, so that clients should avoid it. */
   boolean isAvoided(String address) {
-    return holders.isAvoided(address);
+    return replicaNodes.isAvoided(address);
   }
 
   /** Returns the size of the cell of each of {@code firstSplits}. */
@@ -103,7 +103,7 @@ public final class SplitService {
           firstSplits.subList(sizes.size(), sizes.size() + count).stream()
               .map(split -> createRequest(result, split, 0))
               .toList();
-      sizes.addAll(holders.gatherResponses(Workload.TABLE, measuring, requests));
+      sizes.addAll(replicaNodes.gatherResponses(Workload.TABLE, measuring, requests));
     }
     return sizes;
   }
@@ -120,19 +120,20 @@ public final class SplitService {
         jobId,
         result ->
             TableFormat.parse(split.export().format())
-                .joinTables(holders.gatherResponses(workload, encoding, cutTasks(result, split))));
+                .joinTables(
+                    replicaNodes.gatherResponses(workload, encoding, cutTasks(result, split))));
   }
 
   /** Returns a function that starts the calls for the splits of one export. */
   BiFunction<ResultCatalog.Result, ExportPiece, CompletableFuture<List<byte[]>>> openReader() {
-    ScatterGather.Read bulkRead = holders.startRead(Workload.BULK);
-    ScatterGather.Read tableRead = holders.startRead(Workload.TABLE);
+    ScatterGather.Read bulkRead = replicaNodes.startRead(Workload.BULK);
+    ScatterGather.Read tableRead = replicaNodes.startRead(Workload.TABLE);
     return (result, split) ->
         (split.batch() == null ? bulkRead : tableRead)
             .scatterRequests(encoding, cutTasks(result, split));
   }
 
-  /** Cuts a batch where its cells' group or first holder changes. */
+  /** Cuts a batch where its cells' group or first replica node changes. */
   private List<Request<Task>> cutTasks(ResultCatalog.Result result, ExportPiece split) {
     List<ExportPiece.CellTargets> cells = split.batch();
     if (cells == null) {
@@ -146,7 +147,7 @@ public final class SplitService {
                 cell ->
                     new TaskKey(
                         result.requireDistances().findGroup(cell.cell()),
-                        holders.findFirstHolder(result.getBlobId(cell.cell()))))
+                        replicaNodes.findFirstReplicaNode(result.getBlobId(cell.cell()))))
             .toList();
     int[] starts = ScatterGather.cutRuns(keys, MAX_TASK_CELL_COUNT);
     return IntStream.range(0, starts.length - 1)

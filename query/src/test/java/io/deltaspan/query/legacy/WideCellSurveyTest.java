@@ -65,7 +65,7 @@ class WideCellSurveyTest {
   }
 
   @Test
-  void measuresEveryCellOnItsHolder(@TempDir Path directory) {
+  void measuresEveryCellOnItsReplicaNode(@TempDir Path directory) {
     List<BlobStore> stores =
         List.of(new BlobStore(directory.resolve("0")), new BlobStore(directory.resolve("1")));
     IntStream.range(0, CELL_COUNT)

@@ -42,7 +42,7 @@ import java.util.stream.IntStream;
  * </ul>
  *
  * The cells count as level -1, and the top graph as a last level of one group. A value is computed
- * on a holder of one of its group's cells, so a lost node moves only its own values.
+ * on a replica node of one of its group's cells, so a lost node moves only its own values.
  */
 final class LevelDataflow implements ValueFetcher.Values {
   static final int CELL_LEVEL = -1;
@@ -176,7 +176,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     int block = key.level() == CELL_LEVEL ? 0 : key.source() / plan.blockWidths()[key.level()];
     // Bit reversal spreads any number of blocks evenly, and each keeps its node in every job.
     int fraction = Integer.reverse(block) + Math.min(key.level(), topLevel - 1) * GOLDEN_RATIO;
-    return node.listHolderIds(
+    return node.listReplicaNodeIds(
         firstCell + (int) ((Integer.toUnsignedLong(fraction) * (endCell - firstCell)) >>> 32));
   }
 

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * Divides a part of unknown size into {@link #COUNT} stripes of interleaved chunks. Many nodes that
- * need one part each read a stripe and exchange them, so that its three holders send it only once.
+ * need one part each read a stripe and exchange them, so that its three replica nodes send it only
+ * once.
  */
 final class PartStripes {
   static final int COUNT = 16;

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class HalfBrokenMachineTest {
+class GrayFailureTest {
   private static final int CLUSTER_SIZE = 7;
   private static final Duration CLOCK_STEP = Duration.ofSeconds(2);
 

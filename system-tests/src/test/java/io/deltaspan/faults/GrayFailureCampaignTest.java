@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
  * Impairs one machine after another on real processes. No run may fail or change its result, and
  * the status must name the impaired machine and the reason, and no other machine.
  */
-class HalfBrokenMachinesTest {
+class GrayFailureCampaignTest {
   private static final int SCALE = 16;
 
   private FaultyCluster cluster;
@@ -36,7 +36,7 @@ class HalfBrokenMachinesTest {
 
   @BeforeEach
   void startCluster() {
-    Path directory = Path.of("target", "fault-test", "half-broken").toAbsolutePath();
+    Path directory = Path.of("target", "fault-test", "gray-failures").toAbsolutePath();
     TemporaryCluster.deleteRecursively(directory);
     cluster = new FaultyCluster(directory, 1);
     cluster.listNodes().forEach(cluster::startNode);
