@@ -12,7 +12,7 @@
 | Derivation | 3.7, 3.2, 2.9 | 3.8, 3.7, 3.9 |
 | Generating and loading `kronecker-26` | Stopped unfinished after 75 | 23.2, 23.5, 21.3 |
 
-A load now [syncs three copies of its upload](bug-upload-lost-within-tolerance.md), and a derivation [confirms the parts that it shares](bug-derive-shares-lost-copy.md).
+A load now [syncs three copies of its upload](bugs/upload-lost-within-tolerance.md), and a derivation [confirms the parts that it shares](bugs/derive-shares-lost-copy.md).
 
 The same graph, generated on the nodes, after the later fixes of memory and scheduling. Each job's time is the median of three repeats in one run.
 
@@ -26,7 +26,7 @@ The same graph, generated on the nodes, after the later fixes of memory and sche
 
 Every median of c2f5323f lies within or below the range of fe5e171.
 
-The same after the [synced mark of the log](bug-torn-log-write.md) and the [accounting of a wave's rows](bug-row-copies-exhaust-heap.md), on a host that was shared and noisy.
+The same after the [synced mark of the log](bugs/torn-log-write.md) and the [accounting of a wave's rows](bugs/row-copies-exhaust-heap.md), on a host that was shared and noisy.
 
 | Step | fe5e171 | e5066cb2 |
 |---|---|---|
@@ -38,7 +38,7 @@ The same after the [synced mark of the log](bug-torn-log-write.md) and the [acco
 
 The medians of the index and of the depots are 4% and 20% higher. The share of each fix was not measured.
 
-The same after the [smaller index build](bug-accepted-job-exhausts-heap.md) and the [deadlines of changes](bug-effect-after-unavailable.md).
+The same after the [smaller index build](bugs/accepted-job-exhausts-heap.md) and the [deadlines of changes](bugs/effect-after-unavailable.md).
 
 | Step | fe5e171 | With these fixes |
 |---|---|---|
@@ -50,7 +50,7 @@ The same after the [smaller index build](bug-accepted-job-exhausts-heap.md) and 
 
 The medians of the index and of one source are 8% and 10% higher. The others lie within the range of fe5e171.
 
-The same graph as an uploaded text file, after the [gradual start of uploads](bug-slow-upload.md) and the [search for inner totals](bug-total-before-other-rows.md).
+The same graph as an uploaded text file, after the [gradual start of uploads](bugs/slow-upload.md) and the [search for inner totals](bugs/total-before-other-rows.md).
 
 | Step | fe5e171 | 016ed620 |
 |---|---|---|
@@ -62,7 +62,7 @@ The same graph as an uploaded text file, after the [gradual start of uploads](bu
 
 The medians of the load, the index and one source are 15%, 7% and 8% higher. Only that of the index lies outside the range of fe5e171.
 
-The same after the [check of a connection's peer](bug-misdirected-connection.md) and the further checks of totals and cut rows.
+The same after the [check of a connection's peer](bugs/misdirected-connection.md) and the further checks of totals and cut rows.
 
 | Step | fe5e171 | b7a9f6cd |
 |---|---|---|

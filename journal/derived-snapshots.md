@@ -27,7 +27,7 @@ Bloom filter of up to 131,072 changes keeps the scan from sending ids.
 ## Local indexes
 
 Ghosts name boundary vertices by local index, so renumbering one cell's boundary would rewrite its neighbors. The boundary
-therefore only grows, unless [a vertex becomes a hub](bug-derivation-makes-no-hub.md): a vertex that joins it swaps its index with the first interior vertex. A vertex that has lost its
+therefore only grows, unless [a vertex becomes a hub](bugs/derivation-makes-no-hub.md): a vertex that joins it swaps its index with the first interior vertex. A vertex that has lost its
 last cut edge stays on the boundary, and the first level of groups contracts it.
 
 The moved and new vertices hash to all directory shards, which are 13% of a snapshot. Their entries go to one overlay

@@ -65,7 +65,7 @@ Findings 1 to 11 were wrong answers with exit code 0.
 
 ## Left as it is
 
-Most of these were [fixed later](bug-loader-guesses.md).
+Most of these were [fixed later](bugs/loader-guesses.md).
 
 | Input | Reading | Reason |
 |---|---|---|

@@ -2,8 +2,8 @@
 
 ## Problem
 
-[One old volume](bug-old-volume-beside-absent-voters.md) beside two absent voters lost a load, and [three former voters](bug-former-voters-second-cluster.md)
-formed a second cluster. [An earlier entry](bug-stale-voters.md) proves that no rule can tell either from two lost machines, yet the cluster decided after 10 s.
+[One old volume](bugs/old-volume-beside-absent-voters.md) beside two absent voters lost a load, and [three former voters](bugs/former-voters-second-cluster.md)
+formed a second cluster. [An earlier entry](bugs/stale-voters.md) proves that no rule can tell either from two lost machines, yet the cluster decided after 10 s.
 Around that guess had grown a detection of copies by file times, generations ordered by the clock, promises and witnesses of rebuilds, and a leader that stopped
 at any conflict. Ten known issues came from them, most because a rebuilt catalog kept the cluster's id, so that two histories needed an order.
 

@@ -53,5 +53,5 @@ The cost: on a nearly full cluster, a small change that is scattered over all ce
 
 ## Not done
 
-[A first search](bug-accepted-then-no-disk.md) can still be accepted and then fail, now without taking the room for repair. A margin of eight times the typical size would cover the known shapes,
+[A first search](bugs/accepted-then-no-disk.md) can still be accepted and then fail, now without taking the room for repair. A margin of eight times the typical size would cover the known shapes,
 but would refuse jobs that fit and still bound nothing. Spill files and checkpoints are not reserved, and a checkpoint that exceeds the estimate can fail a load on a nearly full cluster.
