@@ -32,6 +32,20 @@ So `FileStore` has drafts, and promises of them only what object storage can do:
 `RowSource` plans, sizes and encodes splits. Streams, pieces and export jobs use nothing else, and `JobType.openRows` returns one; `JobTypeRegistrationTest`
 exports the rows of a type that no main source knows. The encoders of results and of snapshots remain separate, since they cut cells differently and their bytes must not change.
 
+## Cost
+
+The review expected less code. The main source grew by 297 lines: `filestore` has 333, and `jobs.export` 1,093 in place of 1,285.
+
+A CSV export of 410 MB (`transport` at scale 19, seed 431, three nodes of one thread on four cores of a busy host) had the same part files in both builds.
+The nodes' processor seconds, in alternating runs:
+
+| Build | First export | Next three |
+|---|---|---|
+| 13cda3d7 | 16.3 | 8.0, 5.7, 6.9 |
+| As a job | 23.0 | 9.4, 6.8, 6.9 |
+
+The cause of the difference was not examined. Other changes lie between the two builds.
+
 ## Limits
 
 - A complete export job keeps a blob of 8 bytes per part until it is deleted, so an export needs a little free space on f + 1 machines.
