@@ -178,17 +178,19 @@ final class Leader implements AutoCloseable {
     }
     long clientTimeMillis =
         Objects.requireNonNullElseGet(timed.clientTimeMillis(), membership::getLatestWallMillis);
-    Function<@Nullable List<Command.JobUpload>, JsonNode> commit =
+    Function<List<Command.JobUpload>, JsonNode> commit =
         uploads ->
             context.commitCommand(
-                new Command.SubmitJob(request, clientTimeMillis, uploads), timed.deadlineMillis());
+                new Command.SubmitJob(
+                    request, clientTimeMillis, uploads.isEmpty() ? null : uploads),
+                timed.deadlineMillis());
     List<Upload> uploads = driver.listUploads(request);
     try {
       JsonNode job =
           uploads.isEmpty()
-              ? commit.apply(null)
+              ? commit.apply(List.of())
               : new UploadPublisher(context, membership, inventories)
-                  .publishUploads(uploads, commit::apply);
+                  .publishUploads(uploads, commit);
       return new LeaderProtocol.Submission(Json.fromTree(job, JobStatus.class), null);
     } catch (DeltaspanException failure) {
       if (failure.getCode() != ErrorCode.INPUT_LOST) {
