@@ -183,7 +183,10 @@ final class AnswerChecker {
     }
     return new OracleAnswer(
         new Job.SourceSummary(
-            source, reachedCount, format.format(maximum), format.formatSum(sum.getValue())),
+            source,
+            reachedCount,
+            format.format(maximum),
+            format.formatSum(sum.getValue().movePointLeft(format.decimalCount()))),
         IntStream.of(targetIndexes)
             .mapToObj(
                 vertex ->
