@@ -135,6 +135,19 @@ def write_id_samples() -> None:
     nulls.assign(target=nulls["target"].map(str)).to_parquet(DIRECTORY / "pandas-nan-id.parquet")
 
 
+def write_declined_samples() -> None:
+    """Writes two row groups with ignored columns. The last row of a bad one has another kind."""
+    for name, last_id, last_direction in [
+        ("arrow-declined", "e9", "SB"),
+        ("bad-declined-id", "7", "SB"),
+        ("bad-declined-direction", "e9", "both"),
+    ]:
+        columns: dict[str, object] = {key: values * 4 for key, values in ROWS.items()}
+        columns["id"] = ["e1"] * 11 + [last_id]
+        columns["direction"] = ["NB"] * 11 + [last_direction]
+        write_arrow(name, columns, row_group_size=6)
+
+
 def write_direction_samples() -> None:
     """The rows of each are two-way, forward and backward, as far as its convention allows."""
     rows = "(1, 2, 0.1, 7), (2, 30, 1200, null), (30, 1, -1, 2.25), (4, 5, null, -1)"
@@ -167,5 +180,6 @@ if __name__ == "__main__":
     write_duckdb_samples()
     write_metadata_samples()
     write_id_samples()
+    write_declined_samples()
     write_direction_samples()
     write_spark_sample()

@@ -58,6 +58,15 @@ class ParquetInputTest extends LoadFixture {
   }
 
   @Test
+  void holdsIgnoredIdsAndDirectionsToTheKindOfTheirFirstValue() {
+    assertThat(loadSample("arrow-declined").edges()).hasSize(12).startsWith("0:1>2:0.1");
+    assertThat(loadSample("bad-declined-id").error())
+        .contains("row 12: the column 'id' has the value '7'");
+    assertThat(loadSample("bad-declined-direction").error())
+        .contains("row 12: the column 'direction' has the value 'both'");
+  }
+
+  @Test
   void readsTextIds() {
     assertThat(loadSample("pandas-category").edges())
         .containsExactly("0:'NLRTM'>'7':0.1", "1:'007'>'NLRTM':1200", "2:'K\u00f6ln'>'NLRTM':2.25");

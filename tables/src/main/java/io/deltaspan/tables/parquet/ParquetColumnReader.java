@@ -3,6 +3,7 @@ package io.deltaspan.tables.parquet;
 import dev.hardwood.Validity;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryDictionary;
 import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -21,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Converts one column of one row group. A value means what its text would mean in an edge list, so
@@ -112,6 +114,10 @@ final class ParquetColumnReader {
       DeclinedColumn column, ColumnReader values, int firstRow, ParsedChunk output)
       throws IOException {
     for (int row = -firstRow; row < output.getLineCount() && values.nextBatch(); ) {
+      if (acceptsDictionary(column, values)) {
+        row += values.getValueCount();
+        continue;
+      }
       BinaryValues batch = values.getBinaryValues();
       Validity validity = values.getLeafValidity();
       for (int index = 0;
@@ -127,6 +133,16 @@ final class ParquetColumnReader {
         }
       }
     }
+  }
+
+  /** Returns whether the batch refers to a small dictionary whose entries are all accepted. */
+  private static boolean acceptsDictionary(DeclinedColumn column, ColumnReader values) {
+    BinaryDictionary dictionary = values.getBinaryDictionary();
+    return dictionary != null
+        && dictionary.size() < values.getValueCount()
+        && IntStream.range(0, dictionary.size())
+            .mapToObj(dictionary::getBinary)
+            .allMatch(entry -> column.acceptsValue(entry, 0, entry.length));
   }
 
   private static Kind classifyType(ColumnSchema schema) {

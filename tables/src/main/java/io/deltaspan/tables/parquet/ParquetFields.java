@@ -2,7 +2,7 @@ package io.deltaspan.tables.parquet;
 
 import io.deltaspan.common.ByteWriter;
 
-/** The ids of the fields and enum values of parquet.thrift that the writer uses. */
+/** The ids of the fields and enum values of parquet.thrift that are in use. */
 final class ParquetFields {
   /** {@code PAR1}, which begins and ends a file. */
   static final int MAGIC = 0x31524150;

@@ -8,6 +8,7 @@ import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.Statistics;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
@@ -197,8 +198,7 @@ public final class ParquetReader implements AutoCloseable {
       if (role != ColumnRole.IGNORED) {
         requireRowCount(
             translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
-      } else if (declined != null
-          && !(getSchema(column).logicalType() instanceof LogicalType.UuidType)) {
+      } else if (declined != null && !provesKind(declined, slice, column)) {
         var _ =
             translateFailures(
                 () ->
@@ -216,6 +216,20 @@ public final class ParquetReader implements AutoCloseable {
       markVertexRows(slice, output);
     }
     return output.finishRows();
+  }
+
+  /** Returns whether the footer shows that all values have the kind of {@code declined}. */
+  private boolean provesKind(DeclinedColumn declined, Slice slice, int columnIndex) {
+    Statistics statistics = getChunk(slice, columnIndex).metaData().statistics();
+    return getSchema(columnIndex).logicalType() instanceof LogicalType.UuidType
+        || (statistics != null
+            && statistics.minValue() != null
+            && statistics.maxValue() != null
+            && declined.acceptsRange(statistics.minValue(), statistics.maxValue()));
+  }
+
+  private ColumnChunk getChunk(Slice slice, int columnIndex) {
+    return reader.getFileMetaData().rowGroups().get(slice.groupIndex()).columns().get(columnIndex);
   }
 
   /** Marks no row after an endpoint that is no vertex id. */
@@ -280,9 +294,8 @@ public final class ParquetReader implements AutoCloseable {
               + groups.stream().limit(slice.groupIndex()).mapToLong(RowGroup::numRows).sum();
       return new ParquetColumnReader(role, output).readRange(index, firstRow, slice.rowCount());
     }
-    RowGroup group = groups.get(slice.groupIndex());
-    ColumnChunk column = group.columns().get(columnIndex);
-    if (column.metaData().numValues() != group.numRows()) {
+    if (getChunk(slice, columnIndex).metaData().numValues()
+        != groups.get(slice.groupIndex()).numRows()) {
       return 0;
     }
     return readChunk(
@@ -300,8 +313,7 @@ public final class ParquetReader implements AutoCloseable {
 
   /** Applies {@code action} to the values of one column, up to the last row of {@code slice}. */
   private <T> T readChunk(Slice slice, int columnIndex, ChunkAction<T> action) throws IOException {
-    ColumnChunk column =
-        reader.getFileMetaData().rowGroups().get(slice.groupIndex()).columns().get(columnIndex);
+    ColumnChunk column = getChunk(slice, columnIndex);
     try (ParquetFileReader chunk =
             ParquetFileReader.open(wrapChunk(getSchema(columnIndex), column, slice), context);
         ColumnReader values = chunk.buildColumnReader(0).build()) {

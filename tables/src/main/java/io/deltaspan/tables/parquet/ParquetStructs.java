@@ -1,5 +1,11 @@
 package io.deltaspan.tables.parquet;
 
+import static io.deltaspan.tables.parquet.ParquetFields.FILE_SCHEMA;
+import static io.deltaspan.tables.parquet.ParquetFields.SCHEMA_CHILD_COUNT;
+import static io.deltaspan.tables.parquet.ParquetFields.SCHEMA_CONVERTED_TYPE;
+import static io.deltaspan.tables.parquet.ParquetFields.SCHEMA_LOGICAL_TYPE;
+import static io.deltaspan.tables.parquet.ParquetFields.SCHEMA_TYPE;
+
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
@@ -11,14 +17,6 @@ import java.util.BitSet;
 
 /** Reads the parts of a file's Thrift structs that the library's public API does not expose. */
 final class ParquetStructs {
-  /** The ids of fields in parquet.thrift. */
-  private static final int FILE_SCHEMA = 2;
-
-  private static final int SCHEMA_TYPE = 1;
-  private static final int SCHEMA_CHILD_COUNT = 5;
-  private static final int SCHEMA_CONVERTED_TYPE = 6;
-  private static final int SCHEMA_LOGICAL_TYPE = 10;
-
   /** The footer's length and the signature. */
   private static final int TRAILER_BYTES = 8;
 

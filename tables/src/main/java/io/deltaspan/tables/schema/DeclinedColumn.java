@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * A column that is named like an edge id or a direction, but is ignored because its first value is
@@ -37,6 +38,15 @@ public final class DeclinedColumn {
     String normal = DirectionReader.normalizeValue(value);
     return !options.directionValues().containsKey(normal.toLowerCase(Locale.ROOT))
         && (normal.isEmpty() || ColumnNames.matchesName(ColumnNames.COMPASS_DIRECTION, normal));
+  }
+
+  /**
+   * Returns whether all values between two bounds are accepted. If both start with ASCII above the
+   * digits, none is a number, whether the bytes are ordered with or without a sign.
+   */
+  public boolean acceptsRange(byte[] minValue, byte[] maxValue) {
+    return role == ColumnRole.EDGE_ID
+        && Stream.of(minValue, maxValue).allMatch(bound -> bound.length > 0 && bound[0] > '9');
   }
 
   public boolean acceptsValue(byte[] bytes, int start, int end) {

@@ -65,10 +65,11 @@ public final class NumberParser {
     return NUMERIC.matcher(field).matches();
   }
 
-  /** Returns whether {@code bytes[start, end)} has an ASCII character that no number has. */
+  /** Returns whether {@code bytes[start, end)} has an ASCII character where no number has it. */
   public static boolean hasWordCharacter(byte[] bytes, int start, int end) {
     for (int offset = start; offset < end; offset++) {
-      if (bytes[offset] > '9' && bytes[offset] != 'e' && bytes[offset] != 'E') {
+      int value = bytes[offset];
+      if (value == '#' || (value > '9' && (offset == start || (value != 'e' && value != 'E')))) {
         return true;
       }
     }
