@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the one id type of a snapshot from the vertex ids of all workers. */
 record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<String> notes) {
+  static final String COMMENTED_ROW_CAUSE =
+      "the line may be a comment or a row that starts like one; remove the line, or quote its first field";
+
   /** An id and the file and line of its row. */
   private record Located(String line, Name name) {
     String describe() {
@@ -233,9 +236,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
 
   /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */
   private void refuseCommentedRows() {
-    input.refuseFirstLine(
-        (_, parsed) -> parsed.getFirstCommentedRow(),
-        "the line may be a comment or a row that starts like one; remove the line, or quote its first field");
+    input.refuseFirstLine((_, parsed) -> parsed.getFirstCommentedRow(), COMMENTED_ROW_CAUSE);
   }
 
   private Optional<Located> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {

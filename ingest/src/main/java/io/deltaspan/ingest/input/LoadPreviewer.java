@@ -84,6 +84,7 @@ public final class LoadPreviewer {
   /** The first row that has each count of text ids. */
   private final Map<Integer, String> rowsByTextCount = new HashMap<>();
 
+  private @Nullable String firstCommentedRow;
   private boolean hasTextIds;
   private int wholeFileCount;
 
@@ -139,6 +140,10 @@ public final class LoadPreviewer {
         request, resolver.columns(), !Boolean.FALSE.equals(request.directed()));
     if (isWhole && hasTextIds) {
       IdTypeSelector.refuseStrayRows(count -> Optional.ofNullable(rowsByTextCount.get(count)));
+    }
+    if (firstCommentedRow != null && (hasTextIds || idType == IdType.TEXT)) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, firstCommentedRow + ": " + IdTypeSelector.COMMENTED_ROW_CAUSE);
     }
   }
 
@@ -270,6 +275,10 @@ public final class LoadPreviewer {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           locator.apply(chunk.getRowCount() - 1) + ": " + InputScanner.MISSING_NEWLINE_CAUSE);
+    }
+    if (firstCommentedRow == null && chunk.getFirstCommentedRow().isPresent()) {
+      firstCommentedRow =
+          ParsedInput.describeLine(file.getName(), layout, chunk.getFirstCommentedRow().getAsInt());
     }
     parts.add(new InputColumns.Part(file.getName(), layout, chunk.getRowCount() > 0));
     EndpointColumns endpoints = chunk.getEndpoints();

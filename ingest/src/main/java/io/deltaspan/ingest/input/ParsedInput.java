@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's parsed chunks, with their row and line positions in the whole input. */
 final class ParsedInput {
+  private static final int MAX_TITLE_COUNT = 5;
+
   /** Finds the index of a row, or of a line, in one chunk. */
   interface Finder extends BiFunction<Chunk, ParsedChunk, OptionalInt> {}
 
@@ -208,14 +210,20 @@ final class ParsedInput {
       String fileName, FileLayout layout, long lineOffset, ParsedChunk parsed) {
     long lineIndex = lineOffset + parsed.getLineCount();
     String message = describeLine(fileName, layout, lineIndex) + ": " + parsed.getError();
-    // The first row of a file without a header may be a title that the resolver could not skip.
-    if (lineOffset == 0
-        && parsed.getRowCount() == 0
-        && layout.dialect() == Dialect.EDGE_LIST
-        && layout.header().isEmpty()) {
+    // The first row may be a title, a row of units or an underline, which no rule skips.
+    // Without a header, an earlier title may have passed as a row of text ids.
+    boolean mayPrecedeRows =
+        parsed.getRowCount() == 0
+            || (layout.header().isEmpty()
+                && parsed.getRowCount() < MAX_TITLE_COUNT
+                && parsed.getEndpoints().findRowWithTextCount(0).isEmpty());
+    if (lineOffset == 0 && mayPrecedeRows && layout.dialect() == Dialect.EDGE_LIST) {
       message +=
-          "; if the line is above the table, pass --skip-lines "
-              + (layout.preambleLineCount() + lineIndex + 1);
+          "; if the line is above the %s, pass --skip-lines %d%s"
+              .formatted(
+                  layout.header().isEmpty() ? "table" : "rows",
+                  layout.preambleLineCount() + lineIndex + 1,
+                  layout.header().isEmpty() ? "" : " and the roles in order with --columns");
     }
     return createError(message);
   }

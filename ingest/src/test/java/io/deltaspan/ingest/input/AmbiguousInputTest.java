@@ -53,6 +53,7 @@ class AmbiguousInputTest extends LoadFixture {
           % km,von,nach,/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
           % toll,source,target/50,1,2/70,2,3 ! may be a header ! weight,source,target ! 0:1>2:50
           % km von nach/50 1 2 ! may be a header ! weight,source,target ! 0:1>2:50
+          id,u,v,km/#1,1,2,5/#2,2,3,4 ! line 2: the line may be a comment ! edge_id=- ! 0:1>2:5
           id,u,v,km/a,1,2,5/7,2,3,4 ! line 3: the column 'id' has the value '7' ! edge_id=- ! 0:1>2:5
           u,v,km,dir/1,2,5,NB/2,3,4,both ! line 3: the column 'dir' has the value 'both' ! direction=- ! 0:1>2:5
           u,v,km,dir/1,2,5,270 ! line 2: direction '270' ! direction=- ! 0:1>2:5
@@ -60,6 +61,30 @@ class AmbiguousInputTest extends LoadFixture {
   void refusesUntilColumnsDecide(String text, String error, String columns, String firstEdge) {
     assertThat(loadText(text, null).error()).startsWith("INVALID_INPUT a, line").contains(error);
     assertThat(loadText(text, columns).edges()).startsWith(firstEdge);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          Distances from A to B/Printed by the road office/u,v,km/A,B,5 ! 1 !
+          u,v,km/-,-,km/A,B,5 ! 2 ! source,target,weight
+          u v km/--- --- ---/A B 5 ! 2 ! source,target,weight
+          Road network/Edition of May/A B 5/B C 4 ! 2 !
+          Roads/Edition of May 2026/A B 5/B C 4 ! 2 !
+          Roads/Bremen, 2026/A,B,5/B,C,4 ! 2 !
+          Roads/Bremen, May/A,B,5/B,C,4 ! 2 !
+          Road network 2026/Edition of May/A B 5/B C 4 ! 2 !
+          """)
+  void namesSkipLinesForALineAboveTheRows(String text, int skipLineCount, String columns) {
+    LoadRequest request = createRequest(upload("a", text.replace('/', '\n')));
+    assertThat(load(request).error()).contains("--skip-lines");
+    LoadRequest skipping =
+        request
+            .withField("skip_lines", skipLineCount)
+            .withField("columns", columns == null ? null : List.of(columns.split(",")));
+    assertThat(load(skipping).edges()).startsWith("0:'A'>'B':5");
   }
 
   @ParameterizedTest

@@ -54,6 +54,7 @@ class LoadPreviewerTest extends LoadFixture {
       a           ! Road network 2026/1 2 5/2 3 4/
       a           ! u,v,km/1,2,5/&u,v,km/Printed,Page,1/
       a           ! u,v,km/
+      a           ! u,v,km/A,B,5/#C,D,4/
       """)
   void throwsTheErrorOfTheLoad(String directory, String text) {
     String[] texts = splitFiles(text);

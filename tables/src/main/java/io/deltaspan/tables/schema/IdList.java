@@ -125,7 +125,7 @@ public record IdList(List<String> ids, List<String> notes) {
       refuseAmbiguousComments(head, resolved.table(), columns);
       header = resolved.table().getHeader();
       index = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
-      ids = resolved.table().readIds(index, options.keepsTotals());
+      ids = resolved.table().readIds(index, options.keepsTotals(), columns::hasTextIds);
       head.getNotes().forEach(note -> notes.add(note.format(file.getName())));
     }
     if (!ids.isEmpty()) {

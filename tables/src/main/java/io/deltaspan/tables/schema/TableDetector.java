@@ -213,8 +213,12 @@ final class TableDetector {
         header.fields().size() > 1
             ? header.separator()
             : selectSeparator(head.findNextLineIndex(header.line()));
+    // Between spaces, a sentence such as "Distances from A to B" has the names of endpoints too.
     ResolvedTable resolved =
-        head.locateErrors(header.line(), () -> resolveHeader(header, separator));
+        separator == Separator.WHITESPACE
+            ? resolvePossibleTitle(header, separator)
+            : head.locateErrors(header.line(), () -> resolveHeader(header, separator));
+    refuseMarkedEdgeIds(resolved);
     List<HeadRecord> titles =
         listRecords(0, separator).stream()
             .takeWhile(record -> record.line().index() < header.line().index())
@@ -241,6 +245,29 @@ final class TableDetector {
     }
     noteTitles(titles);
     return resolved;
+  }
+
+  /** Without a first value, edge ids such as #1 would turn all rows into comments. */
+  private void refuseMarkedEdgeIds(ResolvedTable resolved) {
+    TextTable table = resolved.table();
+    List<ColumnRole> roles = resolved.columns().roles();
+    if (!kind.equals(TableKind.EDGES)
+        || !table.getFirstRows().isEmpty()
+        || roles.getFirst() != ColumnRole.EDGE_ID
+        || option.isOrdered()
+        || option.isAssigned(ColumnRole.EDGE_ID)) {
+      return;
+    }
+    for (HeadLine line :
+        head.getLines().subList(table.getFirstLineIndex(), head.getLines().size())) {
+      HeadLine unmarked = line.withText(Lines.stripCommentPrefix(line.text()));
+      if (Lines.isAmbiguousComment(line.text())
+          && fitsRoles(HeadRecord.split(unmarked, table.getSeparator()), roles)) {
+        throw head.createError(
+            line,
+            "the line may be a comment or a row whose edge id is text; remove the line, or ignore the column with --columns edge_id=-");
+      }
+    }
   }
 
   private ResolvedTable resolveHeader(HeadRecord header, Separator separator) {
@@ -442,12 +469,15 @@ final class TableDetector {
   }
 
   private ResolvedTable startBelowUnknownHeader(HeadRecord header, Separator separator) {
+    if (option.isOrdered()) {
+      addNote(InputNote.Kind.UNUSED_HEADER, header);
+    }
+    return resolvePossibleTitle(header, separator);
+  }
+
+  private ResolvedTable resolvePossibleTitle(HeadRecord header, Separator separator) {
     try {
-      ResolvedTable resolved = resolveHeader(header, separator);
-      if (option.isOrdered()) {
-        addNote(InputNote.Kind.UNUSED_HEADER, header);
-      }
-      return resolved;
+      return resolveHeader(header, separator);
     } catch (InvalidRowException e) {
       throw head.createError(
           header.line(),

@@ -9,6 +9,7 @@ import io.deltaspan.tables.values.SummaryLabels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** A table in the head of a text file, or in all of it. */
@@ -80,14 +81,16 @@ final class TextTable implements Table {
 
   @Override
   public List<String> readIds(int index) {
-    return readIds(index, true);
+    return readIds(index, true, () -> false);
   }
 
   /** Reads the ids of a list, which keep the white space inside their quotes. */
-  List<String> readIds(int index, boolean keepsTotals) {
+  List<String> readIds(int index, boolean keepsTotals, BooleanSupplier hasTextIds) {
     List<String> ids = new ArrayList<>();
     head.streamRecordLines(
-            firstLineIndex, separator, text -> Lines.isComment(text) && !mayBeRow(text, index))
+            firstLineIndex,
+            separator,
+            text -> Lines.isComment(text) && !mayBeRow(text, index, hasTextIds))
         .forEach(
             line ->
                 head.locateErrors(line, () -> parseId(line, index, keepsTotals))
@@ -98,7 +101,7 @@ final class TextTable implements Table {
   private Optional<String> parseId(HeadLine line, int index, boolean keepsTotals) {
     if (Lines.isComment(line.text())) {
       throw new InvalidRowException(
-          "the line may be a comment or a row; quote its first field, or put a space after the comment mark");
+          "the line may be a comment or a row; remove the line, or quote its first field");
     }
     HeadRecord row = new HeadRecord(line, separator, separator.splitVerbatim(line.text()));
     if (row.countValues() == 0 || isRepeatedHeader(row.fields())) {
@@ -127,13 +130,19 @@ final class TextTable implements Table {
   }
 
   /** Returns whether {@code comment} is a row if a first field such as #12 is only a label. */
-  private boolean mayBeRow(String comment, int idIndex) {
-    return idIndex > 0
-        && !Lines.stripCommentPrefix(comment).startsWith(" ")
-        && separator.splitLeniently(comment).stream()
-            .skip(idIndex)
-            .limit(1)
-            .anyMatch(NumberParser::isNumeric);
+  private boolean mayBeRow(String comment, int idIndex, BooleanSupplier hasTextIds) {
+    List<String> fields = separator.splitLeniently(comment);
+    String id = idIndex > 0 && idIndex < fields.size() ? fields.get(idIndex) : "";
+    // Between spaces, the mark would be a field of its own, and any short sentence would fit.
+    boolean fitsColumns =
+        separator != Separator.WHITESPACE
+            && fields.stream().skip(header.size()).allMatch(String::isEmpty);
+    return NumberParser.isNumeric(id)
+        ? fitsColumns || !Lines.stripCommentPrefix(comment).startsWith(" ")
+        : fitsColumns
+            && !id.isEmpty()
+            && !id.equalsIgnoreCase(header.get(idIndex))
+            && hasTextIds.getAsBoolean();
   }
 
   /** In a single column, a repeated header may be an id. */

@@ -23,6 +23,8 @@ class AmbiguousListLineTest {
         "store;node;note\nMain;5;a\n%12;17.0\n",
         "store,node\n#11 North,\n//host,17\n",
         "store\tnode\nMain\t5\n#\t17\n",
+        "store,node\nMain,5\n# 1,2\n",
+        "store,node\nMain,5\n# Closed,42\n",
         "store node\nMain 5\n#12 17\n"
       })
   void refusesRowThatStartsLikeComment(String text) {
@@ -35,7 +37,7 @@ class AmbiguousListLineTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "store,node\nMain,5\n\"#12\",17\n# Closed,42\n#north, east\n",
+        "store,node\nMain,5\n\"#12\",17\n# Closed,42,May\n#north, east\n",
         "node,lat\n5,1\n#42,2\n17,3\n",
         "store,node\n\"Main\n#12,42\n\",5\nSide,17\n"
       })
@@ -98,6 +100,14 @@ class AmbiguousListLineTest {
       })
   void keepsTheFirstId(String text) throws IOException {
     assertThat(readIds(text, null, false)).containsExactly("17", "42");
+  }
+
+  @Test
+  void refusesRowOfATextIdThatStartsLikeComment() throws IOException {
+    assertThatThrownBy(() -> readIds("store,node\nMain,A\n# 1,B\n", null, true))
+        .hasMessageContaining("line 3: the line may be a comment or a row");
+    assertThat(readIds("store,node\nMain,A\n# closed\n# store,node\n", null, true))
+        .containsExactly("A");
   }
 
   @Test
