@@ -52,7 +52,8 @@ From now on, an input bug is a violation of the contract. `InputContractTest` dr
 - **The dry run** accepted parts with different units, lost partition keys, a cut last row and a title that became a row, and printed the id 2 as `2.0`. It now calls the load's checks for these.
   The others are collective calls on a job's workers, and the manual lists them.
 
-Left as it is: a title such as `Distances from A to B` is taken for the header if the next line has as many words, and the error does not name `--skip-lines`.
+Lists skipped `# 1,2`, and a part whose edge ids were all like `#1` was read as empty. Both are refused, since a row that is commented out has the same bytes.
+A title such as `Distances from A to B` is still taken for the header if the next line has as many words, but the error names `--skip-lines`, as does that of a row of units.
 
 ## Speed
 
@@ -67,4 +68,14 @@ Processor time in ms of the input phase of a load, on one worker: the best of fi
 | Parquet, three integers | 2060, 1750, 2310 | 1910, 1860, 2310 |
 | Parquet, a text `id` and a compass `direction` | 1080, 830, 930 | 1230, 1360, 1340 |
 
-The last is slower, because both ignored columns are now read whole. `--columns edge_id=-,direction=-` avoids that.
+The last was slower, because both ignored columns were read value by value. Now a batch is accepted by its small dictionary, and an id column is not read if its statistics
+start with letters. Wrong statistics could only omit a refusal, as the column is ignored. Thread time in ms of `ParquetReader` alone, for 3 million rows with a compass `direction`;
+the best of eight in each of three alternating JVMs, on the same overloaded host:
+
+| `id` | Commit 13cda3d7 | Statistics and dictionaries |
+|---|---|---|
+| `e17` | 209, 264, 286 | 270, 328, 215 |
+| `link-17` | 198, 225, 225 | 218, 238, 213 |
+| 33 random hexadecimal digits | 216, 232, 243 | 609, 666, 582 |
+
+Ids that may start with a digit must still be decompressed, 100 MB here. `--columns edge_id=-` avoids that.
