@@ -37,7 +37,7 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 | Sharing | The catalog overlays the written runs on the origins of `base_id`. Workers name no shared part. Origins stay flat, so a chain has no depth |
 | Lifetime | Layer 0's entry has `layer_ids`, which count as references. No other layer refers to anything |
 | Manifest, version 2 | Packed indexes and sizes, then digests, of the written parts only |
-| Confirming shared copies | The leader looks up the layers and their origins in the reconciler's differences, and the table's holders in the membership. A short part is repaired before the commit; nothing else is read |
+| Confirming shared copies | The leader looks up the layers and their origins in the reconciler's differences, and the table's replica nodes in the membership. A short part is repaired before the commit; nothing else is read |
 | Catalog layout | `storage_version: 2`, scalar counts, the first part of each range, `closed_edge_count`, `max_weight`, `weight_span` (its non-zero counts), and the attributes' names and formats. No array per cell |
 
 A what-if of k cells thus writes k weights parts and a manifest, and its log entry has at most k runs. Its catalog entry has at most two runs per cell that changed since
@@ -283,7 +283,7 @@ Optional<long[][]> BatchReader.readStoredTable(int cell, int[] localIndexes, int
 
 // control, jobs, query
 record LayerPlan(long baseArtifactId, int partCount) {} // StagePlan.layers; a layer without a write is reused.
-ArtifactRecord.resolveBlob(int partId); ArtifactRecord.findHolderIds(int partId); ArtifactRecord.listWrittenParts(int layer);
+ArtifactRecord.resolveBlob(int partId); ArtifactRecord.findReplicaNodeIds(int partId); ArtifactRecord.listWrittenParts(int layer);
 SnapshotLayout SnapshotLayouts.loadLayout(SnapshotRecord snapshot); // With the cached cell table; replaces decodeLayout.
 ```
 
