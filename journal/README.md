@@ -9,6 +9,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [One class per job type](job-types.md)
 - [Exports as jobs, the file store and row sources](export-jobs.md)
 - [Baseline](baseline.md)
+- [Deleting the support for old programs](old-programs.md)
 - [Generating the standard graphs](graph-generator.md)
 - [Oracles at scale 26](oracle-speed.md)
 
