@@ -68,7 +68,9 @@ final class RecoveryCoordinator {
       bootstrapCluster(local, client.surveyNodes(local));
     } else {
       Survey survey = surveyCluster(local);
-      host.checkLogs(RecoveryRules.streamServers(survey.reports).toList());
+      host.checkLogs(
+          RecoveryRules.streamServers(survey.reports).toList(),
+          log -> RecoveryRules.isAbandoned(log, survey.responses.values()));
       switch (RecoveryRules.proposeRecovery(survey.reports, local.address())) {
         case FollowLeader _ -> resetDelay("");
         case Refuse refusal -> resetDelay(refusal.reason());

@@ -130,13 +130,22 @@ final class RecoveryRules {
                             log ->
                                 log.last().isAfter(best.last())
                                     || log.committed().isAfter(best.last())));
+    List<String> memberAddresses = configuration.streamAllMembers().map(Member::address).toList();
     List<VoterReport> responses =
         Stream.concat(reports.stream(), coveredUnsealed)
             .filter(report -> !report.logUnreadable())
+            .filter(report -> memberAddresses.contains(report.address()))
             .toList();
+    List<VoterReport> formerVoters = listFormerVoters(responses, best);
+    List<VoterReport> counted =
+        responses.stream().filter(report -> !formerVoters.contains(report)).toList();
     boolean needsConfirmation =
-        !excludesHiddenCommit(responses, configuration.members())
-            || !excludesHiddenCommit(responses, configuration.previousMembers());
+        !excludesHiddenCommit(counted, configuration.members())
+            || !excludesHiddenCommit(counted, configuration.previousMembers());
+    Stream<String> possibleVoters =
+        Stream.concat(
+            memberAddresses.stream(),
+            formerVoters.stream().flatMap(report -> report.knownVoters().stream()));
     List<Member> running =
         streamServers(reports)
             .filter(server -> server.history().equals(best.history()))
@@ -144,9 +153,21 @@ final class RecoveryRules {
             .toList();
     return new Recover(
         best,
-        listAbsentAddresses(responses, configuration.streamAllMembers()),
+        listAbsentAddresses(responses, possibleVoters),
         configuration.hasQuorum(running),
         needsConfirmation);
+  }
+
+  /**
+   * Returns the nodes that may have released their logs after the end of {@code best}, and remember
+   * mostly other voters. A release is no failure, so their responses exclude no hidden commit.
+   */
+  private static List<VoterReport> listFormerVoters(List<VoterReport> responses, LogSummary best) {
+    List<String> addresses = responses.stream().map(VoterReport::address).toList();
+    return responses.stream()
+        .filter(report -> report.logs().isEmpty() && !report.hasVoterMajorityIn(addresses))
+        .filter(report -> report.knowsLeaderAfter(best.last().term() - 1))
+        .toList();
   }
 
   /** Returns whether {@code responses} have each commit of {@code members}, despite an old disk. */
@@ -158,14 +179,13 @@ final class RecoveryRules {
             .count();
     return currentCount > minority
         || listHolders(responses, members).size() > minority + 1
-        || listAbsentAddresses(responses, members.stream()).isEmpty();
+        || listAbsentAddresses(responses, members.stream().map(Member::address)).isEmpty();
   }
 
   private static List<String> listAbsentAddresses(
-      List<VoterReport> responses, Stream<Member> members) {
+      List<VoterReport> responses, Stream<String> voters) {
     List<String> addresses = responses.stream().map(VoterReport::address).toList();
-    return members
-        .map(Member::address)
+    return voters
         .filter(address -> !addresses.contains(address))
         .distinct()
         .sorted()
@@ -188,6 +208,16 @@ final class RecoveryRules {
     List<LogSummary> logs = streamLogs(reports).filter(history::lacksCommit).toList();
     List<Member> members = logs.stream().map(LogSummary::member).toList();
     return logs.stream().anyMatch(log -> log.configuration().hasQuorum(members));
+  }
+
+  /** Returns whether {@code log} is overruled, and too few voters respond to continue it. */
+  static boolean isAbandoned(LogSummary log, Collection<VoterReport> reports) {
+    List<Member> members =
+        streamLogs(reports)
+            .filter(other -> other.history().equals(log.history()))
+            .map(LogSummary::member)
+            .toList();
+    return isOverruled(log.history(), reports) && !log.configuration().hasQuorum(members);
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +65,7 @@ final class VoterHost {
   private boolean hasObsoleteLogs;
 
   /** Whether the logs were compared with a leader's history since this node last knew no leader. */
-  private boolean areLogsChecked;
+  private volatile boolean areLogsChecked;
 
   private boolean closed;
 
@@ -333,19 +334,33 @@ final class VoterHost {
     }
   }
 
-  /** Compares the local logs with the {@code servers} that a node without a leader has found. */
-  synchronized void checkLogs(List<ServerStatus> servers) throws IOException {
+  /**
+   * Compares the local logs with the {@code servers} that a node without a leader has found.
+   *
+   * @param isAbandoned see {@link RecoveryRules#isAbandoned}
+   */
+  synchronized void checkLogs(List<ServerStatus> servers, Predicate<LogSummary> isAbandoned)
+      throws IOException {
     areLogsChecked = false;
     if (replayDeadlineNanos != null) {
       return;
     }
     for (ServerStatus server : servers) {
       if (server.leaderActive() && server.applied().isAfter(LogPosition.ORIGIN)) {
+        long generation = server.history().computeGeneration();
+        retainAbandonedLogs(isAbandoned.and(log -> log.last().generation() > generation));
         retainDivergedLogs(server.history());
         store.retainMovedLogs();
       }
       releaseIfRemoved(server);
     }
+  }
+
+  private void retainAbandonedLogs(Predicate<LogSummary> isAbandoned) throws IOException {
+    if (findMember().flatMap(RaftMember::summarizeLog).filter(isAbandoned).isPresent()) {
+      stopMember();
+    }
+    store.retainAbandonedLogs(isAbandoned);
   }
 
   /** Sets aside the logs with a commit that {@code history}, which has had a leader, lacks. */
@@ -354,10 +369,12 @@ final class VoterHost {
       stopMember();
     }
     store.retainDivergedLogs(history);
-    areLogsChecked = true;
+    // The history says nothing about the commits of a higher generation.
+    areLogsChecked = !hasLogAfter(history);
   }
 
-  synchronized boolean hasUncheckedLogs() {
+  /** Takes no lock first, since the loss could be reported while a deletion waits for it. */
+  boolean hasUncheckedLogs() {
     return !areLogsChecked && hasVoterRole();
   }
 
@@ -509,12 +526,15 @@ final class VoterHost {
 
   /** Throws unless {@code history} supersedes or continues every local log. */
   private void checkSuccessor(GenerationHistory history) {
-    List<LogSummary> logs = createReport().logs();
-    if (logs.stream().anyMatch(log -> log.last().generation() > history.computeGeneration())
-        || store.hasUnreadableLogAfter(history.computeGeneration())) {
+    if (hasLogAfter(history) || store.hasUnreadableLogAfter(history.computeGeneration())) {
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE, "generation " + history.computeGeneration() + " is obsolete");
     }
+  }
+
+  private boolean hasLogAfter(GenerationHistory history) {
+    return createReport().logs().stream()
+        .anyMatch(log -> log.last().generation() > history.computeGeneration());
   }
 
   private void checkCluster(String clusterId) throws IOException {

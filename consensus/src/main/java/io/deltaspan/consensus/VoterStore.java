@@ -408,6 +408,15 @@ final class VoterStore {
     retainLogs(movedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
   }
 
+  /** Sets aside the logs of an abandoned generation, marked as unreported if they have a commit. */
+  void retainAbandonedLogs(Predicate<LogSummary> isAbandoned) throws IOException {
+    retainLogs(
+        stoppedLogs,
+        isAbandoned.and(log -> log.committed().isAfter(LogPosition.ORIGIN)),
+        UNREPORTED_PREFIX + RETAINED_PREFIX);
+    retainLogs(stoppedLogs, isAbandoned, RETAINED_PREFIX);
+  }
+
   static List<Path> listDivergedDirectories(Path root) throws IOException {
     return MemberDirectory.listFiles(root).stream()
         .filter(path -> String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX))

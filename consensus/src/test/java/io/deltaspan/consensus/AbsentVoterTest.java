@@ -98,6 +98,56 @@ final class AbsentVoterTest extends FormedClusterTest {
   }
 
   @Test
+  void voterOfAForgottenHigherGenerationReportsItsCommitAndRejoins() throws IOException {
+    cluster.killNodes(VOTERS);
+    Path backup = cluster.backUpDisk(2);
+    // The random jump of the first confirmation exceeds that of the second in half of the cases.
+    new VoterStore(cluster.getDirectory(0), RaftCluster.getAddress(0))
+        .promiseGeneration(RecoveryRules.MAX_GENERATION_JUMP);
+    cluster.startNodes(0, 1, 2);
+    cluster.acceptAbsentVoters(0);
+    cluster.commitCommands(20);
+    cluster.awaitEqualStates(0);
+    cluster.killNodes(0, 1, 2);
+    cluster.restoreDisk(2, backup);
+    cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
+    cluster.commitCommands(1);
+    List<Long> expected = cluster.awaitLeader().state().getCommandIds();
+
+    cluster.startNodes(0, 1);
+    assertThat(collectLostCommits(0)).singleElement().asString().contains("/retained-");
+    cluster.awaitVoters(VOTERS);
+    assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
+  }
+
+  @Test
+  void formerVotersThatReleasedTheirLogsDoNotCompleteARecovery() throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    int leader = cluster.awaitLeader().index();
+    int[] followers = IntStream.of(VOTERS).filter(index -> index != leader).toArray();
+    Path backup = cluster.backUpDisk(leader);
+    cluster.killNodes(followers[0], followers[1]);
+    cluster.startNodes(7, 8);
+    cluster.changeVoters(leader, 5, 6, 7, 8);
+    cluster.commitCommands(1);
+    long term = cluster.surveyNode(leader).server().applied().term();
+    for (int index : List.of(followers[2], followers[3])) {
+      waitUntil("the former voter releases its log", () -> !cluster.surveyNode(index).hasLog());
+      cluster.rememberLeader(index);
+    }
+    cluster.killNodes(leader, 5, 6, 7, 8);
+    cluster.restoreDisk(leader, backup);
+
+    cluster.startNodes(leader, followers[0], followers[1]);
+    // After an election since the backup, the refusal names the later leader instead.
+    boolean isSameTerm = cluster.surveyNode(leader).logs().getFirst().last().term() == term;
+    cluster.assertRefusal(leader, isSameTerm ? "waits for the voters" : "remembers a later leader");
+    cluster.startNodes(5, 6, 7, 8);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void formerVotersWithAnOldDiskFormNoSecondCluster() throws IOException {
     isolateThreeFormerVoters();
     IntStream.range(0, 3).forEach(index -> cluster.awaitRefusal(index, WAIT));
