@@ -59,9 +59,7 @@ after one failure, when all voters respond, or when the others have kept running
 Random walks refuted that requirement as first written: during a change of voters, the responding ones may include the new member, which says nothing about
 the previous majority. The status counts at most four voters then, so the requirement now excludes a change in progress.
 
-**Open.** A search with `-Dmodel.walkCount=10000` finds a walk that loses a commit. A node is rolled back, accepts a second seal for a generation that it had already run, and then receives that generation's delayed installation.
-It counts as having kept running, beside two absent voters. The model seals any two nodes, whereas a coordinator first needs a survey that allows a recovery; on real nodes it takes
-a delayed seal of one coordinator and a delayed installation of another, both across the rollback. An installation should name the seal that it belongs to.
+A search with `-Dmodel.walkCount=10000` found a lost commit: [a delayed installation](bugs/installation-under-another-seal.md).
 
-Removing any of nine rules loses a commit. Three are new: the confirmation, the check for a restart, and the check of the previous members.
+Removing any of ten rules loses a commit. Four are new: the confirmation, the check for a restart, the seal id, and the check of the previous members.
 Rebuilds, unwritable voters and the return of a lost commit are outside the model, and tested on Ratis in `AbsentVoterTest` and `LogRebuilderTest`.

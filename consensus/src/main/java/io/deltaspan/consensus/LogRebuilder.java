@@ -76,11 +76,12 @@ final class LogRebuilder {
     Fork fork = new Fork(generation, source.last(), true, RecoveryRules.chooseFirstTerm(reports));
     GenerationHistory history = new GenerationHistory(rebuilt.clusterId(), List.of(fork));
     // The seal makes this node accept the installation, and no other.
-    if (!host.handleSeal(new SealRequest(history.clusterId(), generation))) {
+    SealRequest seal = new SealRequest(history.clusterId(), generation);
+    if (!host.handleSeal(seal)) {
       throw new IOException("another rebuild or recovery has sealed " + localAddress);
     }
     client.installGeneration(
-        new Generation(history, List.of(Member.createAt(localAddress))),
+        new Generation(history, List.of(Member.createAt(localAddress)), seal.sealId()),
         List.of(localAddress),
         source,
         state -> state.recordRebuild(rebuilt.clusterId()));

@@ -230,9 +230,8 @@ final class RecoveryCoordinator {
             .map(VoterReport::address)
             .filter(address -> voters.contains(address) || address.equals(endpoint.getAddress()))
             .toList();
-    List<VoterReport> sealed =
-        client.sealNodes(
-            participants, new SealRequest(proposal.source().history().clusterId(), generation));
+    SealRequest seal = new SealRequest(proposal.source().history().clusterId(), generation);
+    List<VoterReport> sealed = client.sealNodes(participants, seal);
     Decision decision = RecoveryRules.decideRecovery(sealed);
     if (decision instanceof Recover recovery && !recovery.isCoveredBy(proposal)) {
       List<String> unsealed = new ArrayList<>(participants);
@@ -258,7 +257,7 @@ final class RecoveryCoordinator {
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
     GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm);
     client.installGeneration(
-        new Generation(history, source.configuration().members()), targets, source, _ -> {});
+        new Generation(history, source.configuration().members(), seal.sealId()), targets, source, _ -> {});
     return true;
   }
 

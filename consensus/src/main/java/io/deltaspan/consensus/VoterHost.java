@@ -60,6 +60,7 @@ final class VoterHost {
   private @Nullable Installation installation;
   private @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
+  private String sealId = "";
   private boolean sealFailed;
   private boolean isStateLoaded;
   private boolean hasObsoleteLogs;
@@ -169,6 +170,7 @@ final class VoterHost {
     store.promiseGeneration(request.generation());
     sealFailed = false;
     sealedGeneration = request.generation();
+    sealId = request.sealId();
     return true;
   }
 
@@ -186,7 +188,7 @@ final class VoterHost {
   }
 
   synchronized boolean handleInstall(InstallRequest request) throws IOException {
-    if (!RecoveryRules.isSealed(
+    if (!request.generation().sealId().equals(sealId) || !RecoveryRules.isSealed(
         createReport(), request.generation().history().computeGeneration())) {
       return false;
     }
@@ -234,7 +236,7 @@ final class VoterHost {
     if (isBootstrapPending()) {
       GenerationHistory history = GenerationHistory.createCluster(UUID.randomUUID().toString());
       List<Member> members = List.of(Member.createAt(endpoint.getAddress()));
-      installChunk(new InstallRequest(new Generation(history, members), 0, new byte[0], true));
+      installChunk(new InstallRequest(new Generation(history, members, sealId), 0, new byte[0], true));
     }
   }
 

@@ -8,12 +8,21 @@ import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.rpc.RpcMethod.Codec;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The remote calls between voters. */
 final class VoterMethods {
-  /** Asks a node to stop its server and to promise {@code generation}. */
-  record SealRequest(String clusterId, long generation) {}
+  /**
+   * Asks a node to stop its server and to promise {@code generation}.
+   *
+   * @param sealId unique, since a rolled-back disk may promise a generation a second time
+   */
+  record SealRequest(String clusterId, long generation, String sealId) {
+    SealRequest(String clusterId, long generation) {
+      this(clusterId, generation, UUID.randomUUID().toString());
+    }
+  }
 
   /** Confirms the recovery {@code recoveryId}; without one, only asks for the plan. */
   record RecoverRequest(@Nullable String recoveryId) {}
@@ -22,8 +31,8 @@ final class VoterMethods {
   record JoinRequest(
       GenerationHistory history, long term, @Nullable Member voter, @Nullable String catalogId) {}
 
-  /** The members of a new generation. */
-  record Generation(GenerationHistory history, List<Member> members) {}
+  /** The members of a new generation, which a node installs only under the seal {@code sealId}. */
+  record Generation(GenerationHistory history, List<Member> members, String sealId) {}
 
   /**
    * The bytes of the initial state of {@code generation} from {@code offset}. The last chunk asks

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.consensus.ReplicatedLog.RecoveryPlan;
+import io.deltaspan.consensus.VoterMethods.Generation;
+import io.deltaspan.consensus.VoterMethods.InstallRequest;
+import io.deltaspan.consensus.VoterMethods.SealRequest;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +69,29 @@ final class AbsentVoterTest extends FormedClusterTest {
     waitUntil("a generation starts", () -> cluster.surveyNode(0).promisedGeneration() > generation);
     cluster.commitCommands(1);
     cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void rolledBackVoterRefusesTheInstallationOfAnEarlierSeal() throws IOException {
+    cluster.killNodes(VOTERS);
+    Path backup = cluster.backUpDisk(0);
+    RpcEndpoint caller = cluster.network.openEndpoint("caller:1");
+    String address = RaftCluster.getAddress(0);
+    List<InstallRequest> requests = new ArrayList<>();
+    for (int sealCount = 0; sealCount < 2; sealCount++) {
+      cluster.killNodes(0);
+      cluster.restoreDisk(0, backup);
+      cluster.startNodes(0);
+      LogSummary log = cluster.surveyNode(0).logs().getFirst();
+      SealRequest seal = new SealRequest(log.history().clusterId(), 100);
+      assertThat(caller.call(address, VoterMethods.SEAL, seal, RaftCluster.TIMEOUT).join()).isTrue();
+      GenerationHistory history = log.history().addFork(100, log.last(), null);
+      Generation generation = new Generation(history, log.configuration().members(), seal.sealId());
+      requests.add(new InstallRequest(generation, 0, new byte[1], false));
+    }
+    assertThat(requests)
+        .map(request -> caller.call(address, VoterMethods.INSTALL, request, RaftCluster.TIMEOUT).join())
+        .containsExactly(false, true);
   }
 
   @Test

@@ -61,8 +61,12 @@ final class ModelState {
   /** A seal that one node has accepted while the others have yet to receive it. */
   record PendingSeal(long generation, int index, VoterReport report) {}
 
-  /** A generation whose install requests may still be delivered. */
-  record PendingInstall(Generation generation, List<LogPosition> entries) {}
+  /** Install requests that may still be delivered; {@code sealedMask} has their seal id. */
+  record PendingInstall(Generation generation, List<LogPosition> entries, int sealedMask) {
+    PendingInstall removeNode(int index) {
+      return new PendingInstall(generation, entries, sealedMask & ~(1 << index));
+    }
+  }
 
   final Node[] nodes;
   List<LogPosition> committedEntries = List.of();

@@ -45,7 +45,7 @@ final class RaftCluster implements AutoCloseable {
   private static final LogSettings FAST_SETTINGS =
       new LogSettings(Duration.ofMillis(200), Duration.ofMillis(400), 64, 8192);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /** Responds to a command with its index in the list. */
   static final class CommandList implements ReplicatedState {

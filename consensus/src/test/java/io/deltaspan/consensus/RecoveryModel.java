@@ -51,7 +51,9 @@ record RecoveryModel(Defect defect) {
     /** A restarted process counts as one that has kept running. */
     NO_RESTART_CHECK,
     /** During a change of members, the previous ones need not be covered. */
-    NO_JOINT_CHECK
+    NO_JOINT_CHECK,
+    /** An install request is accepted under any seal for its generation. */
+    NO_SEAL_ID
   }
 
   /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
@@ -184,7 +186,7 @@ record RecoveryModel(Defect defect) {
                 GenerationHistory history = log.history().addFork(generation, log.last(), null);
                 next.pendingInstall =
                     new PendingInstall(
-                        new Generation(history, log.configuration().members()), source.entries());
+                        new Generation(history, log.configuration().members(), ""), source.entries(), sealedMask);
                 installGeneration(next, sealedMask, successors);
                 deliverInstall(next, successors);
               });
@@ -230,6 +232,9 @@ record RecoveryModel(Defect defect) {
         defect == Defect.NO_PROMISE ? node.disk() : new Disk(node.disk().logs(), generation);
     Role role = defect == Defect.NO_STOP ? node.role() : Role.STOPPED;
     state.updateNode(index, disk, role, generation, node.damage());
+    if (state.pendingInstall != null && defect != Defect.NO_SEAL_ID) {
+      state.pendingInstall = state.pendingInstall.removeNode(index);
+    }
     return true;
   }
 
@@ -239,7 +244,7 @@ record RecoveryModel(Defect defect) {
     Configuration configuration = Configuration.of(state.pendingInstall.generation().members());
     LogPosition start = history.computeStart();
     ModelState next = state.copyState(formatMask(mask) + " install " + start.generation());
-    for (int index : listIndexes(mask)) {
+    for (int index : listIndexes(mask & state.pendingInstall.sealedMask())) {
       Optional<Member> member = configuration.findMember(ModelState.getAddress(index));
       if (member.isPresent()
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {

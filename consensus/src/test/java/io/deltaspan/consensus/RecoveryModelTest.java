@@ -63,6 +63,7 @@ final class RecoveryModelTest {
           """
           NO_SECOND_SURVEY | SMEC | 1 is sealed for 2;0 gives a new id to 1;joint;commit on [0, 2, 3];[0, 1, 2] elect 0;commit on [0, 1, 2];[1, 3, 4] are sealed for 2
           NO_PROMISE | CCCE | [0, 1, 2] are sealed for 2;[0] install 2;[0, 1, 2] are sealed for 3;[0] install 3;[1, 2, 3] are sealed for 2;[1, 2, 3] install 2;[1, 2, 3] elect 1;commit on [1, 2, 3]
+          NO_SEAL_ID | CERSI | [0, 1, 2] are sealed for 2;[0, 1, 2] install 2;[0, 1, 2] elect 0;commit on [0, 1, 2];2 restarts with damage ROLLED_BACK;2 is sealed for 2;[2] install 2
           NO_JOINT_CHECK | MER | 0 gives a new id to 5;joint;[1, 2, 3] elect 1;commit on [0, 1, 2];0 restarts with damage ROLLED_BACK
           """)
   void executionLosesCommitOnlyWhenRuleIsRemoved(Defect defect, String schedule, String steps) {
