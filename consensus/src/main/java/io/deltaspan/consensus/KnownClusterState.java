@@ -2,6 +2,7 @@ package io.deltaspan.consensus;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  * @param knownLeader the leader that named them
  * @param knownFaultTolerance the machines that the cluster may lose, as that leader named them
  * @param faultToleranceOption applies if neither a leader nor the log gives that number
+ * @param isRegistered whether a leader has accepted this process, which it does for no copy
  * @param detachHandler makes the node forget all of this, and belong to the cluster of a rebuild
  */
 public record KnownClusterState(
@@ -21,6 +23,7 @@ public record KnownClusterState(
     Supplier<Optional<KnownLeader>> knownLeader,
     Supplier<Optional<Integer>> knownFaultTolerance,
     int faultToleranceOption,
+    BooleanSupplier isRegistered,
     Consumer<RebuiltCluster> detachHandler) {
   /**
    * A leader that has committed an entry in {@code term}, which is 0 if unknown.

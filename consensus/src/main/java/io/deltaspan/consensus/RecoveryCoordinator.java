@@ -257,7 +257,10 @@ final class RecoveryCoordinator {
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
     GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm);
     client.installGeneration(
-        new Generation(history, source.configuration().members(), seal.sealId()), targets, source, _ -> {});
+        new Generation(history, source.configuration().members(), seal.sealId()),
+        targets,
+        source,
+        _ -> {});
     return true;
   }
 

@@ -185,11 +185,7 @@ final class RecoveryRules {
   private static List<String> listAbsentAddresses(
       List<VoterReport> responses, Stream<String> voters) {
     List<String> addresses = responses.stream().map(VoterReport::address).toList();
-    return voters
-        .filter(address -> !addresses.contains(address))
-        .distinct()
-        .sorted()
-        .toList();
+    return voters.filter(address -> !addresses.contains(address)).distinct().sorted().toList();
   }
 
   /** Omits the nodes with a log that {@link #isOverruled}, so that they cannot stop the others. */

@@ -188,8 +188,9 @@ final class VoterHost {
   }
 
   synchronized boolean handleInstall(InstallRequest request) throws IOException {
-    if (!request.generation().sealId().equals(sealId) || !RecoveryRules.isSealed(
-        createReport(), request.generation().history().computeGeneration())) {
+    if (!request.generation().sealId().equals(sealId)
+        || !RecoveryRules.isSealed(
+            createReport(), request.generation().history().computeGeneration())) {
       return false;
     }
     installChunk(request);
@@ -236,7 +237,8 @@ final class VoterHost {
     if (isBootstrapPending()) {
       GenerationHistory history = GenerationHistory.createCluster(UUID.randomUUID().toString());
       List<Member> members = List.of(Member.createAt(endpoint.getAddress()));
-      installChunk(new InstallRequest(new Generation(history, members, sealId), 0, new byte[0], true));
+      installChunk(
+          new InstallRequest(new Generation(history, members, sealId), 0, new byte[0], true));
     }
   }
 
@@ -352,7 +354,10 @@ final class VoterHost {
         long generation = server.history().computeGeneration();
         retainAbandonedLogs(isAbandoned.and(log -> log.last().generation() > generation));
         retainDivergedLogs(server.history());
-        store.retainMovedLogs();
+        // A copy that the leader refuses needs its log for a rebuild.
+        if (knownState.isRegistered().getAsBoolean()) {
+          store.retainMovedLogs();
+        }
       }
       releaseIfRemoved(server);
     }

@@ -84,13 +84,16 @@ final class AbsentVoterTest extends FormedClusterTest {
       cluster.startNodes(0);
       LogSummary log = cluster.surveyNode(0).logs().getFirst();
       SealRequest seal = new SealRequest(log.history().clusterId(), 100);
-      assertThat(caller.call(address, VoterMethods.SEAL, seal, RaftCluster.TIMEOUT).join()).isTrue();
+      assertThat(caller.call(address, VoterMethods.SEAL, seal, RaftCluster.TIMEOUT).join())
+          .isTrue();
       GenerationHistory history = log.history().addFork(100, log.last(), null);
       Generation generation = new Generation(history, log.configuration().members(), seal.sealId());
       requests.add(new InstallRequest(generation, 0, new byte[1], false));
     }
     assertThat(requests)
-        .map(request -> caller.call(address, VoterMethods.INSTALL, request, RaftCluster.TIMEOUT).join())
+        .map(
+            request ->
+                caller.call(address, VoterMethods.INSTALL, request, RaftCluster.TIMEOUT).join())
         .containsExactly(false, true);
   }
 

@@ -77,6 +77,20 @@ final class ForeignVoterTest extends FormedClusterTest {
         .hasMessageContaining("belongs to another cluster");
   }
 
+  @Test
+  void copyKeepsItsLogForARebuildUntilItRegisters() throws IOException {
+    cluster.awaitEqualStates(VOTERS);
+    cluster.restoreDisk(7, cluster.backUpDisk(0));
+    cluster.unregisteredNodes.add(7);
+    cluster.startNodes(7);
+    waitUntil("the copy finds the leader", () -> !cluster.getNode(7).log().mayHaveLostCommits());
+    assertThat(cluster.surveyNode(7).movedLogs()).hasSize(1);
+
+    cluster.unregisteredNodes.remove(7);
+    waitUntil("the log is retained", () -> !cluster.surveyNode(7).hasLog());
+    assertThat(cluster.listRetainedLogs(7)).hasSize(1);
+  }
+
   private void createForeignVoter() throws IOException {
     RaftCluster other = new RaftCluster(otherRoot);
     try (other) {

@@ -106,6 +106,7 @@ final class RaftCluster implements AutoCloseable {
   final MemoryNetwork network = new MemoryNetwork();
   final List<Long> leaderTerms = new CopyOnWriteArrayList<>();
   final Set<Integer> leadingNodes = ConcurrentHashMap.newKeySet();
+  final Set<Integer> unregisteredNodes = ConcurrentHashMap.newKeySet();
   final Map<Integer, List<String>> knownVoters = new ConcurrentHashMap<>();
   final Map<Integer, KnownClusterState.KnownLeader> knownLeaders = new ConcurrentHashMap<>();
   volatile Duration restoreDelay = Duration.ZERO;
@@ -206,6 +207,7 @@ final class RaftCluster implements AutoCloseable {
                   () -> Optional.ofNullable(knownLeaders.get(index)),
                   () -> Optional.of(faultTolerance),
                   faultTolerance,
+                  () -> !unregisteredNodes.contains(index),
                   _ -> {
                     knownVoters.remove(index);
                     knownLeaders.remove(index);

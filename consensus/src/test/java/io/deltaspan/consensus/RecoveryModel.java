@@ -186,7 +186,9 @@ record RecoveryModel(Defect defect) {
                 GenerationHistory history = log.history().addFork(generation, log.last(), null);
                 next.pendingInstall =
                     new PendingInstall(
-                        new Generation(history, log.configuration().members(), ""), source.entries(), sealedMask);
+                        new Generation(history, log.configuration().members(), ""),
+                        source.entries(),
+                        sealedMask);
                 installGeneration(next, sealedMask, successors);
                 deliverInstall(next, successors);
               });

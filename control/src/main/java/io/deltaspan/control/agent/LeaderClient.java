@@ -91,6 +91,7 @@ public final class LeaderClient {
             identity::findKnownLeader,
             identity::findFaultTolerance,
             faultToleranceOption,
+            () -> registrationFailure == null,
             this::detachNode);
     long offsetMillis = timings.getMillis() - getMonotonicMillis();
     clockOffsets = new LeaderTimes(offsetMillis, offsetMillis);
