@@ -16,18 +16,11 @@ final class ClusterDirectoryOption {
           "The local cluster's directory (default: that of --config or $DELTASPAN_CONFIG, or ~/.deltaspan).")
   @Nullable Path path;
 
-  /** Returns the file that either option or the environment names, or null if none does. */
+  /** Returns the file that --data-dir, or else --config or the environment, names; else null. */
   @Nullable Path findConfigFile(Main main) {
-    Path selectedFile = Main.findSelectedConfig(main.configFile);
-    if (path == null) {
-      return selectedFile;
-    }
-    Path file = path.resolve(ClientConfig.FILE_NAME);
-    BaseCommand.requireUsage(
-        main.configFile == null
-            || normalizePath(file).equals(normalizePath(Objects.requireNonNull(selectedFile))),
-        "--data-dir %s and --config %s select different clusters".formatted(path, main.configFile));
-    return file;
+    return path != null
+        ? path.resolve(ClientConfig.FILE_NAME)
+        : Main.findSelectedConfig(main.configFile);
   }
 
   /** Fails if the selected cluster is not a local one. */

@@ -57,11 +57,12 @@ class ClusterCommandTest {
       Path config = cluster.getLauncher().getClientConfigFile();
       Path otherConfig = Files.copy(config, config.resolveSibling("other.json"));
       assertThat(runProcess(otherConfig, "stop")).contains("not the client.json of a local");
-      assertThat(runProcess(config, "stop", "--data-dir=" + config.getParent(), "--config=/other"))
-          .contains("select different clusters");
       assertThat(countProcesses(cluster)).isEqualTo(1);
 
       assertThat(runProcess(config, "stop")).contains("stopped 1 nodes");
+      assertThat(runProcess(config, "start")).contains("ready");
+      assertThat(runProcess(config, "stop", "--data-dir=" + config.getParent(), "--config=/other"))
+          .contains("stopped 1 nodes");
       assertThat(runProcess(config, "start")).contains("ready");
       assertThat(runProcess(otherConfig, "stop", "--config=" + config.getParent()))
           .contains("stopped 1 nodes");
