@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -417,10 +418,16 @@ final class VoterStore {
     retainLogs(stoppedLogs, isAbandoned, RETAINED_PREFIX);
   }
 
+  /** Omits an empty directory, which a report must not rename before its log has moved in. */
   static List<Path> listDivergedDirectories(Path root) throws IOException {
-    return MemberDirectory.listFiles(root).stream()
-        .filter(path -> String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX))
-        .toList();
+    List<Path> directories = new ArrayList<>();
+    for (Path path : MemberDirectory.listFiles(root)) {
+      if (String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX)
+          && !MemberDirectory.listFiles(path).isEmpty()) {
+        directories.add(path);
+      }
+    }
+    return directories;
   }
 
   static Path getRetainedPath(Path divergedDirectory) {
