@@ -134,16 +134,36 @@ public final class ByteReader {
 
   private void readPackedBlock(long[] output, int start, int length) {
     long minimum = getVarLong();
-    int bitWidth = getByte();
+    getBits(output, start, length, minimum, getByte(), Long.BYTES);
+  }
+
+  /** Unpacks what {@link ByteWriter#putBits} wrote to {@code output} from {@code start}. */
+  void getBits(
+      long[] output, int start, int length, long minimum, int bitWidth, int alignmentBytes) {
     if (bitWidth == 0) {
       Arrays.fill(output, start, start + length, minimum);
       return;
     }
-    int wordCount = Math.ceilDiv(length * bitWidth, Long.SIZE);
-    int firstByte = advance(wordCount * Long.BYTES);
-    int lastByte = position - Long.BYTES;
+    int firstByte = advance(ByteWriter.countPackedBytes(length, bitWidth, alignmentBytes));
+    if (bytes.length - position >= Long.BYTES) {
+      unpackBits(bytes, firstByte, output, start, length, minimum, bitWidth);
+    } else {
+      byte[] padded = Arrays.copyOfRange(bytes, firstByte, position + Long.BYTES);
+      unpackBits(padded, 0, output, start, length, minimum, bitWidth);
+    }
+  }
+
+  /** Reads up to eight bytes past the packed values. */
+  private static void unpackBits(
+      byte[] bytes,
+      int firstByte,
+      long[] output,
+      int start,
+      int length,
+      long minimum,
+      int bitWidth) {
     long mask = -1L >>> -bitWidth;
-    if (bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS && bytes.length - position >= Long.BYTES) {
+    if (bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS) {
       for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
         long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
         output[start + index] = minimum + ((word >>> (bit & 7)) & mask);
@@ -151,10 +171,9 @@ public final class ByteReader {
       return;
     }
     for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
-      int wordByte = firstByte + (bit >>> 6) * Long.BYTES;
-      long low = (long) LittleEndian.LONG.get(bytes, wordByte);
-      long high = (long) LittleEndian.LONG.get(bytes, Math.min(wordByte + Long.BYTES, lastByte));
-      output[start + index] = minimum + (((low >>> bit) | (high << 1 << ~bit)) & mask);
+      long low = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
+      long high = bytes[firstByte + (bit >>> 3) + Long.BYTES];
+      output[start + index] = minimum + (((low >>> (bit & 7)) | (high << 1 << ~(bit & 7))) & mask);
     }
   }
 

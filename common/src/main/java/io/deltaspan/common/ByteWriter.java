@@ -155,36 +155,54 @@ public final class ByteWriter {
     }
     int bitWidth = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
     putVarLong(minimum).putByte(bitWidth);
-    if (bitWidth < PackedColumn.MAX_SINGLE_LOAD_BITS) {
-      putNarrowBits(block, from, to, minimum, bitWidth);
-      return;
+    putBits(block, from, to, minimum, bitWidth, Long.BYTES);
+  }
+
+  /**
+   * Packs the low {@code bitWidth} bits of each value's offset from {@code minimum}, and pads them
+   * to a multiple of {@code alignmentBytes}.
+   */
+  void putBits(long[] block, int from, int to, long minimum, int bitWidth, int alignmentBytes) {
+    int byteCount = countPackedBytes(to - from, bitWidth, alignmentBytes);
+    ensureRemaining(byteCount + Long.BYTES);
+    if (bitWidth >= PackedColumn.MAX_SINGLE_LOAD_BITS) {
+      storeWideBits(block, from, to, minimum, bitWidth);
+    } else if (bitWidth > 0) {
+      storeNarrowBits(block, from, to, minimum, bitWidth);
     }
+    size += byteCount;
+  }
+
+  static int countPackedBytes(int valueCount, int bitWidth, int alignmentBytes) {
+    return (((valueCount * bitWidth + 7) >>> 3) + alignmentBytes - 1) & -alignmentBytes;
+  }
+
+  private void storeWideBits(long[] block, int from, int to, long minimum, int bitWidth) {
+    long mask = -1L >>> -bitWidth;
+    int position = size;
     long word = 0;
-    int usedBits = 0;
-    for (int index = from; index < to; index++) {
-      long offset = block[index] - minimum;
+    for (int index = from, usedBits = 0; index < to; index++) {
+      long offset = (block[index] - minimum) & mask;
       word |= offset << usedBits;
       usedBits += bitWidth;
       if (usedBits >= Long.SIZE) {
-        putLong(word);
+        LittleEndian.LONG.set(bytes, position, word);
+        position += Long.BYTES;
         usedBits -= Long.SIZE;
         word = usedBits == 0 ? 0 : offset >>> (bitWidth - usedBits);
       }
     }
-    if (usedBits > 0) {
-      putLong(word);
-    }
+    LittleEndian.LONG.set(bytes, position, word);
   }
 
-  /** Packs values that fit one store each, without a branch, and pads them to whole words. */
-  private void putNarrowBits(long[] block, int from, int to, long minimum, int bitWidth) {
-    int byteCount = Math.ceilDiv((to - from) * bitWidth, Long.SIZE) * Long.BYTES;
-    ensureRemaining(byteCount + Long.BYTES);
+  /** Packs values that fit one store each, without a branch. */
+  private void storeNarrowBits(long[] block, int from, int to, long minimum, int bitWidth) {
+    long mask = -1L >>> -bitWidth;
     byte[] output = bytes;
     int position = size;
     long pending = 0;
     for (int index = from, pendingBits = 0; index < to; index++) {
-      pending |= (block[index] - minimum) << pendingBits;
+      pending |= ((block[index] - minimum) & mask) << pendingBits;
       LittleEndian.LONG.set(output, position, pending);
       pendingBits += bitWidth;
       position += pendingBits >>> 3;
@@ -192,7 +210,6 @@ public final class ByteWriter {
       pendingBits &= 7;
     }
     LittleEndian.LONG.set(output, position, pending);
-    size += byteCount;
   }
 
   private void ensureRemaining(int byteCount) {
