@@ -274,7 +274,7 @@ final class ControlCluster implements AutoCloseable {
           Set<List<Object>> expected = new HashSet<>();
           for (ArtifactRecord artifact : artifacts) {
             for (int part = 0;
-                part < artifact.partCount() + (artifact.hasManifest() ? 1 : 0);
+                part < artifact.partCount() + (artifact.getLayer(0).hasManifest() ? 1 : 0);
                 part++) {
               for (int nodeId : artifact.findReplicaNodeIds(part)) {
                 expected.add(List.of(nodeId, new BlobId(artifact.artifactId(), part)));

@@ -107,7 +107,7 @@ class GrayFailureTest {
         "no exception is left",
         () ->
             cluster.getControlPlane().getArtifacts(artifactIds).stream()
-                .allMatch(artifact -> artifact.exceptions().isEmpty()));
+                .allMatch(artifact -> artifact.getLayer(0).exceptions().isEmpty()));
     cluster.waitUntilDisksMatch(artifactIds);
   }
 

@@ -203,7 +203,7 @@ class GroupMoveTest {
         () ->
             getHealth().misplacedCount() == 0
                 && cluster.getControlPlane().getArtifacts(artifactIds).stream()
-                    .allMatch(artifact -> artifact.exceptions().isEmpty()));
+                    .allMatch(artifact -> artifact.getLayer(0).exceptions().isEmpty()));
     cluster.waitUntilDisksMatch(artifactIds);
   }
 

@@ -6,7 +6,10 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Read access to the parts of one immutable artifact. Thread-safe. */
+/**
+ * Read access to the parts of one immutable artifact, by {@link io.deltaspan.common.PartId}.
+ * Thread-safe.
+ */
 public interface PartSource {
   /** Derives an immutable value from a part's bytes; also the cache key, so keep it constant. */
   record Decoder<T>(Function<byte[], T> function, ToLongFunction<T> sizeInBytes) {}
@@ -17,13 +20,22 @@ public interface PartSource {
 
   Decoder<Cell> CELL_ROWS = new Decoder<>(Cell::decodeRows, Cell::getMemoryBytes);
 
-  byte[] readPart(int partIndex);
+  boolean hasLayer(int layer);
+
+  byte[] readPart(int partId);
 
   /** Reads {@code length} bytes at {@code offset}, or fewer where the part ends. */
-  byte[] readRange(int partIndex, int offset, int length);
+  byte[] readRange(int partId, int offset, int length);
 
   /** Returns the decoded part, from the node's cache when it is there. */
-  <T> T getDecoded(int partIndex, Decoder<T> decoder);
+  <T> T getDecoded(int partId, Decoder<T> decoder);
+
+  /**
+   * Returns a value that {@code function} composes from any parts. It is cached by {@code key} and
+   * the blob of {@code partId}, so all artifacts that share that blob must compose equal values.
+   */
+  <T> T getComposed(
+      int partId, DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes);
 
   /**
    * Returns the value that {@link #putDerived} gave the node's cache, or null if it is not there.

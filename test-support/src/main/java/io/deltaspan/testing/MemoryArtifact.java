@@ -1,16 +1,20 @@
 package io.deltaspan.testing;
 
+import io.deltaspan.common.PartId;
+import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one artifact, in memory. */
-public final class MemoryArtifact implements PartSource, IndexCache {
-  private record CacheKey(int partIndex, Decoder<?> decoder) {}
+public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
+  private record CacheKey(int partId, Object kind) {}
 
   private final Map<Integer, byte[]> parts = new ConcurrentHashMap<>();
   private final Map<CacheKey, Object> decodedParts = new ConcurrentHashMap<>();
@@ -20,48 +24,70 @@ public final class MemoryArtifact implements PartSource, IndexCache {
   private final Map<Integer, Long> decodedReadCounts = new ConcurrentHashMap<>();
 
   /** Stores a part, which must be new. */
-  public void writePart(int partIndex, byte[] content) {
-    if (parts.put(partIndex, content) != null) {
-      throw new AssertionError("part " + partIndex + " was written twice");
+  @Override
+  public void writePart(int partId, byte[] content) {
+    if (parts.put(partId, content) != null) {
+      throw new AssertionError("part " + partId + " was written twice");
     }
   }
 
   /** Keeps only the even parts, so that tests use both built and decoded ones. */
   @Override
-  public <T> void putDecoded(int partIndex, Decoder<T> decoder, T value) {
-    if (partIndex % 2 == 0) {
-      decodedParts.put(new CacheKey(partIndex, decoder), value);
+  public <T> void putDecoded(int partId, Decoder<T> decoder, T value) {
+    if (partId % 2 == 0) {
+      decodedParts.put(new CacheKey(partId, decoder), value);
     }
   }
 
   /** Returns the calls of {@link #getDecoded}, each of which a node may have to decode. */
-  public long countDecodedReads(int partIndex) {
-    return decodedReadCounts.getOrDefault(partIndex, 0L);
+  public long countDecodedReads(int partId) {
+    return decodedReadCounts.getOrDefault(partId, 0L);
   }
 
   public int getPartCount() {
     return parts.size();
   }
 
-  @Override
-  public byte[] readPart(int partIndex) {
-    return Objects.requireNonNull(parts.get(partIndex), "part " + partIndex);
+  /** Shares each part of {@code base} that this artifact has not written. */
+  public MemoryArtifact inheritParts(MemoryArtifact base) {
+    base.parts.forEach(parts::putIfAbsent);
+    return this;
   }
 
   @Override
-  public byte[] readRange(int partIndex, int offset, int length) {
-    byte[] content = readPart(partIndex);
+  public boolean hasLayer(int layer) {
+    return parts.keySet().stream().anyMatch(partId -> PartId.getLayer(partId) == layer);
+  }
+
+  @Override
+  public byte[] readPart(int partId) {
+    return Objects.requireNonNull(parts.get(partId), "part " + partId);
+  }
+
+  @Override
+  public byte[] readRange(int partId, int offset, int length) {
+    byte[] content = readPart(partId);
     int start = Math.min(offset, content.length);
     return Arrays.copyOfRange(content, start, start + Math.min(length, content.length - start));
   }
 
   @Override
+  public <T> T getDecoded(int partId, Decoder<T> decoder) {
+    return getCached(
+        new CacheKey(partId, decoder), () -> decoder.function().apply(readPart(partId)));
+  }
+
+  @Override
+  public <T> T getComposed(
+      int partId, DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+    return getCached(new CacheKey(partId, key), function);
+  }
+
   @SuppressWarnings("unchecked")
-  public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
-    decodedReadCounts.merge(partIndex, 1L, Long::sum);
-    CacheKey key = new CacheKey(partIndex, decoder);
+  private <T> T getCached(CacheKey key, Supplier<T> function) {
+    decodedReadCounts.merge(key.partId(), 1L, Long::sum);
     if (!decodedParts.containsKey(key)) {
-      decodedParts.putIfAbsent(key, decoder.function().apply(readPart(partIndex)));
+      decodedParts.putIfAbsent(key, function.get());
     }
     return (T) decodedParts.get(key);
   }

@@ -1,7 +1,9 @@
 package io.deltaspan.control.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.PackedJson;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Every choice that affects the bytes of one stage of a job. One log entry commits it when the
@@ -12,13 +14,29 @@ import java.util.List;
  * @param parameters for the stage's program; the control plane does not interpret them
  * @param memoryShare the part of every node's memory that a collective stage may use, or that the
  *     leader sets aside for a task stage
+ * @param layers of the output; empty in the log entries of earlier releases, and for a single
+ *     {@link LayerPlan#NEW}
  */
 public record StagePlan(
     Execution execution,
     Output output,
     List<Long> inputIds,
     PackedJson parameters,
-    double memoryShare) {
+    double memoryShare,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LayerPlan> layers) {
+
+  public StagePlan {
+    layers = Objects.requireNonNullElse(layers, List.of());
+  }
+
+  public StagePlan(
+      Execution execution,
+      Output output,
+      List<Long> inputIds,
+      PackedJson parameters,
+      double memoryShare) {
+    this(execution, output, inputIds, parameters, memoryShare, List.of());
+  }
 
   public StagePlan(Execution execution, Output output, List<Long> inputIds, PackedJson parameters) {
     this(execution, output, inputIds, parameters, 0);
@@ -47,7 +65,12 @@ public record StagePlan(
     return halvingCount == 0
         ? this
         : new StagePlan(
-            execution, output, inputIds, PackedJson.pack(new Halving(halvingCount)), memoryShare);
+            execution,
+            output,
+            inputIds,
+            PackedJson.pack(new Halving(halvingCount)),
+            memoryShare,
+            layers);
   }
 
   /** Returns the argument of {@link #withHalvingCount} for a plan of {@link #createStep}, or 0. */
@@ -58,11 +81,22 @@ public record StagePlan(
   }
 
   public StagePlan withMemoryShare(double share) {
-    return new StagePlan(execution, output, inputIds, parameters, share);
+    return new StagePlan(execution, output, inputIds, parameters, share, layers);
+  }
+
+  /** Returns this stage with an output of {@code newLayers}, whose parts it writes by part id. */
+  public StagePlan withLayers(List<LayerPlan> newLayers) {
+    return new StagePlan(execution, output, inputIds, parameters, memoryShare, newLayers);
+  }
+
+  /** Returns the layers of the output, at least one. */
+  public List<LayerPlan> listLayers() {
+    return layers.isEmpty() ? List.of(LayerPlan.NEW) : layers;
   }
 
   public StagePlan withCheckpoint(Execution newExecution) {
-    return new StagePlan(newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare);
+    return new StagePlan(
+        newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare, layers);
   }
 
   /** Returns the plan of a stage: one collective run that adds to the job's result. */

@@ -456,7 +456,7 @@ class CatalogTest {
     assertFails(ErrorCode.CONFLICT, "changed", () -> apply(stale));
 
     commitStep(jobId, artifactId, PARTS, true);
-    assertThat(catalog.getArtifact(artifactId).exceptions()).containsOnlyKeys(0);
+    assertThat(catalog.getArtifact(artifactId).getLayer(0).exceptions()).containsOnlyKeys(0);
     assertThat(catalog.getArtifact(artifactId).findReplicaNodeIds(0)).containsExactly(1, 2, 3);
   }
 
@@ -473,7 +473,7 @@ class CatalogTest {
     moveGroup(snapshot.load().artifactId(), sequence, 1, 2, 4);
     assertThat(catalog.getArtifact(earlierId).findReplicaNodeIds(0)).containsExactly(1, 2, 4);
     assertThat(catalog.getArtifact(laterId).findReplicaNodeIds(0)).containsExactly(1, 2, 3);
-    assertThat(catalog.getArtifact(redirectedId).exceptions()).isEmpty();
+    assertThat(catalog.getArtifact(redirectedId).getLayer(0).exceptions()).isEmpty();
   }
 
   @Test

@@ -72,6 +72,11 @@ public final class StageContext {
               }
 
               @Override
+              public boolean hasLayer(long artifactId, int layer) {
+                return Objects.requireNonNull(artifacts.get(artifactId)).hasLayer(layer);
+              }
+
+              @Override
               public BlobId resolveBlob(BlobId part) {
                 return Objects.requireNonNull(artifacts.get(part.artifactId()))
                     .resolveBlob(part.partIndex());

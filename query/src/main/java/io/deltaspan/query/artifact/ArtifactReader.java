@@ -18,13 +18,25 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
   public PartSource openArtifact(long artifactId) {
     return new PartSource() {
       @Override
-      public byte[] readPart(int partIndex) {
-        return readRange(partIndex, 0, Integer.MAX_VALUE);
+      public boolean hasLayer(int layer) {
+        return layer == 0 || locator.hasLayer(artifactId, layer);
       }
 
       @Override
-      public byte[] readRange(int partIndex, int offset, int length) {
-        BlobId part = new BlobId(artifactId, partIndex);
+      public <T> T getComposed(
+          int partId, DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+        return cache.getComposed(
+            resolveBlob(new BlobId(artifactId, partId)), key, function, sizeInBytes);
+      }
+
+      @Override
+      public byte[] readPart(int partId) {
+        return readRange(partId, 0, Integer.MAX_VALUE);
+      }
+
+      @Override
+      public byte[] readRange(int partId, int offset, int length) {
+        BlobId part = new BlobId(artifactId, partId);
         BlobId id = resolveBlob(part);
         try {
           // Locating a blob may fetch all placements of its artifact from the leader.
@@ -36,9 +48,9 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
       }
 
       @Override
-      public <T> T getDecoded(int partIndex, Decoder<T> decoder) {
+      public <T> T getDecoded(int partId, Decoder<T> decoder) {
         return cache.getDecoded(
-            resolveBlob(new BlobId(artifactId, partIndex)), decoder, () -> readPart(partIndex));
+            resolveBlob(new BlobId(artifactId, partId)), decoder, () -> readPart(partId));
       }
 
       @Override

@@ -12,7 +12,6 @@ import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
@@ -91,10 +90,12 @@ public final class CatalogLocator implements ReplicaLocator {
 
   @Override
   public BlobId resolveBlob(BlobId part) {
-    PartOrigins origins = getArtifact(part.artifactId()).origins();
-    return origins == null
-        ? part
-        : new BlobId(origins.findArtifactId(part.partIndex()), part.partIndex());
+    return getArtifact(part.artifactId()).resolveBlob(part.partIndex());
+  }
+
+  @Override
+  public boolean hasLayer(long artifactId, int layer) {
+    return getArtifact(artifactId).hasLayer(layer);
   }
 
   private ArtifactRecord getArtifact(long artifactId) {

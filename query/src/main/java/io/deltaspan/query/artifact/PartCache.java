@@ -48,6 +48,14 @@ public final class PartCache {
         decoder.sizeInBytes());
   }
 
+  <T> T getComposed(
+      BlobId id,
+      PartSource.DerivedKey<T> key,
+      Supplier<T> function,
+      ToLongFunction<T> sizeInBytes) {
+    return getValue(new Key(id.artifactId(), id.partIndex(), key), function, sizeInBytes);
+  }
+
   <T> T getDerived(
       long artifactId,
       PartSource.DerivedKey<T> key,
