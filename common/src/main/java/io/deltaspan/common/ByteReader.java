@@ -2,6 +2,7 @@ package io.deltaspan.common;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** A cursor over bytes that a {@link ByteWriter} wrote. */
 public final class ByteReader {
@@ -41,6 +42,10 @@ public final class ByteReader {
 
   public long getLong() {
     return (long) LittleEndian.LONG.get(bytes, advance(Long.BYTES));
+  }
+
+  public UUID getUuid() {
+    return new UUID(getLong(), getLong());
   }
 
   public long getVarLong() {

@@ -2,6 +2,7 @@ package io.deltaspan.common;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.IntToLongFunction;
 
 /** A growing little-endian buffer for frames and stored parts; {@link ByteReader} reads it. */
@@ -55,6 +56,10 @@ public final class ByteWriter {
     LittleEndian.LONG.set(bytes, size, value);
     size += Long.BYTES;
     return this;
+  }
+
+  public ByteWriter putUuid(UUID value) {
+    return putLong(value.getMostSignificantBits()).putLong(value.getLeastSignificantBits());
   }
 
   /** Writes the lowest {@code byteCount} bytes of {@code value}, from 1 to 8. */
@@ -146,7 +151,7 @@ public final class ByteWriter {
     return this;
   }
 
-  private void putPackedBlock(long[] block, int from, int to) {
+  void putPackedBlock(long[] block, int from, int to) {
     long minimum = Long.MAX_VALUE;
     long maximum = Long.MIN_VALUE;
     for (int index = from; index < to; index++) {

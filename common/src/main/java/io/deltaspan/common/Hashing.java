@@ -17,8 +17,12 @@ public final class Hashing {
   }
 
   public static byte[] computeSha256(byte[] content) {
+    return createSha256().digest(content);
+  }
+
+  public static MessageDigest createSha256() {
     try {
-      return MessageDigest.getInstance("SHA-256").digest(content);
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException failure) {
       throw DeltaspanException.from(failure);
     }

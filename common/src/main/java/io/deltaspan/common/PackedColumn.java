@@ -23,6 +23,55 @@ public final class PackedColumn {
     firstBytes = new int[minima.length];
   }
 
+  public static PackedColumn packValues(long[] values) {
+    return openWritten(new ByteWriter().putPackedLongs(values));
+  }
+
+  /** Packs the {@code values} at the indexes {@code order}. */
+  public static PackedColumn packPermuted(long[] values, int[] order) {
+    return packBlocks(
+        order.length,
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            block[index] = values[order[start + index]];
+          }
+        });
+  }
+
+  public static PackedColumn packPermuted(int[] values, int[] order) {
+    return packBlocks(
+        order.length,
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            block[index] = values[order[start + index]];
+          }
+        });
+  }
+
+  private static PackedColumn packBlocks(int count, PatchedColumn.BlockSource source) {
+    ByteWriter output = new ByteWriter(3 * count).putVarLong(count);
+    long[] block = new long[BLOCK_LENGTH];
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      int length = Math.min(BLOCK_LENGTH, count - start);
+      source.fillBlock(block, start, length);
+      output.putPackedBlock(block, 0, length);
+    }
+    return openWritten(output);
+  }
+
+  private static PackedColumn openWritten(ByteWriter output) {
+    return new ByteReader(output.toByteArray()).getPackedView();
+  }
+
+  /** Returns the bytes of the column's own blocks, and of their headers. */
+  public long getMemoryBytes() {
+    long byteCount = 13L * minima.length;
+    for (int bitWidth : bitWidths) {
+      byteCount += BLOCK_LENGTH / Byte.SIZE * bitWidth;
+    }
+    return byteCount;
+  }
+
   void setBlock(int block, long minimum, int bitWidth, int firstByte) {
     minima[block] = minimum;
     bitWidths[block] = (byte) bitWidth;

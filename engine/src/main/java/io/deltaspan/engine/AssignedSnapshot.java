@@ -2,6 +2,7 @@ package io.deltaspan.engine;
 
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.stream.IntStream;
 
 /**
@@ -12,5 +13,9 @@ public record AssignedSnapshot(SnapshotLayout layout, PartSource parts, int[] ra
   /** Returns the ascending indexes of the cells assigned to {@code rank}. */
   public int[] getCellsOfRank(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
+  }
+
+  public SnapshotReader openReader() {
+    return SnapshotReader.open(parts);
   }
 }

@@ -1,13 +1,16 @@
 package io.deltaspan.engine;
 
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.SnapshotWriter;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
@@ -44,11 +47,35 @@ public final class TestSnapshots {
     }
 
     public CellArcs getArcs(int cellIndex) {
-      return CellArcs.load(parts, cellIndex, Direction.FORWARD);
+      return CellArcs.load(SnapshotReader.open(parts), cellIndex, Direction.FORWARD);
     }
 
-    public Cell getCell(int cellIndex) {
-      return parts.getDecoded(cellIndex, PartSource.CELL_ROWS);
+    public SortedCell getCell(int cellIndex) {
+      CellRows rows = SnapshotReader.open(parts).readRows(cellIndex);
+      CellTopology topology = rows.topology();
+      long[] weights = rows.weights().weights();
+      int[] order = IntStream.range(0, weights.length).toArray();
+      IntArrays.mergeSort(order, (left, right) -> Long.compare(weights[left], weights[right]));
+      return new SortedCell(
+          topology.layout(),
+          topology.vertexIds(),
+          RadixSort.permute(topology.sources(), order),
+          RadixSort.permute(topology.targets(), order),
+          RadixSort.permute(weights, order),
+          RadixSort.permute(topology.edgeIds(), order));
+    }
+  }
+
+  /** A cell's rows in ascending order of (weight, edge id). */
+  public record SortedCell(
+      CellLayout layout,
+      long[] vertexIds,
+      int[] edgeSources,
+      int[] edgeTargets,
+      long[] weights,
+      long[] edgeIds) {
+    public int getEdgeCount() {
+      return edgeIds.length;
     }
   }
 
@@ -75,12 +102,12 @@ public final class TestSnapshots {
     builder.assignOwners(hubDegree, seed);
     List<List<Long>> ownedIds =
         IntStream.range(0, cellCount).mapToObj(builder::numberVertices).toList();
-    List<Cell> cells =
+    List<CellRows> cells =
         IntStream.range(0, cellCount)
             .mapToObj(cell -> builder.buildCell(cell, ownedIds.get(cell)))
             .toList();
     MemoryArtifact parts = new MemoryArtifact();
-    cells.forEach(cell -> parts.writePart(cell.layout().cellIndex(), cell.encode()));
+    cells.forEach(new SnapshotWriter(parts::writePart)::writeCell);
     long edgeCount = graph.edges().getEdgeCount();
     SnapshotLayout layout =
         new SnapshotLayout(
@@ -89,11 +116,11 @@ public final class TestSnapshots {
             builder.owners.size(),
             edgeCount,
             builder.hubIndexes.size(),
-            cells.stream().mapToLong(cell -> cell.layout().boundaryCount()).sum(),
-            cells.stream().mapToLong(Cell::getEdgeCount).sum() - edgeCount,
+            cells.stream().mapToLong(cell -> cell.topology().layout().boundaryCount()).sum(),
+            cells.stream().mapToLong(cell -> cell.topology().getRowCount()).sum() - edgeCount,
             0,
             ownedIds.stream().mapToInt(List::size).toArray(),
-            cells.stream().mapToInt(Cell::getEdgeCount).toArray());
+            cells.stream().mapToInt(cell -> cell.topology().getRowCount()).toArray());
     return new TestSnapshot(layout, parts, builder.addresses);
   }
 
@@ -166,13 +193,9 @@ public final class TestSnapshots {
         : (isRegularIn(source, cell) || isRegularIn(target, cell));
   }
 
-  private Cell buildCell(int cell, List<Long> owned) {
+  private CellRows buildCell(int cell, List<Long> owned) {
     int[] rows =
         IntStream.range(0, edges.getEdgeCount()).filter(edge -> isStoredIn(edge, cell)).toArray();
-    IntArrays.mergeSort(
-        rows, (left, right) -> Long.compare(edges.edgeIds()[left], edges.edgeIds()[right]));
-    IntArrays.mergeSort(
-        rows, (left, right) -> Long.compare(edges.weights()[left], edges.weights()[right]));
     Function<long[], LongStream> select =
         column -> Arrays.stream(rows).mapToLong(row -> column[row]);
     List<Long> foreign =
@@ -196,13 +219,13 @@ public final class TestSnapshots {
             owned.size(),
             locals.stream().filter(this::isHub).mapToInt(hubIndexes::get).toArray(),
             foreign.stream().filter(vertex -> !isHub(vertex)).mapToLong(addresses::get).toArray());
-    return new Cell(
+    return CellRows.sortByEdgeId(
         layout,
         locals.stream().mapToLong(Long::longValue).toArray(),
+        select.apply(edges.edgeIds()).toArray(),
         select.apply(edges.sources()).mapToInt(localIndexes::get).toArray(),
         select.apply(edges.targets()).mapToInt(localIndexes::get).toArray(),
         select.apply(edges.weights()).toArray(),
-        select.apply(edges.edgeIds()).toArray(),
         edges.arcCodes() == null ? null : select.apply(edges.arcCodes()).toArray());
   }
 }

@@ -5,6 +5,8 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
+import io.deltaspan.common.Hashing;
+import java.security.MessageDigest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /**
@@ -30,6 +33,9 @@ import java.util.function.Predicate;
 public final class Part {
   /** The first version of any part that is in this container. */
   public static final int FORMAT_VERSION = 2;
+
+  /** The section that {@link Writer#addDigest} writes. */
+  public static final String DIGEST = "digest";
 
   private static final int MAX_HEADER_BYTES = 4096;
 
@@ -52,6 +58,18 @@ public final class Part {
     /** Returns the output for the content of the section. */
     public ByteWriter openSection(String name) {
       return sections.computeIfAbsent(name, _ -> new ByteWriter());
+    }
+
+    /** Adds a section with 128 bits of the SHA-256 of the sections so far, and returns them. */
+    public UUID addDigest() {
+      MessageDigest sha256 = Hashing.createSha256();
+      for (ByteWriter section : sections.values()) {
+        sha256.update(new ByteWriter().putInt(section.getSize()).toByteArray());
+        sha256.update(section.getArray(), 0, section.getSize());
+      }
+      UUID digest = new ByteReader(sha256.digest()).getUuid();
+      openSection(DIGEST).putUuid(digest);
+      return digest;
     }
 
     public byte[] encode() {

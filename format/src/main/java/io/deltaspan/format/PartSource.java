@@ -1,6 +1,5 @@
 package io.deltaspan.format;
 
-import io.deltaspan.format.snapshot.Cell;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -17,8 +16,6 @@ public interface PartSource {
   /** Identifies, by {@code equals}, a cached value of type T that no single part determines. */
   @SuppressWarnings("UnusedTypeParameter")
   interface DerivedKey<T> {}
-
-  Decoder<Cell> CELL_ROWS = new Decoder<>(Cell::decodeRows, Cell::getMemoryBytes);
 
   boolean hasLayer(int layer);
 

@@ -101,7 +101,7 @@ class LayeringTest {
         .haveNameNotMatching(".*\\.(CellArcs|EdgesByWeight)")
         .should()
         .dependOnClassesThat()
-        .haveNameMatching("io\\.deltaspan\\.format\\..*\\b(Cell|PackedCell|ArcCodes)")
+        .haveNameMatching("io\\.deltaspan\\.format\\..*\\b(PackedCell|ArcCodes)")
         .check(CLASSES);
   }
 

@@ -5,8 +5,13 @@ import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.PackedCell;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The edges of a cell in ascending order of (weight, edge id), read in place. It takes about a
@@ -15,8 +20,7 @@ import java.util.Arrays;
  * smaller.
  */
 public final class EdgesByWeight {
-  private static final PartSource.Decoder<EdgesByWeight> DECODER =
-      new PartSource.Decoder<>(EdgesByWeight::open, EdgesByWeight::getMemoryBytes);
+  private static final PartSource.DerivedKey<EdgesByWeight> KEY = new PartSource.DerivedKey<>() {};
 
   private final PackedCell cell;
 
@@ -24,19 +28,30 @@ public final class EdgesByWeight {
     this.cell = cell;
   }
 
-  /** Opens a snapshot's part, with one edge per row of the input. */
-  public static EdgesByWeight open(byte[] content) {
-    return new EdgesByWeight(PackedCell.open(content));
+  /** Reads a cell past the cache, with one edge per open row of the input. */
+  public static EdgesByWeight read(SnapshotReader snapshot, int cellIndex) {
+    return new EdgesByWeight(snapshot.readRowsByWeight(cellIndex));
   }
 
-  /** Opens a snapshot's part, with one edge per arc of its {@link CellArcs}. */
-  public static EdgesByWeight openArcs(byte[] content) {
-    return new EdgesByWeight(PackedCell.openArcs(content));
+  /** Reads a cell past the cache, with one edge per arc of its {@link CellArcs}. */
+  public static EdgesByWeight readArcs(SnapshotReader snapshot, int cellIndex) {
+    CellArcs arcs = CellArcs.read(snapshot, cellIndex, Direction.FORWARD);
+    return new EdgesByWeight(
+        new CellRows(
+                new CellTopology(
+                    arcs.layout(),
+                    arcs.vertexIds(),
+                    arcs.edgeIds(),
+                    arcs.sources(),
+                    arcs.targets()),
+                new CellWeights(arcs.weights(), null, new BitSet()))
+            .sortByWeight());
   }
 
-  /** Returns the result of {@link #open}, from the node's cache when it is there. */
-  public static EdgesByWeight load(PartSource snapshotParts, int cellIndex) {
-    return snapshotParts.getDecoded(cellIndex, DECODER);
+  /** Returns the result of {@link #read}, from the node's cache when it is there. */
+  public static EdgesByWeight load(SnapshotReader snapshot, int cellIndex) {
+    return snapshot.loadView(
+        cellIndex, KEY, () -> read(snapshot, cellIndex), EdgesByWeight::getMemoryBytes);
   }
 
   public CellLayout getLayout() {
@@ -48,7 +63,7 @@ public final class EdgesByWeight {
   }
 
   public long getMemoryBytes() {
-    return cell.memoryBytes();
+    return cell.getMemoryBytes();
   }
 
   /** Returns the user's id of the vertex at {@code localIndex}. */

@@ -1,18 +1,17 @@
 package io.deltaspan.engine.graph;
 
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import jdk.incubator.vector.LongVector;
 
 /**
@@ -31,24 +30,8 @@ public final class SearchGraph {
   /** The arcs that a vector load may read past the last one. */
   private static final int PADDING_ARC_COUNT = LongVector.SPECIES_PREFERRED.length();
 
-  /** A record, because equal decoders share their cache entries. */
-  private record CellDecoder(boolean directed, Direction direction, DistanceLayout arithmetic)
-      implements Function<byte[], SearchGraph> {
-    static final ToLongFunction<SearchGraph> SIZE = SearchGraph::getMemoryBytes;
-
-    @Override
-    public SearchGraph apply(byte[] content) {
-      CellArcs cell = CellArcs.decode(content, direction);
-      long[] weights = arithmetic.convertWeights(cell.weights());
-      return build(
-          cell.layout(),
-          directed,
-          cell.sources(),
-          cell.targets(),
-          weights,
-          arithmetic.getWordCount());
-    }
-  }
+  private record CacheKey(boolean directed, Direction direction, DistanceLayout arithmetic)
+      implements PartSource.DerivedKey<SearchGraph> {}
 
   public final CellLayout layout;
 
@@ -104,9 +87,22 @@ public final class SearchGraph {
 
   public static SearchGraph load(
       PartSource snapshotParts, SnapshotLayout layout, int cellIndex, Direction direction) {
-    CellDecoder decoder =
-        new CellDecoder(layout.directed(), direction, layout.weightFormat().toDistanceLayout());
-    return snapshotParts.getDecoded(cellIndex, new PartSource.Decoder<>(decoder, CellDecoder.SIZE));
+    SnapshotReader snapshot = SnapshotReader.open(snapshotParts);
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    return snapshot.loadView(
+        cellIndex,
+        new CacheKey(layout.directed(), direction, arithmetic),
+        () -> {
+          CellArcs cell = CellArcs.read(snapshot, cellIndex, direction);
+          return build(
+              cell.layout(),
+              layout.directed(),
+              cell.sources(),
+              cell.targets(),
+              arithmetic.convertWeights(cell.weights()),
+              arithmetic.getWordCount());
+        },
+        SearchGraph::getMemoryBytes);
   }
 
   /** Returns the search graphs of this worker's cells, in ascending cell order. */
@@ -242,9 +238,6 @@ public final class SearchGraph {
       sortedByRow &=
           sources[edge - 1] < sources[edge] || (sources[edge - 1] == sources[edge] && ascending);
     }
-    if (!sorted && !sortedByRow) {
-      LongArrays.radixSortIndirect(order, weights, false);
-    }
-    return order;
+    return sorted || sortedByRow ? order : RadixSort.sortRows(weights);
   }
 }

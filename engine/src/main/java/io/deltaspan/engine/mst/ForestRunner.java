@@ -159,7 +159,7 @@ public final class ForestRunner {
 
   private EdgesByWeight readCell(int slot) {
     exchange.checkAborted();
-    return EdgesByWeight.load(snapshot.parts(), cellIndexes[slot]);
+    return EdgesByWeight.load(snapshot.openReader(), cellIndexes[slot]);
   }
 
   /** Collective: runs rounds until few enough components remain for the base case. */

@@ -54,7 +54,7 @@ final class HubLevels {
         Stream.generate(LongArrayList::new).limit(LEVEL_COUNT).toList();
     for (int cellIndex : cellIndexes) {
       exchange.checkAborted();
-      EdgesByWeight cell = EdgesByWeight.load(snapshot.parts(), cellIndex);
+      EdgesByWeight cell = EdgesByWeight.load(snapshot.openReader(), cellIndex);
       levels.sampleEdges(
           cell, Math.ceilDiv(hubCount, snapshot.layout().countCells()), edgesByLevel);
     }

@@ -4,6 +4,7 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ final class PassLimits {
   void startPass(double fraction) {
     long[] proposal = NO_LIMIT;
     for (int slot = 0; fraction < 1 && slot < cellIndexes.length; slot++) {
-      EdgesByWeight cell = EdgesByWeight.load(parts, cellIndexes[slot]);
+      EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(parts), cellIndexes[slot]);
       int lastEdge = scannedCounts[slot] + (int) (fraction * cell.getEdgeCount());
       if (lastEdge < cell.getEdgeCount() - 1) {
         long[] key = {cell.getWeight(lastEdge), cell.getEdgeId(lastEdge)};

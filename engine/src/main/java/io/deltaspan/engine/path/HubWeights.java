@@ -6,6 +6,7 @@ import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
 
 /**
@@ -22,16 +23,14 @@ record HubWeights(
     int[] hubIndexes,
     long[] ownedTailWeights,
     long[] mirrorTailWeights) {
-  private static final PartSource.Decoder<HubWeights> DIRECTED = createDecoder(true);
-  private static final PartSource.Decoder<HubWeights> UNDIRECTED = createDecoder(false);
+  private record CacheKey(boolean directed) implements PartSource.DerivedKey<HubWeights> {}
 
   static HubWeights load(PartSource cells, int cellIndex, boolean directed) {
-    return cells.getDecoded(cellIndex, directed ? DIRECTED : UNDIRECTED);
-  }
-
-  private static PartSource.Decoder<HubWeights> createDecoder(boolean directed) {
-    return new PartSource.Decoder<>(
-        content -> scanRows(EdgesByWeight.open(content), directed),
+    SnapshotReader snapshot = SnapshotReader.open(cells);
+    return snapshot.loadView(
+        cellIndex,
+        new CacheKey(directed),
+        () -> scanRows(EdgesByWeight.read(snapshot, cellIndex), directed),
         weights -> 20L * weights.hubIndexes.length);
   }
 

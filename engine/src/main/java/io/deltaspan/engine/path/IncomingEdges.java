@@ -4,6 +4,7 @@ import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
 
 /**
@@ -20,17 +21,15 @@ record IncomingEdges(EdgesByWeight cell, int[] firstArcs, int[] nextArcs) {
   /** The rows that a scan unpacks at once. */
   static final int BLOCK_LENGTH = 4096;
 
-  private static final PartSource.Decoder<IncomingEdges> DIRECTED = createDecoder(true);
-  private static final PartSource.Decoder<IncomingEdges> UNDIRECTED = createDecoder(false);
+  private record CacheKey(boolean directed) implements PartSource.DerivedKey<IncomingEdges> {}
 
   /** Returns a cell's arcs, from the node's cache when they are there. */
   static IncomingEdges load(PartSource cells, int cellIndex, boolean directed) {
-    return cells.getDecoded(cellIndex, directed ? DIRECTED : UNDIRECTED);
-  }
-
-  private static PartSource.Decoder<IncomingEdges> createDecoder(boolean directed) {
-    return new PartSource.Decoder<>(
-        content -> linkArcs(EdgesByWeight.open(content), directed),
+    SnapshotReader snapshot = SnapshotReader.open(cells);
+    return snapshot.loadView(
+        cellIndex,
+        new CacheKey(directed),
+        () -> linkArcs(EdgesByWeight.read(snapshot, cellIndex), directed),
         edges ->
             edges.cell.getMemoryBytes() + 4L * (edges.firstArcs.length + edges.nextArcs.length));
   }

@@ -97,7 +97,7 @@ final class DistanceBatch {
   }
 
   private CellArcs getCell(int slot) {
-    return CellArcs.load(snapshot.parts(), layouts.get(slot).cellIndex(), Direction.FORWARD);
+    return CellArcs.load(snapshot.openReader(), layouts.get(slot).cellIndex(), Direction.FORWARD);
   }
 
   /** Returns the arcs by ascending source, so that a check reads the distances in sequence. */
@@ -119,7 +119,8 @@ final class DistanceBatch {
         RadixSort.permute(cell.sources(), order),
         RadixSort.permute(cell.targets(), order),
         RadixSort.permute(cell.weights(), order),
-        RadixSort.permute(cell.edgeIds(), order));
+        RadixSort.permute(cell.edgeIds(), order),
+        RadixSort.permute(cell.arcIndexes(), order));
   }
 
   private void readLane(long[] owned, int slot, int lane, long sourceAddress) {

@@ -53,7 +53,8 @@ public final class DistanceVerifier {
     Exchange exchange = worker.getExchange();
     List<CellLayout> layouts =
         Arrays.stream(snapshot.getCellsOfRank(exchange.getRank()))
-            .mapToObj(cell -> CellArcs.load(snapshot.parts(), cell, Direction.FORWARD).layout())
+            .mapToObj(
+                cell -> CellArcs.load(snapshot.openReader(), cell, Direction.FORWARD).layout())
             .toList();
     CopyLinks links = new CopyLinks(exchange, snapshot.rankOfCell(), layouts);
     int batchSize =

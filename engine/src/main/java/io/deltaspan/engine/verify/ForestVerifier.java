@@ -87,7 +87,7 @@ public final class ForestVerifier {
       ForestVerifier verifier = new ForestVerifier(worker, snapshot, forestParts, violations, pass);
       for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
         exchange.checkAborted();
-        verifier.checkCell(EdgesByWeight.load(snapshot.parts(), cellIndex));
+        verifier.checkCell(EdgesByWeight.load(snapshot.openReader(), cellIndex));
       }
       verifier.crossCellCheck.checkEdges();
       long[] counts = {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceTable;
 import io.deltaspan.engine.deltastepping.single.CellTable;
@@ -11,7 +12,6 @@ import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
@@ -107,7 +107,7 @@ class SourceBatchSearchTest {
   private static void verifyCell(
       SourceBatchSearch search,
       DistanceLayout arithmetic,
-      Cell cell,
+      SortedCell cell,
       List<Map<Long, Long>> expected) {
     int count = cell.layout().getFirstGhost();
     for (int source = 0; source < expected.size(); source++) {
@@ -123,7 +123,7 @@ class SourceBatchSearchTest {
   private static List<Seed> drawSeeds(TestSnapshot snapshot, SplittableRandom random) {
     List<Seed> seeds = new ArrayList<>();
     for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
-      Cell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
+      SortedCell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
       if (cell.layout().getFirstGhost() > 0) {
         int index = random.nextInt(cell.layout().getFirstGhost());
         long offset = random.nextInt(3) * random.nextLong(100);

@@ -16,8 +16,8 @@ import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
@@ -60,7 +60,10 @@ public final class TestJobs {
             .getFirst();
     Map<Long, Long> addresses = new HashMap<>();
     for (int cellIndex = 0; cellIndex < layout.countCells(); cellIndex++) {
-      long[] ownedIds = Cell.decodeOwnedIds(parts.readPart(cellIndex));
+      long[] ownedIds =
+          Arrays.copyOf(
+              SnapshotReader.open(parts).readVertexIds(cellIndex),
+              SnapshotReader.open(parts).readLayout(cellIndex).ownedCount());
       for (int localIndex = 0; localIndex < ownedIds.length; localIndex++) {
         addresses.put(ownedIds[localIndex], VertexAddress.pack(cellIndex, localIndex));
       }

@@ -6,12 +6,12 @@ import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
+import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.ingest.derive.SnapshotDeriver;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ImportDirectories;
@@ -87,7 +87,7 @@ class DerivedIndexTest {
     Set<Long> prunedIds = listPrunedIds(snapshot);
     Set<Integer> sharedParts = new ConcurrentSkipListSet<>();
     for (int round = 0; round < 2; round++) {
-      Cell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
+      SortedCell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
       Set<Long> closedIds = selectEdges(graph, cell, random);
       int[] keptRows = listRowsWithout(graph.edges(), closedIds);
       snapshot = removeEdges(snapshot, closedIds);
@@ -114,7 +114,7 @@ class DerivedIndexTest {
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 300));
     IndexedJobs jobs =
         IndexedJobs.buildIndex(graph, snapshot, WORKER_COUNT, IndexedJobs.LARGE_BUDGET_BYTES);
-    Cell cell = snapshot.getCell(0);
+    SortedCell cell = snapshot.getCell(0);
     int inner =
         IntStream.range(0, cell.getEdgeCount())
             .filter(
@@ -140,7 +140,7 @@ class DerivedIndexTest {
   }
 
   /** Returns most of the cell's lighter half of edges, but no vertex's last one. */
-  private static Set<Long> selectEdges(TestGraph graph, Cell cell, SplittableRandom random) {
+  private static Set<Long> selectEdges(TestGraph graph, SortedCell cell, SplittableRandom random) {
     Map<Long, Integer> degrees = new HashMap<>();
     LongStream.concat(
             Arrays.stream(graph.edges().sources()), Arrays.stream(graph.edges().targets()))
@@ -171,7 +171,7 @@ class DerivedIndexTest {
           .cells()
           .forEach(
               (cell, pruned) -> {
-                long[] ids = Cell.decodeArcs(snapshot.parts().readPart(cell)).edgeIds();
+                long[] ids = snapshot.getArcs(cell).edgeIds();
                 pruned.prunedEdges().stream().forEach(edge -> edgeIds.add(ids[edge]));
               });
     }

@@ -3,9 +3,9 @@ package io.deltaspan.engine.mst;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.result.ForestPart;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialKruskal;
@@ -55,7 +55,7 @@ final class TestForests {
             .getFirst();
     LongArrayList markedIds = new LongArrayList();
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
-      Cell cell = snapshot.getCell(cellIndex);
+      SortedCell cell = snapshot.getCell(cellIndex);
       int[] edges = ForestPart.decode(parts.readPart(cellIndex)).stream().toArray();
       assertThat(
               Arrays.stream(edges)

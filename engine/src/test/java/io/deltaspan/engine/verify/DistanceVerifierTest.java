@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
@@ -33,7 +33,7 @@ class DistanceVerifierTest {
       long[] addresses = Arrays.stream(sourceIds).map(snapshot.addresses()::get).toArray();
       StoredDistances stored =
           (cellIndex, sourceIndex) -> {
-            Cell cell = snapshot.getCell(cellIndex);
+            SortedCell cell = snapshot.getCell(cellIndex);
             int[] indexes =
                 Arrays.stream(cell.vertexIds(), 0, cell.layout().ownedCount())
                     .mapToInt(id -> Arrays.binarySearch(vertexIds, id))

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.ForestPart;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialKruskal;
@@ -133,7 +133,7 @@ class ForestVerifierTest {
   private static List<BitSet> markEdges(TestSnapshot snapshot, long... sortedEdgeIds) {
     List<BitSet> bitmaps = new ArrayList<>();
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
-      Cell cell = snapshot.getCell(cellIndex);
+      SortedCell cell = snapshot.getCell(cellIndex);
       BitSet bitmap = new BitSet();
       IntStream.range(0, cell.getEdgeCount())
           .filter(edge -> cell.edgeSources()[edge] < cell.layout().getFirstGhost())

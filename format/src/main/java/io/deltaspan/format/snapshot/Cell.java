@@ -1,13 +1,9 @@
 package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.Part;
-import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param vertexIds the user's id of every local index, mirrors and ghosts included
  * @param edgeSources local index of each edge's source
  * @param edgeTargets local index of each edge's target
- * @param arcCodes as in {@link EdgeBatch}. Only a tree may ignore them; see {@link #decodeArcs}
+ * @param arcCodes as in {@link EdgeBatch}
  */
 public record Cell(
     CellLayout layout,
@@ -81,16 +77,7 @@ public record Cell(
         sections.arcCodes() == null ? null : sections.arcCodes().getPackedLongs());
   }
 
-  /**
-   * Returns the cell as a search needs it: without arc codes, and with an edge for each direction
-   * of a row that had one. Both edges have the row's id.
-   */
-  public static Cell decodeArcs(byte[] content) {
-    Cell rows = decodeRows(content);
-    return rows.arcCodes == null ? rows : rows.expandRows(rows.arcCodes);
-  }
-
-  /** Returns the number of edges that {@link #decodeArcs} makes of these rows. */
+  /** Returns the number of arcs of these rows. */
   public int countDecodedEdges() {
     if (arcCodes == null) {
       return getEdgeCount();
@@ -112,13 +99,6 @@ public record Cell(
     return Arrays.copyOf(sections.vertexIds().getPackedLongs(), sections.layout().ownedCount());
   }
 
-  /** Returns the ids of all local indexes, and reads only their section where the cell has one. */
-  public static long[] readVertexIds(PartSource cells, int cellIndex) {
-    return Part.readSection(cells, cellIndex, CellSections.VERTEX_IDS)
-        .orElseGet(() -> CellSections.open(cells.readPart(cellIndex)).vertexIds())
-        .getPackedLongs();
-  }
-
   /** Decodes only the ids of the rows. */
   public static long[] decodeEdgeIds(byte[] content) {
     ByteReader edges = CellSections.open(content).edges();
@@ -126,44 +106,6 @@ public record Cell(
       var _ = edges.getPackedView();
     }
     return edges.getPackedLongs();
-  }
-
-  /**
-   * The arcs that have their row's weight are in order, so only the others are sorted and merged
-   * in.
-   */
-  private Cell expandRows(long[] codes) {
-    // An arc is twice its row, plus 1 if it leads from the target to the source.
-    IntArrayList ordered = new IntArrayList(2 * codes.length);
-    IntArrayList heavier = new IntArrayList();
-    for (int arc = 0; arc < 2 * codes.length; arc++) {
-      long weight = getArcWeight(codes, arc);
-      if (weight != EdgeBatch.NO_ARC) {
-        (weight == weights[arc / 2] ? ordered : heavier).add(arc);
-      }
-    }
-    long[] heavyWeights = heavier.intStream().mapToLong(arc -> getArcWeight(codes, arc)).toArray();
-    long[] heavyIds = heavier.intStream().mapToLong(arc -> edgeIds[arc / 2]).toArray();
-    int[] order = RadixSort.sortRows(heavyWeights, heavyIds);
-    int count = ordered.size() + order.length;
-    Cell arcs =
-        new Cell(
-            layout, vertexIds, new int[count], new int[count], new long[count], new long[count]);
-    for (int position = 0, next = 0; position < count; position++) {
-      int arc = position - next < ordered.size() ? ordered.getInt(position - next) : -1;
-      if (next < order.length
-          && (arc < 0
-              || heavyWeights[order[next]] < weights[arc / 2]
-              || (heavyWeights[order[next]] == weights[arc / 2]
-                  && heavyIds[order[next]] < edgeIds[arc / 2]))) {
-        arc = heavier.getInt(order[next++]);
-      }
-      arcs.edgeSources[position] = (arc % 2 == 0 ? edgeSources : edgeTargets)[arc / 2];
-      arcs.edgeTargets[position] = (arc % 2 == 0 ? edgeTargets : edgeSources)[arc / 2];
-      arcs.weights[position] = getArcWeight(codes, arc);
-      arcs.edgeIds[position] = edgeIds[arc / 2];
-    }
-    return arcs;
   }
 
   private long getArcWeight(long[] codes, int arc) {

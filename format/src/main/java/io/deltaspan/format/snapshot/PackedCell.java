@@ -1,12 +1,11 @@
 package io.deltaspan.format.snapshot;
 
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.PackedColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of an encoded {@link Cell}, read in place. It takes about a third of a decoded cell's
- * memory, and suits a single scan in edge order.
+ * The open rows of a cell in ascending order of (weight, edge id), read in place. It takes about a
+ * third of a decoded cell's memory, and suits a single scan in that order.
  */
 public record PackedCell(
     CellLayout layout,
@@ -15,31 +14,32 @@ public record PackedCell(
     PackedColumn edgeTargets,
     PackedColumn weights,
     PackedColumn edgeIds,
-    @Nullable PackedColumn arcCodes,
-    long memoryBytes) {
+    @Nullable PackedColumn arcCodes) {
 
-  public static PackedCell open(byte[] content) {
-    CellSections sections = CellSections.open(content);
-    CellLayout layout = sections.layout();
-    ByteReader edges = sections.edges();
+  /** Packs the rows at the positions {@code order}. */
+  static PackedCell packRows(CellTopology topology, CellWeights weights, int[] order) {
     return new PackedCell(
-        layout,
-        sections.vertexIds().getPackedView(),
-        edges.getPackedView(),
-        edges.getPackedView(),
-        edges.getPackedView(),
-        edges.getPackedView(),
-        sections.arcCodes() == null ? null : sections.arcCodes().getPackedView(),
-        content.length + 4L * layout.hubIndexes().length + 8L * layout.ghostAddresses().length);
-  }
-
-  /** Returns the packed form of {@link Cell#decodeArcs}. */
-  public static PackedCell openArcs(byte[] content) {
-    boolean expanded = CellSections.open(content).arcCodes() == null;
-    return open(expanded ? content : Cell.decodeArcs(content).encode());
+        topology.layout(),
+        PackedColumn.packValues(topology.vertexIds()),
+        PackedColumn.packPermuted(topology.sources(), order),
+        PackedColumn.packPermuted(topology.targets(), order),
+        PackedColumn.packPermuted(weights.weights(), order),
+        PackedColumn.packPermuted(topology.edgeIds(), order),
+        weights.arcCodes() == null ? null : PackedColumn.packPermuted(weights.arcCodes(), order));
   }
 
   public int getEdgeCount() {
     return edgeSources.getLength();
+  }
+
+  public long getMemoryBytes() {
+    return vertexIds.getMemoryBytes()
+        + edgeSources.getMemoryBytes()
+        + edgeTargets.getMemoryBytes()
+        + weights.getMemoryBytes()
+        + edgeIds.getMemoryBytes()
+        + (arcCodes == null ? 0 : arcCodes.getMemoryBytes())
+        + 4L * layout.hubIndexes().length
+        + 8L * layout.ghostAddresses().length;
   }
 }

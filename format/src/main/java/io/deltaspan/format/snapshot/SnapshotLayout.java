@@ -8,17 +8,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What every worker knows of a snapshot. Its parts are the cells, in order, and then the directory
- * shards.
+ * What every worker knows of a snapshot. The parts of a snapshot without {@code layers} are the
+ * cells, in order, and then the directory shards.
  *
  * @param cutEdgeCount edges that are stored in two cells
  * @param cellVertexCounts owned vertices of each cell
- * @param cellEdgeCounts stored edges of each cell
+ * @param cellEdgeCounts stored rows of each cell, closed ones included
  * @param directoryOverlayPart 0, or the part of a derived snapshot whose {@link DirectoryShard}
  *     takes precedence over the shards
  * @param wideCells null if there are none, or the snapshot was loaded before they were recorded
- * @param maxWeightLength at least every cell's {@link Cell#boundWeightLength}, but for the cells
- *     that were stored before it was recorded
+ * @param maxWeightLength at least every cell's {@link CellWeights#boundWeightLength}, but for the
+ *     cells that were stored before it was recorded
+ * @param layers null if the snapshot was stored before 0.3.0
  * @param twoWayRows whether a stored edge of a directed graph may have an arc in each direction. It
  *     follows from the load's columns, and is not stored
  */
@@ -36,6 +37,7 @@ public record SnapshotLayout(
     int directoryOverlayPart,
     @Nullable WideCells wideCells,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int maxWeightLength,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SnapshotLayers layers,
     @JsonIgnore boolean twoWayRows) {
 
   /** A derivation subtracts the cells that it replaces, also if its base has not recorded them. */
@@ -71,6 +73,7 @@ public record SnapshotLayout(
         0,
         null,
         0,
+        null,
         false);
   }
 
@@ -89,6 +92,7 @@ public record SnapshotLayout(
         directoryOverlayPart,
         cells,
         maxWeightLength,
+        layers,
         twoWayRows);
   }
 
@@ -107,6 +111,7 @@ public record SnapshotLayout(
         directoryOverlayPart,
         wideCells,
         maxWeightLength,
+        layers,
         true);
   }
 
@@ -128,10 +133,11 @@ public record SnapshotLayout(
         directoryOverlayPart,
         wideCells,
         maxWeightLength,
+        layers,
         false);
   }
 
-  /** Bounds the edges that {@link Cell#decodeArcs} returns for the cell. */
+  /** Bounds the cell's {@link CellWeights#listOpenArcs}. */
   public long countDecodedEdges(int cellIndex) {
     return (twoWayRows ? 2L : 1L) * cellEdgeCounts[cellIndex];
   }
@@ -142,12 +148,17 @@ public record SnapshotLayout(
   }
 
   public int countCells() {
-    return cellVertexCounts.length;
+    return layers == null ? cellVertexCounts.length : layers.cellCount();
   }
 
-  /** Returns the index of the part that holds the {@link DirectoryShard} of {@code vertexId}. */
+  /** Returns the id of the part that holds the {@link DirectoryShard} of {@code vertexId}. */
   public int getDirectoryPart(long vertexId) {
-    return countCells() + Hashing.selectBucket(vertexId, directoryShardCount);
+    return getDirectoryShardPart(Hashing.selectBucket(vertexId, directoryShardCount));
+  }
+
+  public int getDirectoryShardPart(int shard) {
+    int index = countCells() + shard;
+    return layers == null ? index : SnapshotLayers.getTopologyPart(index);
   }
 
   /** Returns the local index of the first hub that the cell owns; hubs are its last vertices. */

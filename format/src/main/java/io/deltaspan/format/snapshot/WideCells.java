@@ -1,8 +1,8 @@
 package io.deltaspan.format.snapshot;
 
-import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import java.util.BitSet;
 
 /**
  * The total size of the cells that have an integer weight of 2^31 or more. A search needs more
@@ -14,26 +14,22 @@ import io.deltaspan.format.WeightFormat;
 public record WideCells(long edgeCount, long arcCount) {
   public static final WideCells NONE = new WideCells(0, 0);
 
-  /** Returns the size of {@code rows}, a cell with one edge per row, or {@link #NONE}. */
-  public static WideCells measureCell(Cell rows, boolean directed, WeightFormat format) {
+  /** Returns the size of the open {@code rows}, or {@link #NONE}. */
+  public static WideCells measureCell(CellRows rows, boolean directed, WeightFormat format) {
     if (!format.equals(WeightFormat.INTEGER)) {
       return NONE;
     }
-    int firstGhost = rows.layout().getFirstGhost();
-    long[] codes = rows.arcCodes();
+    CellTopology topology = rows.topology();
+    int firstGhost = topology.layout().getFirstGhost();
     long edgeCount = 0;
     long arcCount = 0;
     boolean isWide = false;
-    for (int row = 0; row < rows.getEdgeCount(); row++) {
-      int source = rows.edgeSources()[row];
-      int target = rows.edgeTargets()[row];
-      edgeCount += source < firstGhost ? 1 : 0;
+    for (int row = 0; row < topology.getRowCount(); row++) {
+      int source = topology.sources()[row];
+      int target = topology.targets()[row];
+      edgeCount += source < firstGhost && !rows.weights().closed().get(row) ? 1 : 0;
       for (int direction = 0; direction < 2 && source != target; direction++) {
-        long weight =
-            directed
-                ? ArcCodes.decodeWeight(
-                    rows.weights()[row], codes == null ? 0 : codes[row], direction == 1)
-                : rows.weights()[row];
+        long weight = rows.weights().getArcWeight(2 * row + (directed ? direction : 0));
         if (weight != EdgeBatch.NO_ARC) {
           isWide |= weight > Integer.MAX_VALUE;
           arcCount += (direction == 0 ? source : target) < firstGhost ? 1 : 0;
@@ -41,6 +37,21 @@ public record WideCells(long edgeCount, long arcCount) {
       }
     }
     return isWide ? new WideCells(edgeCount, arcCount) : NONE;
+  }
+
+  /** Returns the size of {@code cell}, or {@link #NONE}. */
+  public static WideCells measureCell(Cell cell, boolean directed, WeightFormat format) {
+    return measureCell(
+        new CellRows(
+            new CellTopology(
+                cell.layout(),
+                cell.vertexIds(),
+                cell.edgeIds(),
+                cell.edgeSources(),
+                cell.edgeTargets()),
+            new CellWeights(cell.weights(), cell.arcCodes(), new BitSet())),
+        directed,
+        format);
   }
 
   public WideCells add(WideCells other) {

@@ -295,6 +295,7 @@ public final class SnapshotDeriver {
         Objects.requireNonNullElse(old.wideCells(), WideCells.NONE)
             .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
         Math.max(old.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
+        null,
         false);
   }
 

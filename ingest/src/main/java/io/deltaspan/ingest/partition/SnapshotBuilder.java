@@ -226,6 +226,7 @@ public final class SnapshotBuilder {
         0,
         Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM),
         (int) Reductions.maxValue(exchange, maxWeightLength),
+        null,
         false);
   }
 

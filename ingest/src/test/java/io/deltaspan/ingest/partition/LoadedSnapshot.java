@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.DirectoryShard;
@@ -82,7 +81,7 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
   }
 
   private Cell getCell(int cellIndex) {
-    return parts.getDecoded(cellIndex, PartSource.CELL_ROWS);
+    return Cell.decodeRows(parts.readPart(cellIndex));
   }
 
   /** Every vertex has one owner, and the directory holds exactly the owners' addresses. */

@@ -4,8 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
@@ -70,20 +71,20 @@ public final class WideCellSurvey {
   }
 
   private static Measurement measureCell(ArtifactReader artifacts, Task task) {
-    Cell rows =
-        Cell.decodeRows(
-            artifacts.openArtifact(task.cell().artifactId()).readPart(task.cell().partIndex()));
+    CellRows rows =
+        SnapshotReader.open(artifacts.openArtifact(task.cell().artifactId()))
+            .readRows(task.cell().partIndex());
     return new Measurement(
         WideCells.measureCell(rows, task.directed(), task.format()),
-        rows.countDecodedEdges(),
-        rows.boundWeightLength(task.format()));
+        rows.weights().listOpenArcs().length,
+        rows.weights().boundWeightLength(task.format()));
   }
 
   public WideCells measureSnapshot(long artifactId, SnapshotLayout layout) {
     return measureCells(artifactId, layout).wideCells();
   }
 
-  /** Returns the {@link Cell#countDecodedEdges} of each cell. */
+  /** Returns the number of open arcs of each cell. */
   public int[] countDecodedEdges(long artifactId, SnapshotLayout layout) {
     return measureCells(artifactId, layout).decodedEdgeCounts();
   }

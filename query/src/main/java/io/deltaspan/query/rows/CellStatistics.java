@@ -2,10 +2,10 @@ package io.deltaspan.query.rows;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.format.ArcCodes;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.tables.rows.WeightRange;
@@ -41,8 +41,8 @@ record CellStatistics(
           0,
           WeightRange.measureDoubles(DoubleStream.empty()).maxMantissas());
 
-  static CellStatistics surveyCell(Cell cell, WeightFormat format) {
-    CellLayout layout = cell.layout();
+  static CellStatistics surveyCell(EdgesByWeight cell, WeightFormat format) {
+    CellLayout layout = cell.getLayout();
     BitSet linked = findLinkedVertices(cell);
     BitSet hubs = new BitSet();
     linked.get(layout.firstHub(), layout.getFirstGhost()).stream()
@@ -57,13 +57,19 @@ record CellStatistics(
         layout.firstHub() - linked.get(0, layout.firstHub()).cardinality(),
         hubs.toLongArray(),
         Arrays.stream(ID_LIMITS)
-            .map(limit -> Arrays.stream(cell.edgeIds()).filter(id -> id <= limit).max().orElse(-1))
+            .map(
+                limit ->
+                    IntStream.range(0, cell.getEdgeCount())
+                        .mapToLong(cell::getEdgeId)
+                        .filter(id -> id <= limit)
+                        .max()
+                        .orElse(-1))
             .toArray(),
         maxWeight,
         format.exactSums() == null ? EMPTY.maxMantissas : measureDoubles(cell).maxMantissas());
   }
 
-  private static WeightRange measureDoubles(Cell cell) {
+  private static WeightRange measureDoubles(EdgesByWeight cell) {
     return WeightRange.measureDoubles(
         LongStream.range(0, 2L * cell.getEdgeCount())
             .map(arc -> getArcWeight(cell, (int) (arc / 2), arc % 2 == 1))
@@ -83,16 +89,17 @@ record CellStatistics(
                 .fitsFixedPoint(new WeightOptions(false, null), rowCount);
   }
 
-  static long getArcWeight(Cell cell, int edge, boolean reverse) {
-    return ArcCodes.decodeWeight(
-        cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+  static long getArcWeight(EdgesByWeight cell, int edge, boolean reverse) {
+    return reverse && !cell.hasTwoWayRows()
+        ? EdgeBatch.NO_ARC
+        : cell.getArcWeight(edge, reverse ? Direction.REVERSE : Direction.FORWARD);
   }
 
   /**
    * Returns the local indexes of the isolated vertices; only the plan knows {@code isolatedHubs}.
    */
-  static int[] listIsolatedVertices(Cell cell, int @Nullable [] isolatedHubs) {
-    CellLayout layout = cell.layout();
+  static int[] listIsolatedVertices(EdgesByWeight cell, int @Nullable [] isolatedHubs) {
+    CellLayout layout = cell.getLayout();
     BitSet linked = findLinkedVertices(cell);
     return IntStream.concat(
             IntStream.range(0, layout.firstHub()).filter(vertex -> !linked.get(vertex)),
@@ -101,10 +108,12 @@ record CellStatistics(
         .toArray();
   }
 
-  private static BitSet findLinkedVertices(Cell cell) {
+  private static BitSet findLinkedVertices(EdgesByWeight cell) {
     BitSet linked = new BitSet();
-    Arrays.stream(cell.edgeSources()).forEach(linked::set);
-    Arrays.stream(cell.edgeTargets()).forEach(linked::set);
+    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      linked.set(cell.getSource(edge, Direction.FORWARD));
+      linked.set(cell.getSource(edge, Direction.REVERSE));
+    }
     return linked;
   }
 

@@ -9,11 +9,12 @@ import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.query.ReadResources;
@@ -57,6 +58,7 @@ public final class SnapshotExporter {
    * Everything that a replica node needs to encode the splits of one snapshot.
    *
    * @param idsPerCell the edge ids that each cell has for the rows of isolated vertices
+   * @param maxCellRowCount the most stored rows of a cell; the plan counts closed ones too
    */
   private record Source(
       long artifactId,
@@ -65,6 +67,7 @@ public final class SnapshotExporter {
       boolean directed,
       boolean hasReverseWeights,
       long idsPerCell,
+      long maxCellRowCount,
       int maxWeightBytes) {}
 
   private record Task(Source source, ExportPiece split) {}
@@ -251,6 +254,7 @@ public final class SnapshotExporter {
             detail.layout().directed(),
             hasReverseWeights,
             Arrays.stream(detail.layout().cellVertexCounts()).max().orElseThrow(),
+            Arrays.stream(detail.layout().cellEdgeCounts()).max().orElseThrow(),
             length.boundBytes(TableFormat.parse(export.format()))),
         detail.layout());
   }
@@ -297,14 +301,13 @@ public final class SnapshotExporter {
         || source.weightFormat().exactSums() != null;
   }
 
-  private Cell readCell(Source source, ExportPiece split) {
-    return artifacts
-        .openArtifact(source.artifactId())
-        .getDecoded(split.cell(), PartSource.CELL_ROWS);
+  private EdgesByWeight readCell(Source source, ExportPiece split) {
+    return EdgesByWeight.load(
+        SnapshotReader.open(artifacts.openArtifact(source.artifactId())), split.cell());
   }
 
   private byte[] encodeSplit(Source source, ExportPiece split) {
-    Cell cell = readCell(source, split);
+    EdgesByWeight cell = readCell(source, split);
     VertexNames names = findNames(source, split.cell());
     int rowsPerSplit = countRowsPerSplit(source, names);
     long start = (long) split.index() * rowsPerSplit;
@@ -321,7 +324,8 @@ public final class SnapshotExporter {
     Boolean fixedPoint = split.export().fixedPoint();
     // The plan counts the rows of isolated vertices even if a client drops firstVertexRowId.
     ExportSelection.requireValid(
-        start >= 0 && start < Math.max(1, cell.getEdgeCount() + cell.vertexIds().length),
+        start >= 0
+            && start < Math.max(1, source.maxCellRowCount() + cell.getLayout().getLocalCount()),
         "the cell has no piece with index " + split.index());
 
     return TableFormat.parse(split.export().format())
@@ -339,10 +343,11 @@ public final class SnapshotExporter {
                   addVertex(rows, cell, names, vertex);
                   rows.addEmpty();
                   rows.addEmpty();
-                } else if (cell.edgeSources()[row] < cell.layout().getFirstGhost()) {
-                  rows.addId(cell.edgeIds()[row]);
-                  addVertex(rows, cell, names, cell.edgeSources()[row]);
-                  addVertex(rows, cell, names, cell.edgeTargets()[row]);
+                } else if (cell.getSource(row, Direction.FORWARD)
+                    < cell.getLayout().getFirstGhost()) {
+                  rows.addId(cell.getEdgeId(row));
+                  addVertex(rows, cell, names, cell.getSource(row, Direction.FORWARD));
+                  addVertex(rows, cell, names, cell.getSource(row, Direction.REVERSE));
                   addArc(rows, cell, row, false);
                   if (hasReverseWeights) {
                     addArc(rows, cell, row, source.directed());
@@ -373,15 +378,15 @@ public final class SnapshotExporter {
   }
 
   private static void addVertex(
-      RowWriter rows, Cell cell, @Nullable VertexNames names, int vertex) {
+      RowWriter rows, EdgesByWeight cell, @Nullable VertexNames names, int vertex) {
     if (names == null) {
-      rows.addVertexId(vertex, cell.vertexIds()[vertex]);
+      rows.addVertexId(vertex, cell.getVertexId(vertex));
     } else {
       rows.addVertexName(vertex, names.bytes(), names.offsets()[vertex], names.getLength(vertex));
     }
   }
 
-  private static void addArc(RowWriter rows, Cell cell, int edge, boolean reverse) {
+  private static void addArc(RowWriter rows, EdgesByWeight cell, int edge, boolean reverse) {
     long weight = CellStatistics.getArcWeight(cell, edge, reverse);
     if (weight == EdgeBatch.NO_ARC) {
       rows.addEmpty();

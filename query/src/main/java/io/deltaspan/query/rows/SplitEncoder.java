@@ -1,11 +1,13 @@
 package io.deltaspan.query.rows;
 
 import io.deltaspan.api.ExportPiece;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.ForestPart;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.result.DistanceResult;
@@ -171,9 +173,13 @@ final class SplitEncoder {
         vertex -> CsvIdNote.recordExample(examples, names.getName(vertex), selection.verbatimIds());
     if (result.distances() == null) {
       if (IntStream.range(0, names.offsets().length - 1).anyMatch(hasNote)) {
-        Cell cell = result.cells().getDecoded(split.cell(), PartSource.CELL_ROWS);
+        EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(result.cells()), split.cell());
         Arrays.stream(rows.items())
-            .flatMap(edge -> IntStream.of(cell.edgeSources()[edge], cell.edgeTargets()[edge]))
+            .flatMap(
+                edge ->
+                    IntStream.of(
+                        cell.getSource(edge, Direction.FORWARD),
+                        cell.getSource(edge, Direction.REVERSE)))
             .filter(hasNote)
             .forEach(recordVertex);
       }
@@ -209,7 +215,7 @@ final class SplitEncoder {
         .cells()
         .getDerived(
             new IdsKey(split.cell()),
-            () -> Cell.readVertexIds(result.cells(), split.cell()),
+            () -> SnapshotReader.open(result.cells()).readVertexIds(split.cell()),
             ids -> 8L * ids.length);
   }
 
@@ -335,13 +341,13 @@ final class SplitEncoder {
   }
 
   private void writeForest(RowWriter rows, int[] edges) {
-    Cell cell = result.cells().getDecoded(split.cell(), PartSource.CELL_ROWS);
-    IdWriter vertexIds = createVertexWriter(cell::vertexIds);
+    EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(result.cells()), split.cell());
+    IdWriter vertexIds = createVertexWriter(this::getVertexIds);
     for (int edge : edges) {
-      rows.addId(cell.edgeIds()[edge]);
-      vertexIds.addId(rows, cell.edgeSources()[edge]);
-      vertexIds.addId(rows, cell.edgeTargets()[edge]);
-      rows.addWeight(cell.weights()[edge]);
+      rows.addId(cell.getEdgeId(edge));
+      vertexIds.addId(rows, cell.getSource(edge, Direction.FORWARD));
+      vertexIds.addId(rows, cell.getSource(edge, Direction.REVERSE));
+      rows.addWeight(cell.getWeight(edge));
       rows.endRow();
     }
   }

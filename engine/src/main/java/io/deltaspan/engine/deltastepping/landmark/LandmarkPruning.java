@@ -87,7 +87,7 @@ final class LandmarkPruning {
     List<EdgesByWeight> cells = new ArrayList<>();
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
-      cells.add(EdgesByWeight.openArcs(snapshot.parts().readPart(cellIndex)));
+      cells.add(EdgesByWeight.readArcs(snapshot.openReader(), cellIndex));
     }
     if (!lacksLocality(exchange, cells)) {
       return NOT_PRUNED;

@@ -5,6 +5,7 @@ import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
 import java.util.List;
@@ -65,8 +66,8 @@ public record CellContractionTasks(
     PartBuilder.Output output =
         new PartBuilder(layout, BaseIndex.NONE, context::checkCancelled)
             .buildCell(
+                SnapshotReader.open(snapshotParts),
                 cell,
-                snapshotParts.readPart(cell),
                 prepared.hasSection(PRUNED) ? PrunedCell.read(prepared.openSection(PRUNED)) : null);
     context.writePart(cell, Objects.requireNonNull(output.content()));
     output.cacheWriter().accept(cache);

@@ -203,8 +203,7 @@ public final class IndexBuilder {
   private PartBuilder.Output buildCell(EdgePruner.Result pruned, int cellIndex) {
     exchange.checkAborted();
     // Bypasses the cache: indexed jobs do not read the cell again.
-    return partBuilder.buildCell(
-        cellIndex, snapshot.parts().readPart(cellIndex), pruned.cells().get(cellIndex));
+    return partBuilder.buildCell(snapshot.openReader(), cellIndex, pruned.cells().get(cellIndex));
   }
 
   private void storePart(PartBuilder.Output output) {

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import io.deltaspan.common.Hashing;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.hierarchy.CellIndex;
@@ -10,6 +9,7 @@ import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,16 +36,17 @@ public record PartBuilder(SnapshotLayout layout, BaseIndex base, Runnable checkA
       byte @Nullable [] content,
       Consumer<IndexCache> cacheWriter) {}
 
-  /** Contracts the snapshot's part {@code cellContent}, without the edges that were pruned. */
-  public Output buildCell(int cellIndex, byte[] cellContent, @Nullable PrunedCell pruned) {
+  /** Contracts a cell of {@code snapshot}, without the edges that were pruned. */
+  public Output buildCell(SnapshotReader snapshot, int cellIndex, @Nullable PrunedCell pruned) {
     // The contraction does not read the ghosts' addresses, which change with their cells' pruning.
     UUID digest =
         BuiltPart.digestInput(
             layout,
             output -> {
-              output.putByteArray(Hashing.computeSha256(cellContent));
+              output.putByteArray(snapshot.computeCellDigest(cellIndex));
               if (pruned != null) {
                 output
+                    .putString("arcs by edge id")
                     .putByteArray(pruned.prunedEdges().toByteArray())
                     .putByteArray(pruned.cutEnds().toByteArray());
               }
@@ -60,7 +61,7 @@ public record PartBuilder(SnapshotLayout layout, BaseIndex base, Runnable checkA
           null,
           _ -> {});
     }
-    CellArcs cell = CellArcs.decode(cellContent, Direction.FORWARD);
+    CellArcs cell = CellArcs.read(snapshot, cellIndex, Direction.FORWARD);
     long inputEdgeCount = countPrimaryEdges(cell.layout(), cell.sources());
     CellIndex index =
         contractGraph(

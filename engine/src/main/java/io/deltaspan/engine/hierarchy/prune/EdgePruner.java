@@ -132,7 +132,7 @@ public final class EdgePruner {
   }
 
   private CellArcs readCell(int cellIndex) {
-    return CellArcs.decode(snapshot.parts().readPart(cellIndex), Direction.FORWARD);
+    return CellArcs.read(snapshot.openReader(), cellIndex, Direction.FORWARD);
   }
 
   private long countCutEdges() {

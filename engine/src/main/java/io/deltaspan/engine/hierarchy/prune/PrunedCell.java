@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.prune;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -74,7 +75,8 @@ public record PrunedCell(
         Arrays.stream(kept).map(edge -> newIndexes[cell.sources()[edge]]).toArray(),
         Arrays.stream(kept).map(edge -> newIndexes[cell.targets()[edge]]).toArray(),
         Arrays.stream(kept).mapToLong(edge -> cell.weights()[edge]).toArray(),
-        new long[kept.length]);
+        new long[kept.length],
+        RadixSort.permute(cell.arcIndexes(), kept));
   }
 
   /** Replaces new local indexes of owned vertices with those of the snapshot. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.graph.CellArcs;
-import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
@@ -73,7 +72,7 @@ class EdgePrunerTest {
     List<List<Long>> incomingCopies = new ArrayList<>();
     pruned.forEach(
         (cellIndex, prunedCell) -> {
-          CellArcs cell = CellArcs.decode(snapshot.parts().readPart(cellIndex), Direction.FORWARD);
+          CellArcs cell = snapshot.getArcs(cellIndex);
           for (int edge : prunedCell.prunedEdges().stream().toArray()) {
             BigDecimal[] distances =
                 distancesBySource.computeIfAbsent(

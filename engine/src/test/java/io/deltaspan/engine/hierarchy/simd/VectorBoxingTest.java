@@ -128,7 +128,8 @@ class VectorBoxingTest {
               .map(edge -> edge / 2 + (edge % 2 == 0 ? 1 : SIDE))
               .toArray(),
           new SplittableRandom(1).longs(edgeCount, 100, 300).toArray(),
-          new long[edgeCount]);
+          new long[edgeCount],
+          new int[edgeCount]);
     }
   }
 }

@@ -1,0 +1,2 @@
+/** Readers of the parts that earlier releases stored. */
+package io.deltaspan.format.legacy;

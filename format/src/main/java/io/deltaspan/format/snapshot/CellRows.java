@@ -1,0 +1,45 @@
+package io.deltaspan.format.snapshot;
+
+import io.deltaspan.common.RadixSort;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** A whole decoded cell, in the order of its edge ids. */
+public record CellRows(CellTopology topology, CellWeights weights) {
+  /** Sorts the columns of open rows, which are in any order, by {@code edgeIds}. */
+  public static CellRows sortByEdgeId(
+      CellLayout layout,
+      long[] vertexIds,
+      long[] edgeIds,
+      int[] sources,
+      int[] targets,
+      long[] weights,
+      long @Nullable [] arcCodes) {
+    int[] order = RadixSort.sortRows(edgeIds);
+    return new CellRows(
+        new CellTopology(
+            layout,
+            vertexIds,
+            RadixSort.permute(edgeIds, order),
+            RadixSort.permute(sources, order),
+            RadixSort.permute(targets, order)),
+        new CellWeights(
+            RadixSort.permute(weights, order),
+            arcCodes == null ? null : RadixSort.permute(arcCodes, order),
+            new BitSet()));
+  }
+
+  /** Returns the open rows in ascending order of (weight, edge id). */
+  public PackedCell sortByWeight() {
+    int[] order = RadixSort.sortRows(weights.weights());
+    if (!weights.closed().isEmpty()) {
+      order = Arrays.stream(order).filter(row -> !weights.closed().get(row)).toArray();
+    }
+    return PackedCell.packRows(topology, weights, order);
+  }
+
+  public long getMemoryBytes() {
+    return topology.getMemoryBytes() + weights.getMemoryBytes();
+  }
+}

@@ -1,0 +1,114 @@
+package io.deltaspan.format.snapshot;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PatchedColumn;
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.Part;
+import io.deltaspan.format.WeightFormat;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The weights of a {@link CellTopology}'s rows, by position. An <em>arc index</em> is twice a row's
+ * position, plus 1 for the arc from its target to its source.
+ *
+ * @param weights of a row with two arcs, the smaller one; a closed row keeps its last weight
+ * @param arcCodes the rows' {@link ArcCodes}; null stands for zeros
+ * @param closed the positions of the removed rows
+ */
+public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet closed) {
+  private static final String TOPOLOGY = "topology";
+  private static final String WEIGHTS = "weights";
+
+  // Each is both a section and a feature flag.
+  private static final String ARC_CODES = "arc_codes";
+  private static final String CLOSED = "closed";
+
+  /**
+   * Returns the weight of an arc, or {@link EdgeBatch#NO_ARC} if it is closed. A row of an
+   * undirected snapshot has only its forward arc, which stands for both.
+   */
+  public long getArcWeight(int arcIndex) {
+    int row = arcIndex >>> 1;
+    return closed.get(row)
+        ? EdgeBatch.NO_ARC
+        : ArcCodes.decodeWeight(
+            weights[row], arcCodes == null ? 0 : arcCodes[row], (arcIndex & 1) == 1);
+  }
+
+  public int countOpenRows() {
+    return weights.length - closed.cardinality();
+  }
+
+  /** Returns the ascending indexes of the arcs that have a {@link #getArcWeight}. */
+  public int[] listOpenArcs() {
+    int[] arcIndexes = new int[(arcCodes == null ? 1 : 2) * countOpenRows()];
+    int count = 0;
+    for (int start = closed.nextClearBit(0), end; start < weights.length; ) {
+      end = closed.nextSetBit(start) < 0 ? weights.length : closed.nextSetBit(start);
+      for (int row = start; row < end; row++) {
+        long code = arcCodes == null ? 0 : arcCodes[row];
+        if (code > 1) {
+          arcIndexes[count++] = 2 * row;
+        }
+        arcIndexes[count++] = 2 * row + (code == 0 ? 0 : 1);
+      }
+      start = closed.nextClearBit(end);
+    }
+    return count == arcIndexes.length ? arcIndexes : Arrays.copyOf(arcIndexes, count);
+  }
+
+  /** Returns the largest {@link WeightFormat#boundDoubleLength} of the open arcs' weights. */
+  public int boundWeightLength(WeightFormat format) {
+    int length = 0;
+    for (int arc = 0; format.float64() && arc < 2 * weights.length; arc++) {
+      long weight = getArcWeight(arc);
+      length = Math.max(length, weight == EdgeBatch.NO_ARC ? 0 : format.boundDoubleLength(weight));
+    }
+    return length;
+  }
+
+  public long getMemoryBytes() {
+    return (arcCodes == null ? 8L : 16L) * weights.length + closed.size() / Byte.SIZE;
+  }
+
+  /** Encodes the weights of the topology that has {@code topologyDigest}. */
+  public byte[] encode(UUID topologyDigest) {
+    Part.Writer part = new Part.Writer();
+    part.openSection(TOPOLOGY).putUuid(topologyDigest);
+    PatchedColumn.writeLongs(part.openSection(WEIGHTS), weights);
+    if (arcCodes != null) {
+      part.requireFeature(ARC_CODES);
+      PatchedColumn.writeLongs(part.openSection(ARC_CODES), arcCodes);
+    }
+    if (!closed.isEmpty()) {
+      part.requireFeature(CLOSED);
+      PatchedColumn.writeAscendingInts(part.openSection(CLOSED), closed.stream().toArray());
+    }
+    return part.encode();
+  }
+
+  /** Fails unless {@code content} was written for the topology that has {@code topologyDigest}. */
+  public static CellWeights decode(byte[] content, UUID topologyDigest) {
+    Part part = new Part(content, "cell weights", Set.of(ARC_CODES, CLOSED));
+    UUID storedDigest = part.openSection(TOPOLOGY).getUuid();
+    if (!storedDigest.equals(topologyDigest)) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "cell weights belong to the topology " + storedDigest + ", not to " + topologyDigest);
+    }
+    BitSet closed = new BitSet();
+    if (part.hasSection(CLOSED)) {
+      Arrays.stream(PatchedColumn.readAscendingInts(part.openSection(CLOSED))).forEach(closed::set);
+    }
+    return new CellWeights(
+        PatchedColumn.readLongs(part.openSection(WEIGHTS)),
+        part.hasSection(ARC_CODES) ? PatchedColumn.readLongs(part.openSection(ARC_CODES)) : null,
+        closed);
+  }
+}
