@@ -53,7 +53,7 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
       end = closed.nextSetBit(start) < 0 ? weights.length : closed.nextSetBit(start);
       for (int row = start; row < end; row++) {
         long code = arcCodes == null ? 0 : arcCodes[row];
-        if (code > 1) {
+        if (code >>> 1 != 0) {
           arcIndexes[count++] = 2 * row;
         }
         arcIndexes[count++] = 2 * row + (code == 0 ? 0 : 1);
