@@ -140,20 +140,29 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
 
   /** Commits the draft, which must have {@code partCount} parts with {@code sizeBytes} together. */
   void commitDraft(String draftId, String jobId, int partCount, long sizeBytes) throws IOException {
-    if (findManifest().isEmpty()) {
-      List<Part> parts = listDraftParts(draftId);
-      if (parts.size() != partCount || sumSizes(parts) != sizeBytes) {
-        throw new DeltaspanException(
-            ErrorCode.UNAVAILABLE,
-            "a part that a node has written for %s is missing or truncated".formatted(name));
+    // Otherwise the exports n and n/b could both find their names unused.
+    synchronized (store) {
+      if (findManifest().isEmpty()) {
+        requireUnusedName();
+        publishParts(draftId, jobId, partCount, sizeBytes);
       }
-      FileStore draft = store.openDraft(draftId);
-      byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
-      draft.writeFile(name + "/" + MANIFEST_NAME, output -> output.write(manifest));
-      draft.writeFile(name + "/_SUCCESS", _ -> {});
-      store.publishDraft(draftId, name);
     }
     store.deleteDraft(draftId);
+  }
+
+  private void publishParts(String draftId, String jobId, int partCount, long sizeBytes)
+      throws IOException {
+    List<Part> parts = listDraftParts(draftId);
+    if (parts.size() != partCount || sumSizes(parts) != sizeBytes) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "a part that a node has written for %s is missing or truncated".formatted(name));
+    }
+    FileStore draft = store.openDraft(draftId);
+    byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
+    draft.writeFile(name + "/" + MANIFEST_NAME, output -> output.write(manifest));
+    draft.writeFile(name + "/_SUCCESS", _ -> {});
+    store.publishDraft(draftId, name);
   }
 
   DeltaspanException describeFailure(IOException failure) {

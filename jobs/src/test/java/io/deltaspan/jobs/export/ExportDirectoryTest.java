@@ -1,5 +1,12 @@
 package io.deltaspan.jobs.export;
 
+import io.deltaspan.common.DeltaspanException;
+import org.junit.jupiter.api.RepeatedTest;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,6 +103,32 @@ class ExportDirectoryTest {
     assertThatThrownBy(directory::findManifest).hasMessageContaining("already exists");
     Files.delete(root.resolve("monday/_manifest.json"));
     assertThatThrownBy(directory::requireUnusedName).hasMessageContaining("already exists");
+  }
+
+  @RepeatedTest(10)
+  void commitsOnlyOneOfTwoNestedExports() throws Exception {
+    ExportDirectory nested = new ExportDirectory(directory.store(), "monday/north", "b");
+    nested.store().createDraft("e", nested.name());
+    nested.writePart("e", "part-0.csv", output -> output.write(new byte[10]));
+    CyclicBarrier barrier = new CyclicBarrier(2);
+    List<Callable<String>> commits =
+        List.of(() -> commitAfter(barrier, directory, "d"), () -> commitAfter(barrier, nested, "e"));
+    try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
+      assertThat(threads.invokeAll(commits))
+          .extracting(Future::resultNow)
+          .containsExactlyInAnyOrder("complete", "CONFLICT");
+    }
+  }
+
+  private static String commitAfter(CyclicBarrier barrier, ExportDirectory export, String draftId)
+      throws Exception {
+    barrier.await();
+    try {
+      export.commitDraft(draftId, "job", 1, 10);
+      return "complete";
+    } catch (DeltaspanException failure) {
+      return failure.getCode().name();
+    }
   }
 
   @ParameterizedTest
