@@ -66,6 +66,7 @@ public final class TaskExecutor implements AutoCloseable {
   /** The virtual time of the queue that was served last. A queue that was idle resumes here. */
   private long virtualNanos;
 
+  private int startedCount;
   private boolean closed;
 
   public TaskExecutor(int threadCount, MemoryPool memory) {
@@ -76,9 +77,6 @@ public final class TaskExecutor implements AutoCloseable {
     this.threadCount = threadCount;
     this.memory = memory;
     this.nanoClock = nanoClock;
-    for (int index = 0; index < threadCount; index++) {
-      new TaskThread("task-" + index).start();
-    }
   }
 
   public MemoryPool getMemory() {
@@ -150,6 +148,10 @@ public final class TaskExecutor implements AutoCloseable {
       synchronized (TaskExecutor.this) {
         if (closed) {
           return CompletableFuture.failedFuture(createClosedFailure());
+        }
+        // The threads start with the first task, since an idle node needs none.
+        for (; startedCount < threadCount; startedCount++) {
+          new TaskThread("task-" + startedCount).start();
         }
         if (getEntries().isEmpty()) {
           usedVirtualNanos = Math.max(usedVirtualNanos, virtualNanos);
