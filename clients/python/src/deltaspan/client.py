@@ -96,7 +96,9 @@ class Client(ExportMethods, TokenMethods):
 
     def resume_cluster(self) -> None:
         """Let jobs and garbage collection continue after a rebuild or a lost commit."""
-        self._transport.send_request(Request("POST", "/v1/cluster/resume"))
+        suspension_id = self.get_cluster_status().suspension_id or "none"
+        path = format_path("cluster", "resume", suspension_id=suspension_id)
+        self._transport.send_request(Request("POST", path))
 
     def load_snapshot(
         self,

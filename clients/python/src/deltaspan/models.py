@@ -194,6 +194,7 @@ class ClusterStatus(Model):
     headroom_bytes: int
     write_refusal: str | None = None
     collection_suspension: str | None = None
+    suspension_id: str | None = None
 
 
 class ClusterRecovery(Model):

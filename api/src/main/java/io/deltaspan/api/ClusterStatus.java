@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
  * @param collectionSuspension present while garbage collection is suspended, because a voter has
  *     returned with a commit that the cluster lacks
+ * @param suspensionId present after a rebuild or a lost commit, until it is used to resume
  */
 public record ClusterStatus(
     String version,
@@ -28,7 +29,8 @@ public record ClusterStatus(
     long capacityBytes,
     long headroomBytes,
     @Nullable String writeRefusal,
-    @Nullable String collectionSuspension) {
+    @Nullable String collectionSuspension,
+    @Nullable String suspensionId) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out.

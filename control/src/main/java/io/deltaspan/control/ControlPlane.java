@@ -141,8 +141,8 @@ public interface ControlPlane {
   /** Starts to move the node's blobs and vote elsewhere; it becomes {@code DRAINED} when done. */
   void drainNode(int nodeId);
 
-  /** Lets jobs and garbage collection continue after a rebuild or a lost commit. */
-  void resumeCluster();
+  /** Ends the suspension after a rebuild or a lost commit; {@code CONFLICT} if it is another. */
+  void resumeCluster(String suspensionId);
 
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
   TokenRecord createToken(

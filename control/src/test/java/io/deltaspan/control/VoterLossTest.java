@@ -97,10 +97,14 @@ class VoterLossTest {
       assertThat(control.getJob(job.jobId()).attemptCount()).isEqualTo(1);
       assertThat(listBlobs(cluster, resultId)).containsExactlyInAnyOrderElementsOf(resultBlobs);
 
-      control.resumeCluster();
+      resumeCluster(control);
       assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
       waitUntil("the first result is deleted", () -> listBlobs(cluster, resultId).isEmpty());
     }
+  }
+
+  private static void resumeCluster(ControlPlane control) {
+    control.resumeCluster(control.getClusterView().suspensionId());
   }
 
   @Test
@@ -126,7 +130,7 @@ class VoterLossTest {
       assertThat(survivor.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
 
       ControlPlane control = survivor.getControlPlane();
-      control.resumeCluster();
+      resumeCluster(control);
       assertFails(
           ErrorCode.CONFLICT,
           "has been revoked",
@@ -415,7 +419,7 @@ class VoterLossTest {
       waitUntil("both logs are found", () -> countLogs(seed) == 2);
       seed.rebuildCatalog(false);
       awaitVoters(cluster);
-      seed.getControlPlane().resumeCluster();
+      resumeCluster(seed.getControlPlane());
       cluster.waitUntilHealthy();
       assertThat(seed.getControlPlane().getSnapshot("roads").load().artifactId())
           .isEqualTo(snapshot.load().artifactId());

@@ -209,7 +209,7 @@ class OpenApiTest {
     callOperation(409, "POST /v1/cluster/recover?recovery_id=outdated", "");
     callOperation(409, "GET /v1/cluster/rebuild", "");
     callOperation(409, "POST /v1/cluster/rebuild?generation=0", "");
-    callOperation(204, "POST /v1/cluster/resume", "");
+    callOperation(204, "POST /v1/cluster/resume?suspension_id=ended", "");
     String token = callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
     callOperation(200, "POST /v1/dashboard-tokens", "{}");
     getBody("/v1/tokens");

@@ -141,7 +141,8 @@ public final class DeltaspanClient {
 
   /** Lets jobs and garbage collection continue after a rebuild or a lost commit. */
   public void resumeCluster() {
-    sendWithoutResponse("POST", "/v1/cluster/resume");
+    String suspensionId = Objects.requireNonNullElse(getClusterStatus().suspensionId(), "none");
+    sendWithoutResponse("POST", "/v1/cluster/resume?suspension_id=" + suspensionId);
   }
 
   /**

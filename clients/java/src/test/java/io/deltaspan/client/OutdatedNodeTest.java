@@ -33,7 +33,7 @@ class OutdatedNodeTest {
     try (StubNode node = startNode("outdated", _ -> false)) {
       DeltaspanClient client = StubNode.createClient(node.getAddress());
       assertThatThrownBy(() -> client.getSnapshot("roads")).hasMessageContaining(REFUSAL);
-      assertThatThrownBy(client::resumeCluster).hasMessageContaining(REFUSAL);
+      assertThatThrownBy(() -> client.drainNode(1)).hasMessageContaining(REFUSAL);
       assertThat(requests).containsExactly("GET outdated", "GET outdated");
     }
   }
@@ -80,7 +80,7 @@ class OutdatedNodeTest {
         };
     try (StubNode node = new StubNode(handler, () -> Map.of("leader_time_millis", 1L))) {
       node.setNextHealthStatus(502);
-      StubNode.createClient(node.getAddress()).resumeCluster();
+      StubNode.createClient(node.getAddress()).drainNode(1);
       assertThat(hasDeadline).containsExactly(true);
     }
   }
@@ -88,7 +88,7 @@ class OutdatedNodeTest {
   @Test
   void acceptsANodeWhoseProxyAnswersTheHealthCheck() throws IOException {
     try (StubNode node = startNode("current", path -> !path.equals("/v1/health"))) {
-      StubNode.createClient(node.getAddress()).resumeCluster();
+      StubNode.createClient(node.getAddress()).drainNode(1);
       assertThat(requests).containsExactly("GET current", "POST current");
     }
   }

@@ -289,8 +289,8 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public void resumeCluster() {
-    commitOnce(new Command.Resume());
+  public void resumeCluster(String suspensionId) {
+    commitOnce(new Command.Resume(suspensionId));
   }
 
   @Override

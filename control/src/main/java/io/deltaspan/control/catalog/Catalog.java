@@ -503,7 +503,7 @@ public final class Catalog implements ReplicatedState {
     switch (command) {
       case Command.RegisterNode register -> value = nodes.registerNode(register);
       case Command.MarkFormed _ -> nodes.markFormed();
-      case Command.Resume _ -> nodes.resumeCluster();
+      case Command.Resume resume -> nodes.resumeCluster(resume.suspensionId());
       case Command.RecordLostCommit record -> nodes.recordLostCommit(record.notice());
       case Command.StartDrain drain -> nodes.startDrain(drain.nodeId());
       case Command.FinishDrain drain ->

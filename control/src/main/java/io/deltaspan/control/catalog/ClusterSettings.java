@@ -3,6 +3,8 @@ package io.deltaspan.control.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,16 @@ public record ClusterSettings(
   /** Returns whether blobs are kept that the catalog does not need, since a lost commit may. */
   public boolean suspendsCollection() {
     return suspended || lostCommitNotice != null;
+  }
+
+  /**
+   * Identifies the suspension: each rebuild has its own cluster id, and each lost log its notice.
+   */
+  public @Nullable String findSuspensionId() {
+    return suspendsCollection()
+        ? UUID.nameUUIDFromBytes((clusterId + lostCommitNotice).getBytes(StandardCharsets.UTF_8))
+            .toString()
+        : null;
   }
 
   /** Fails with {@code CONFLICT} if {@code command} registers the disk of another cluster. */

@@ -74,8 +74,8 @@ public sealed interface Command {
   /** Suspends garbage collection, because a node's log has a commit that the catalog lacks. */
   record RecordLostCommit(String notice) implements Command {}
 
-  /** Ends the suspension that follows a rebuild or a lost commit. */
-  record Resume() implements Command {}
+  /** Ends the suspension that follows a rebuild or a lost commit. Released entries have no id. */
+  record Resume(@Nullable String suspensionId) implements Command {}
 
   record StartDrain(int nodeId) implements Command {}
 

@@ -103,7 +103,14 @@ final class NodeTable {
     setSuspension(settings.suspended(), notice);
   }
 
-  void resumeCluster() {
+  void resumeCluster(@Nullable String suspensionId) {
+    String currentId = settings.findSuspensionId();
+    if (suspensionId != null && currentId != null && !suspensionId.equals(currentId)) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the cluster has another suspension than %s; read its status again"
+              .formatted(suspensionId));
+    }
     setSuspension(false, null);
   }
 

@@ -276,7 +276,8 @@ final class Leader implements AutoCloseable {
                 reconciler.countParts(members),
                 disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null),
-                settings.lostCommitNotice()));
+                settings.lostCommitNotice(),
+                settings.findSuspensionId()));
   }
 
   /** Discards the read if the term ended during it, since the log may then reset the catalog. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param voterAddresses the voters, without those that have restarted and not yet caught up
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  * @param collectionSuspension names a lost commit that suspends garbage collection, or is null
+ * @param suspensionId null unless a rebuild or a lost commit has suspended the cluster
  */
 public record ClusterView(
     List<NodeRecord> nodes,
@@ -23,4 +24,5 @@ public record ClusterView(
     ReplicaHealth health,
     DiskStatus disk,
     @Nullable String writeRefusal,
-    @Nullable String collectionSuspension) {}
+    @Nullable String collectionSuspension,
+    @Nullable String suspensionId) {}

@@ -107,8 +107,27 @@ class CatalogTest {
   }
 
   @Test
+  void delayedResumptionEndsNoLaterSuspension() {
+    catalog.recordRebuild("first");
+    Command afterRebuild = new Command.Resume(catalog.getSettings().findSuspensionId());
+    apply(afterRebuild);
+    apply(afterRebuild);
+    apply(new Command.RecordLostCommit("one log"));
+    assertFails(ErrorCode.CONFLICT, "another suspension", () -> apply(afterRebuild));
+
+    Command afterLoss = new Command.Resume(catalog.getSettings().findSuspensionId());
+    apply(new Command.RecordLostCommit("another log"));
+    assertFails(ErrorCode.CONFLICT, "another suspension", () -> apply(afterLoss));
+    catalog.recordRebuild("second");
+    assertFails(ErrorCode.CONFLICT, "another suspension", () -> apply(afterRebuild));
+
+    apply(new Command.Resume(catalog.getSettings().findSuspensionId()));
+    assertThat(catalog.getSettings().suspendsCollection()).isFalse();
+  }
+
+  @Test
   void repeatsNeitherAResumptionNorARefusedDrain() {
-    Command resumption = new Command.RunOnce("resumption", new Command.Resume());
+    Command resumption = new Command.RunOnce("resumption", new Command.Resume(null));
     apply(resumption);
     catalog.recordRebuild("rebuilt");
     apply(resumption);

@@ -55,7 +55,7 @@ class UncertainPeriodTest {
   @Test
   void keepsAPeriodOpenUnderALaterReleaseWhoseClockIsBehind() {
     applyEntry(600, 400L);
-    catalog.applyCommand(Catalog.encodeCommand(2, 601 * DAY_MILLIS, new Command.Resume()));
+    catalog.applyCommand(Catalog.encodeCommand(2, 601 * DAY_MILLIS, new Command.Resume(null)));
     assertThat(computeAgeDays(600, 1020)).isEqualTo(20);
   }
 
@@ -64,7 +64,7 @@ class UncertainPeriodTest {
     catalog.applyCommand(
         Catalog.encodeEntry(
             new Catalog.LogEntry(
-                1, day * DAY_MILLIS, null, null, errorMillis, null, new Command.Resume())));
+                1, day * DAY_MILLIS, null, null, errorMillis, null, new Command.Resume(null))));
   }
 
   private long computeAgeDays(long day, long currentDay) {

@@ -132,7 +132,7 @@ class DiskBudgetTest {
     applyCommand(new Command.RecordLostCommit("a lost commit"));
     assertThat(budget.getStatus().headroomBytes()).isEqualTo(headroomBytes - 70 * GIB);
     assertFails(ErrorCode.BUSY, "'deltaspan cluster resume'", () -> submitLoad(50));
-    applyCommand(new Command.Resume());
+    applyCommand(new Command.Resume(null));
     submitLoad(50);
   }
 

@@ -1,15 +1,9 @@
 package io.deltaspan.jobs.export;
 
-import io.deltaspan.common.DeltaspanException;
-import org.junit.jupiter.api.RepeatedTest;
-import java.util.concurrent.Callable;
-import java.util.concurrent.CyclicBarrier;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobState;
@@ -23,7 +17,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,7 +112,8 @@ class ExportDirectoryTest {
     nested.writePart("e", "part-0.csv", output -> output.write(new byte[10]));
     CyclicBarrier barrier = new CyclicBarrier(2);
     List<Callable<String>> commits =
-        List.of(() -> commitAfter(barrier, directory, "d"), () -> commitAfter(barrier, nested, "e"));
+        List.of(
+            () -> commitAfter(barrier, directory, "d"), () -> commitAfter(barrier, nested, "e"));
     try (ExecutorService threads = Executors.newFixedThreadPool(2)) {
       assertThat(threads.invokeAll(commits))
           .extracting(Future::resultNow)

@@ -102,10 +102,14 @@ public record OperationRoutes(ControlNode node, Authenticator authenticator, Nod
             .serve(this::rebuildGeneration),
         declare(
                 ADMIN,
-                "POST /v1/cluster/resume",
+                "POST /v1/cluster/resume?suspension_id",
                 "resumeCluster",
                 "Lets jobs and garbage collection continue after a rebuild or a lost commit.")
-            .serveAction(request -> mutations.runAction(request, ControlPlane::resumeCluster)),
+            .serveAction(
+                request -> {
+                  String suspensionId = request.getTargetId("suspension_id", "GET /v1/cluster");
+                  mutations.runAction(request, bound -> bound.resumeCluster(suspensionId));
+                }),
         declare(
                 ADMIN,
                 "POST /v1/tokens",

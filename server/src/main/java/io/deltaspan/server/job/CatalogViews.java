@@ -77,7 +77,8 @@ public final class CatalogViews {
         view.disk().capacityBytes(),
         view.disk().headroomBytes(),
         view.writeRefusal(),
-        view.collectionSuspension());
+        view.collectionSuspension(),
+        view.suspensionId());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {
