@@ -39,7 +39,8 @@ public final class Part {
 
   private static final int MAX_HEADER_BYTES = 4096;
 
-  private record Range(int offset, int length) {}
+  /** The bytes of a section within its part. */
+  public record Range(int offset, int length) {}
 
   private final String formatName;
   private final byte[] content;
@@ -117,14 +118,16 @@ public final class Part {
    * nothing if the part lacks it or has version 1.
    */
   public static Optional<ByteReader> readSection(PartSource parts, int partIndex, String name) {
-    byte[] header = parts.readRange(partIndex, 0, MAX_HEADER_BYTES);
+    return Optional.ofNullable(readRanges(parts, partIndex).get(name))
+        .map(range -> new ByteReader(parts.readRange(partIndex, range.offset(), range.length())));
+  }
+
+  /** Reads only the header, and returns the range of each section; none for version 1. */
+  public static Map<String, Range> readRanges(PartSource parts, int partId) {
+    byte[] header = parts.readRange(partId, 0, MAX_HEADER_BYTES);
     return header[0] == 1
-        ? Optional.empty()
-        : Optional.ofNullable(
-                new Part(header, "part " + partIndex, (String _) -> true).sections.get(name))
-            .map(
-                range ->
-                    new ByteReader(parts.readRange(partIndex, range.offset(), range.length())));
+        ? Map.of()
+        : new Part(header, "part " + partId, (String _) -> true).sections;
   }
 
   public boolean hasSection(String name) {

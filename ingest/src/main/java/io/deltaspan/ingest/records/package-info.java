@@ -1,2 +1,2 @@
-/** Fixed-width records that workers encode, send, store and decode in batches of columns. */
+/** Records and rows that workers encode, send, store and decode in batches of columns. */
 package io.deltaspan.ingest.records;

@@ -1,0 +1,28 @@
+package io.deltaspan.common;
+
+/** Searches in an array of ascending ids, for a merge with other ascending ids. */
+public final class AscendingIds {
+  private AscendingIds() {}
+
+  /**
+   * Returns the first index from {@code start} whose id is at least {@code id}, or the array's
+   * length. The search is exponential, so its time is logarithmic in the distance.
+   */
+  public static int findLowerBound(long[] ids, int start, long id) {
+    int low = start;
+    int high = start;
+    for (int step = 1; high < ids.length && ids[high] < id; step *= 2) {
+      low = high + 1;
+      high = (int) Math.min(ids.length, (long) high + step);
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ids[middle] < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,2 @@
+/** Builds and updates the edge directory of a snapshot. */
+package io.deltaspan.ingest.directory;

@@ -1,0 +1,171 @@
+package io.deltaspan.ingest.records;
+
+import io.deltaspan.common.AscendingIds;
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.common.SpillBuffer;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.runtime.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * One worker's partitions of rows whose first column is an id. The rows travel and wait in packed
+ * blocks of ascending ids, so rows that were sorted at their senders need no second sort.
+ */
+public final class RowPartitions {
+  /** Queues the rows from {@code start} to {@code end - 1}, whose ids ascend. */
+  public interface Sender {
+    void sendRows(int partition, long[][] columns, int start, int end);
+
+    /** Sends each of the ascending rows to the partition of the last first id not above its own. */
+    default void sendRanges(long[] firstIds, long[][] columns) {
+      long[] ids = columns[0];
+      for (int start = 0, end, partition = 0; start < ids.length; start = end) {
+        int next = AscendingIds.findLowerBound(firstIds, partition, ids[start]);
+        boolean isFirst = next < firstIds.length && firstIds[next] == ids[start];
+        partition = isFirst ? next : Math.max(0, next - 1);
+        end =
+            partition + 1 == firstIds.length
+                ? ids.length
+                : AscendingIds.findLowerBound(ids, start, firstIds[partition + 1]);
+        sendRows(partition, columns, start, end);
+      }
+    }
+  }
+
+  private static final int BLOCK_LENGTH = 4096;
+
+  private record Block(long firstId, ByteReader columns) {}
+
+  /** The blocks that are decoded together. */
+  private static final class Batch {
+    final SpillBuffer blocks;
+    int rowCount;
+
+    Batch(SpillBuffer blocks) {
+      this.blocks = blocks;
+    }
+  }
+
+  private final SpillStore store;
+  private final int columnCount;
+  private final int maxBatchLength;
+  private final SortedMap<Integer, List<Batch>> batchesOfPartition = new TreeMap<>();
+
+  /** A partition with more than about {@code maxBatchLength} rows is read in several batches. */
+  public RowPartitions(SpillStore store, int columnCount, int maxBatchLength) {
+    this.store = store;
+    this.columnCount = columnCount;
+    this.maxBatchLength = maxBatchLength;
+  }
+
+  /** Collective: adds the rows that any worker's {@code producer} sends to the own partitions. */
+  public void shuffleRows(
+      Exchange exchange, IntUnaryOperator rankOfPartition, Consumer<Sender> producer) {
+    ByteWriter block = new ByteWriter();
+    exchange.exchangeRecords(
+        outbox ->
+            producer.accept(
+                (partition, columns, start, end) -> {
+                  for (int from = start; from < end; from += BLOCK_LENGTH) {
+                    int to = Math.min(end, from + BLOCK_LENGTH);
+                    block.clear();
+                    block.putVarLong(columns[0][from]);
+                    for (long[] column : columns) {
+                      block.putPackedLongs(column, from, to);
+                    }
+                    outbox
+                        .beginRecord(rankOfPartition.applyAsInt(partition))
+                        .putVarLong(partition)
+                        .putVarLong(to - (long) from)
+                        .putInt(Integer.BYTES + block.getSize())
+                        .putInt(block.getSize())
+                        .putBytes(block.getArray(), 0, block.getSize());
+                  }
+                }),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            Batch batch = reserveRows(records.getVarInt(), records.getVarInt());
+            byte[] bytes = records.getBytes(records.getInt());
+            batch.blocks.appendBytes(bytes, 0, bytes.length);
+          }
+        });
+  }
+
+  private Batch reserveRows(int partition, int rowCount) {
+    List<Batch> batches = batchesOfPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    if (batches.isEmpty() || batches.getLast().rowCount >= maxBatchLength) {
+      batches.add(new Batch(store.createBuffer()));
+    }
+    batches.getLast().rowCount += rowCount;
+    return batches.getLast();
+  }
+
+  /** Returns the own partitions that have rows, ascending. */
+  public int[] listPartitions() {
+    return batchesOfPartition.keySet().stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  public boolean hasRows(int partition) {
+    return batchesOfPartition.containsKey(partition);
+  }
+
+  /** Passes the columns of each batch of {@code partition} to {@code handler}, sorted by id. */
+  public void readBatches(int partition, Consumer<long[][]> handler) {
+    for (Batch batch : batchesOfPartition.getOrDefault(partition, List.of())) {
+      handler.accept(sortRows(decodeBatch(batch)));
+    }
+  }
+
+  public void releasePartition(int partition) {
+    batchesOfPartition.getOrDefault(partition, List.of()).forEach(batch -> batch.blocks.clear());
+    batchesOfPartition.remove(partition);
+  }
+
+  /** Returns {@code columns} in the order of the first, which is stable. */
+  public static long[][] sortRows(long[][] columns) {
+    long[] ids = columns[0];
+    int row = 1;
+    while (row < ids.length && ids[row - 1] <= ids[row]) {
+      row++;
+    }
+    if (row >= ids.length) {
+      return columns;
+    }
+    int[] order = RadixSort.sortRows(ids);
+    return Arrays.stream(columns)
+        .map(column -> RadixSort.permute(column, order))
+        .toArray(long[][]::new);
+  }
+
+  private long[][] decodeBatch(Batch batch) {
+    byte[] bytes = batch.blocks.readBytes();
+    List<Block> blocks = new ArrayList<>();
+    for (int offset = 0; offset < bytes.length; ) {
+      int length = new ByteReader(bytes, offset, Integer.BYTES).getInt();
+      ByteReader input = new ByteReader(bytes, offset + Integer.BYTES, length);
+      blocks.add(new Block(input.getVarLong(), input));
+      offset += Integer.BYTES + length;
+    }
+    blocks.sort(Comparator.comparingLong(Block::firstId));
+    long[][] columns = new long[columnCount][batch.rowCount];
+    int start = 0;
+    for (Block block : blocks) {
+      int rowCount = 0;
+      for (long[] column : columns) {
+        rowCount = block.columns.getVarInt();
+        block.columns.getPackedBlocks(column, start, rowCount);
+      }
+      start += rowCount;
+    }
+    return columns;
+  }
+}
