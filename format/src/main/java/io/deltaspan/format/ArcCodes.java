@@ -11,7 +11,8 @@ import static io.deltaspan.format.EdgeBatch.NO_ARC;
 public final class ArcCodes {
   private ArcCodes() {}
 
-  static long encode(long forwardWeight, long reverseWeight) {
+  /** Returns the code of a row, one of whose weights may be {@link EdgeBatch#NO_ARC}. */
+  public static long encode(long forwardWeight, long reverseWeight) {
     if (forwardWeight == NO_ARC || reverseWeight == NO_ARC) {
       return forwardWeight == NO_ARC ? 1 : 0;
     }
@@ -25,5 +26,10 @@ public final class ArcCodes {
       return smallerWeight;
     }
     return code >>> 1 == 0 ? NO_ARC : smallerWeight + (code >>> 1) - 1;
+  }
+
+  /** Returns the larger weight of a row with two arcs, and else its only one. */
+  public static long decodeLargerWeight(long smallerWeight, long code) {
+    return smallerWeight + Math.max(0, (code >>> 1) - 1);
   }
 }

@@ -31,6 +31,11 @@ public record WeightFormat(boolean float64, int decimalCount, @Nullable WordScal
     return new WeightFormat(true, 0, span.chooseScale());
   }
 
+  /** Returns whether both formats store a weight as the same long, whatever their sums. */
+  public boolean hasEncodingOf(WeightFormat other) {
+    return float64 == other.float64 && decimalCount == other.decimalCount;
+  }
+
   public DistanceLayout toDistanceLayout() {
     if (exactSums != null) {
       return DistanceLayout.ofExactSums(exactSums.wordCount(), exactSums.unitExponent());

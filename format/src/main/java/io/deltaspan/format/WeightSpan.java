@@ -4,6 +4,8 @@ import static io.deltaspan.format.DistanceLayout.MIN_UNIT_EXPONENT;
 import static io.deltaspan.format.DistanceLayout.WORD_BITS;
 
 import java.math.BigInteger;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -31,14 +33,29 @@ public record WeightSpan(long[] counts) {
   public void addEdges(EdgeBatch edges) {
     long[] arcCodes = edges.arcCodes();
     for (int row = 0; row < edges.getEdgeCount(); row++) {
-      long weight = edges.weights()[row];
-      if (arcCodes == null) {
-        addWeight(weight);
-      } else {
-        addWeight(Math.max(0, ArcCodes.decodeWeight(weight, arcCodes[row], false)));
-        addWeight(Math.max(0, ArcCodes.decodeWeight(weight, arcCodes[row], true)));
-      }
+      addRow(edges.weights()[row], arcCodes == null ? 0 : arcCodes[row]);
     }
+  }
+
+  /** Adds the weights of a row's one or two arcs. */
+  public void addRow(long smallerWeight, long arcCode) {
+    addWeight(smallerWeight);
+    if (arcCode >>> 1 != 0) {
+      addWeight(ArcCodes.decodeLargerWeight(smallerWeight, arcCode));
+    }
+  }
+
+  /** Returns the counts that are not 0, by their indexes. */
+  public SortedMap<Integer, Long> toSparseCounts() {
+    SortedMap<Integer, Long> sparse = new TreeMap<>();
+    IntStream.range(0, counts.length)
+        .filter(index -> counts[index] != 0)
+        .forEach(index -> sparse.put(index, counts[index]));
+    return sparse;
+  }
+
+  public void addSparseCounts(SortedMap<Integer, Long> sparse) {
+    sparse.forEach((index, count) -> counts[index] += count);
   }
 
   /** Adds the bits of a finite, non-negative double. */

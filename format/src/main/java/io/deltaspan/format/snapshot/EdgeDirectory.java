@@ -21,6 +21,15 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   private static final PartSource.Decoder<EdgeEntries> OVERLAY =
       new PartSource.Decoder<>(EdgeEntries::decode, entries -> 16L * entries.getEntryCount());
 
+  /** Has the offset of each page in its part, and then the end of the last. */
+  private record PageTable(int partId, long[] firstIds, int[] offsets) {}
+
+  /** Opens the directory of a snapshot that has {@code layers}. */
+  public static EdgeDirectory open(PartSource parts, SnapshotLayers layers) {
+    return new EdgeDirectory(
+        parts, layers.findEdgeOverlayPart(), CellTable.load(parts, layers).edgeShardFirstIds());
+  }
+
   public int countShards() {
     return shardFirstIds.length;
   }
@@ -41,7 +50,7 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
     int[] cells = new int[edgeIds.length];
     Arrays.fill(cells, EdgeEntries.NO_CELL);
     EdgeEntries result = new EdgeEntries(edgeIds, cells, cells.clone());
-    searchPages(overlayPartId + 1 + shard, result);
+    searchPages(readPageTable(shard), result);
     EdgeEntries overlay = readOverlay();
     if (overlay.getEntryCount() > 0) {
       overlay.resolveIds(result, 0, edgeIds.length);
@@ -49,18 +58,41 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
     return result;
   }
 
-  private void searchPages(int partId, EdgeEntries result) {
+  /** Returns the largest id that has an entry. Reads one page. */
+  public long findMaxEdgeId() {
+    long[] overlayIds = readOverlay().edgeIds();
+    return Math.max(
+        findLastShardId(), overlayIds.length == 0 ? -1 : overlayIds[overlayIds.length - 1]);
+  }
+
+  /** Returns the largest id in any shard. */
+  public long findLastShardId() {
+    PageTable table = readPageTable(countShards() - 1);
+    int pageCount = table.firstIds.length;
+    long[] ids = EdgeEntries.readPage(readPages(table, pageCount - 1, pageCount)).edgeIds();
+    return ids[ids.length - 1];
+  }
+
+  private PageTable readPageTable(int shard) {
+    int partId = overlayPartId + 1 + shard;
     Map<String, Part.Range> sections = Part.readRanges(parts, partId);
-    Part.Range tableRange = Objects.requireNonNull(sections.get(EdgeEntries.PAGES));
+    Part.Range pages = Objects.requireNonNull(sections.get(EdgeEntries.PAGES));
     Part.Range entries = Objects.requireNonNull(sections.get(EdgeEntries.ENTRIES));
-    ByteReader table = readRange(partId, tableRange.offset(), tableRange.length());
-    long[] firstIds = PatchedColumn.readAscendingLongs(table);
+    ByteReader input = new ByteReader(parts.readRange(partId, pages.offset(), pages.length()));
+    long[] firstIds = PatchedColumn.readAscendingLongs(input);
+    int[] offsets = Arrays.copyOf(input.getPackedInts(), firstIds.length + 1);
+    offsets[firstIds.length] = entries.length();
+    Arrays.setAll(offsets, page -> entries.offset() + offsets[page]);
+    return new PageTable(partId, firstIds, offsets);
+  }
+
+  private void searchPages(PageTable table, EdgeEntries result) {
+    long[] firstIds = table.firstIds;
     int pageCount = firstIds.length;
-    int[] offsets = Arrays.copyOf(table.getPackedInts(), pageCount + 1);
-    offsets[pageCount] = entries.length();
     int[] starts = new int[pageCount + 1];
     for (int page = 1; page < pageCount; page++) {
-      starts[page] = AscendingIds.findLowerBound(result.edgeIds(), starts[page - 1], firstIds[page]);
+      starts[page] =
+          AscendingIds.findLowerBound(result.edgeIds(), starts[page - 1], firstIds[page]);
     }
     starts[pageCount] = result.getEntryCount();
     // Each run of pages with ids is one read.
@@ -70,8 +102,7 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
         endPage++;
       }
       if (page < endPage) {
-        ByteReader input =
-            readRange(partId, entries.offset() + offsets[page], offsets[endPage] - offsets[page]);
+        ByteReader input = readPages(table, page, endPage);
         for (; page < endPage; page++) {
           EdgeEntries.readPage(input).resolveIds(result, starts[page], starts[page + 1]);
         }
@@ -79,7 +110,8 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
     }
   }
 
-  private ByteReader readRange(int partId, int offset, int length) {
-    return new ByteReader(parts.readRange(partId, offset, length));
+  private ByteReader readPages(PageTable table, int startPage, int endPage) {
+    int offset = table.offsets[startPage];
+    return new ByteReader(parts.readRange(table.partId, offset, table.offsets[endPage] - offset));
   }
 }

@@ -125,7 +125,7 @@ public final class EdgeDirectoryBuilder {
               overlay.edgeIds(),
               Arrays.stream(overlay.firstCells()).asLongStream().toArray(),
               Arrays.stream(overlay.secondCells()).asLongStream().toArray()));
-      lastId = Arrays.stream(base.readShard(base.countShards() - 1).edgeIds()).max().orElseThrow();
+      lastId = base.findLastShardId();
     }
     long[] newFirstIds =
         selectFirstIds(
@@ -133,7 +133,8 @@ public final class EdgeDirectoryBuilder {
             Reductions.maxValue(exchange, lastId),
             shardLength);
     long[] firstIds =
-        LongStream.concat(Arrays.stream(base.shardFirstIds()), Arrays.stream(newFirstIds)).toArray();
+        LongStream.concat(Arrays.stream(base.shardFirstIds()), Arrays.stream(newFirstIds))
+            .toArray();
     RowPartitions older = shuffleRuns(overlayRuns, firstIds);
     RowPartitions newer = shuffleRuns(runs, firstIds);
     for (int shard = 0; shard < firstIds.length; shard++) {
@@ -158,7 +159,8 @@ public final class EdgeDirectoryBuilder {
    * Collective: cuts the ids above {@code lastId} into ranges of about {@code shardLength}, at
    * quantiles of a sample. Each range starts with one of the ids.
    */
-  private long[] selectFirstIds(List<List<SpillBuffer>> sampledRuns, long lastId, long shardLength) {
+  private long[] selectFirstIds(
+      List<List<SpillBuffer>> sampledRuns, long lastId, long shardLength) {
     int stride = Math.clamp(shardLength / SAMPLES_PER_SHARD, 1, Integer.MAX_VALUE / 2);
     LongArrayList samples = new LongArrayList();
     long ownMinId = Long.MAX_VALUE;

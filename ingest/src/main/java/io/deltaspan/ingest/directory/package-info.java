@@ -1,2 +1,2 @@
-/** Builds and updates the edge directory of a snapshot. */
+/** What follows from all cells of a snapshot: its edge directory, its cell table and its totals. */
 package io.deltaspan.ingest.directory;

@@ -63,7 +63,9 @@ class EdgeDirectoryBuilderTest {
   void keepsItsStoredFormat() {
     EdgeEntries entries =
         new EdgeEntries(new long[] {3, 4, 1000}, new int[] {1, 1, 2}, new int[] {-1, 5, -1});
-    String stored = "STORED";
+    String stored =
+        "02140000000002057061676573000f07656e74726965730f29030000000000000001000000010000"
+            + "0300000000000000030000020a010201900f0301000101020101000000000000000100000001050000";
     assertThat(HexFormat.of().formatHex(entries.encode())).isEqualTo(stored);
     assertThat(EdgeEntries.decode(HexFormat.of().parseHex(stored)))
         .usingRecursiveComparison()

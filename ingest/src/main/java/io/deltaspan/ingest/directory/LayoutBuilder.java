@@ -1,0 +1,189 @@
+package io.deltaspan.ingest.directory;
+
+import io.deltaspan.format.ArcCodes;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTable;
+import io.deltaspan.format.snapshot.CellWeights;
+import io.deltaspan.format.snapshot.SnapshotLayers;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.WideCells;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Updates the totals of a layout by the cells that one worker replaces or adds. */
+public final class LayoutBuilder {
+  private record Totals(
+      long edgeCount, long closedEdgeCount, long cutEdgeCount, long hubCount, long boundaryCount) {}
+
+  private final SnapshotLayout base;
+  private final WeightFormat format;
+  private final long[] vertexCounts;
+  private final long[] rowCounts;
+  private final WeightSpan addedSpan = new WeightSpan();
+  private final WeightSpan removedSpan = new WeightSpan();
+  private Totals totals = new Totals(0, 0, 0, 0, 0);
+  private WideCells wideCells = WideCells.NONE;
+  private int maxWeightLength;
+
+  /**
+   * If {@code format} encodes weights unlike that of {@code base}, every cell must be replaced.
+   *
+   * @param base has {@link SnapshotLayout#layers}
+   */
+  public LayoutBuilder(SnapshotLayout base, WeightFormat format) {
+    this.base = base;
+    this.format = format;
+    vertexCounts = new long[base.countCells()];
+    rowCounts = new long[base.countCells()];
+  }
+
+  /** Counts a cell of the base no more. */
+  public void removeCell(CellRows rows) {
+    var _ = countCell(rows, base.weightFormat(), removedSpan, -1);
+  }
+
+  public void addCell(CellRows rows) {
+    long cellMaxWeight = countCell(rows, format, addedSpan, 1);
+    if (format.float64()) {
+      // A bound grows with the distance of the exponent from 0, so the extremes have the largest.
+      maxWeightLength =
+          Math.max(
+              maxWeightLength,
+              Math.max(
+                  format.boundDoubleLength(cellMaxWeight),
+                  format.boundDoubleLength(findMinPositiveWeight(rows.weights()))));
+    }
+  }
+
+  /** Returns a bound on the cell's weights. */
+  private long countCell(CellRows rows, WeightFormat cellFormat, WeightSpan span, int sign) {
+    CellLayout layout = rows.topology().layout();
+    int[] sources = rows.topology().sources();
+    int firstGhost = layout.getFirstGhost();
+    BitSet closed = rows.weights().closed();
+    int secondaryCount = 0;
+    for (int source : sources) {
+      secondaryCount += (firstGhost - 1 - source) >>> 31;
+    }
+    long closedCount = closed.stream().filter(row -> sources[row] < firstGhost).count();
+    vertexCounts[layout.cellIndex()] += (long) sign * layout.ownedCount();
+    rowCounts[layout.cellIndex()] += (long) sign * sources.length;
+    totals =
+        new Totals(
+            totals.edgeCount + sign * (sources.length - secondaryCount - closedCount),
+            totals.closedEdgeCount + sign * closedCount,
+            totals.cutEdgeCount + sign * (secondaryCount - (closed.cardinality() - closedCount)),
+            totals.hubCount + (long) sign * (layout.ownedCount() - layout.firstHub()),
+            totals.boundaryCount + (long) sign * layout.boundaryCount());
+    long cellMaxWeight = findMaxWeight(rows.weights());
+    if (cellMaxWeight > Integer.MAX_VALUE) {
+      WideCells cell = WideCells.measureCell(rows, base.directed(), cellFormat);
+      wideCells = sign > 0 ? wideCells.add(cell) : wideCells.subtract(cell);
+    }
+    if (cellFormat.exactSums() != null) {
+      measureSpan(rows.weights(), sources, firstGhost, span);
+    }
+    return cellMaxWeight;
+  }
+
+  /** Includes the closed rows. */
+  private static long findMaxWeight(CellWeights cell) {
+    long[] weights = cell.weights();
+    long[] codes = cell.arcCodes();
+    long max = 0;
+    for (int row = 0; row < weights.length; row++) {
+      max =
+          Math.max(
+              max,
+              codes == null ? weights[row] : ArcCodes.decodeLargerWeight(weights[row], codes[row]));
+    }
+    return max;
+  }
+
+  /** Returns 0 if there is none. */
+  private static long findMinPositiveWeight(CellWeights cell) {
+    long[] weights = cell.weights();
+    long[] codes = cell.arcCodes();
+    long min = Long.MAX_VALUE;
+    for (int row = 0; row < weights.length; row++) {
+      long weight =
+          weights[row] == 0 && codes != null
+              ? ArcCodes.decodeLargerWeight(0, codes[row])
+              : weights[row];
+      min = Math.min(min, weight == 0 ? Long.MAX_VALUE : weight);
+    }
+    return min == Long.MAX_VALUE ? 0 : min;
+  }
+
+  private static void measureSpan(
+      CellWeights cell, int[] sources, int firstGhost, WeightSpan span) {
+    long[] codes = cell.arcCodes();
+    for (int row = 0; row < sources.length; row++) {
+      if (sources[row] < firstGhost && !cell.closed().get(row)) {
+        span.addRow(cell.weights()[row], codes == null ? 0 : codes[row]);
+      }
+    }
+  }
+
+  /**
+   * Collective: returns the layout with all workers' cells.
+   *
+   * @param choosesScale whether exact sums get the scale that a load of the weights would choose
+   */
+  public SnapshotLayout buildLayout(Exchange exchange, int edgeShardCount, boolean choosesScale) {
+    SnapshotLayers layers = Objects.requireNonNull(base.layers());
+    Totals changes = Reductions.reduceRecord(exchange, totals, Exchange.Reducer.SUM);
+    int[] cellVertexCounts = addCounts(exchange, base.cellVertexCounts(), vertexCounts);
+    WeightSpan span = null;
+    if (format.exactSums() != null) {
+      long[] counts = addedSpan.counts();
+      Arrays.setAll(counts, bit -> counts[bit] - removedSpan.counts()[bit]);
+      span = new WeightSpan(exchange.allReduce(counts, Exchange.Reducer.SUM));
+      if (layers.weightSpan() != null) {
+        span.addSparseCounts(layers.weightSpan());
+      }
+    }
+    return new SnapshotLayout(
+        base.directed(),
+        span != null && choosesScale ? WeightFormat.ofExactSums(span) : format,
+        Arrays.stream(cellVertexCounts).asLongStream().sum(),
+        base.edgeCount() + changes.edgeCount,
+        Math.toIntExact(base.hubCount() + changes.hubCount),
+        base.boundaryVertexCount() + changes.boundaryCount,
+        base.cutEdgeCount() + changes.cutEdgeCount,
+        base.directoryShardCount(),
+        cellVertexCounts,
+        addCounts(exchange, base.cellEdgeCounts(), rowCounts),
+        base.directoryOverlayPart(),
+        Objects.requireNonNullElse(base.wideCells(), WideCells.NONE)
+            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
+        Math.max(base.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
+        new SnapshotLayers(
+            layers.cellCount(),
+            layers.cellTablePart(),
+            edgeShardCount,
+            layers.closedEdgeCount() + changes.closedEdgeCount,
+            span == null ? null : span.toSparseCounts()),
+        false);
+  }
+
+  /** Returns the stored table of a layout that has edge shards with {@code edgeShardFirstIds}. */
+  public static byte[] encodeCellTable(SnapshotLayout layout, long[] edgeShardFirstIds) {
+    return new CellTable(layout.cellVertexCounts(), layout.cellEdgeCounts(), edgeShardFirstIds)
+        .encode();
+  }
+
+  private static int[] addCounts(Exchange exchange, int[] counts, long[] ownChanges) {
+    long[] changes = exchange.allReduce(ownChanges, Exchange.Reducer.SUM);
+    return IntStream.range(0, counts.length)
+        .map(cell -> Math.toIntExact(counts[cell] + changes[cell]))
+        .toArray();
+  }
+}
