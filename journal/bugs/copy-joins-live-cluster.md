@@ -9,3 +9,5 @@
 - **Rejected.** Storing the address in `node.json`: backups from earlier releases lack it, so the leader would need this rule too.
 - **Test.** `CopiedDisksTest.copyExitsWithoutServingUnlessTheOperatorHasMovedTheNode`, `ReplacedNodeTest`.
 - **Cost.** A move needs an option, and a restart one call back to the node. A copy that reaches no leader keeps waiting for one, and serves no catalog meanwhile.
+- **A race in the test** (1 of 16 runs). It copied disks within a second of the cluster's formation, when some `node.json` named only the first voter, and then killed that voter. Those copies waited, as they should.
+  A node now stores a new list of voters with the probe that brings it, instead of up to a second later, and the test waits for that before it copies.

@@ -36,6 +36,7 @@ final class BenchmarkCluster implements AutoCloseable {
   private @Nullable Path directory;
 
   Path createDirectory(Path workDirectory) throws IOException {
+    Files.createDirectories(workDirectory);
     directory = Files.createTempDirectory(workDirectory.toAbsolutePath(), "deltaspan-files-");
     return directory;
   }

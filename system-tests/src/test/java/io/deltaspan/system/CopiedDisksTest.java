@@ -2,6 +2,7 @@ package io.deltaspan.system;
 
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.deltaspan.api.ClusterStatus;
@@ -45,6 +46,10 @@ class CopiedDisksTest {
         originals.getCredentialsFile(),
         copies.getCredentialsFile(),
         StandardCopyOption.REPLACE_EXISTING);
+    // A copy that knows only the node that a test stops would wait for a leader instead of exiting.
+    waitUntil(
+        "every node has stored the voters",
+        () -> originals.getNodes().stream().allMatch(this::hasStoredAllVoters));
     originals.stop();
     copyDisks(originals, copies);
     originals.start();
@@ -111,6 +116,11 @@ class CopiedDisksTest {
     cluster.run("job", "show", forgottenJob.jobId()).requireFailure(2, "does not exist");
     assertThat(cluster.run("job", "list", "--json").requireSuccess().output())
         .containsSubsequence("\"load\"", "\"index\"", job.jobId());
+  }
+
+  private boolean hasStoredAllVoters(LocalNode node) {
+    String identity = contentOf(node.getDataDirectory().resolve("node.json").toFile());
+    return originals.getNodes().stream().map(LocalNode::getAddress).allMatch(identity::contains);
   }
 
   private long getSnapshotId(String name) {

@@ -48,6 +48,7 @@ public final class NodeAgent {
   private final StageHost steps;
   private final ReplicaHost blobs;
   private final HealthAgent health;
+  private final Signal voterChanges = new Signal();
   private final ControlTimings timings;
   private final Signal collectionRequests = new Signal();
   private final CompletableFuture<Boolean> replacement = new CompletableFuture<>();
@@ -132,7 +133,7 @@ public final class NodeAgent {
           checkDeletionAllowed(log);
           return blobs.deleteCopies(request);
         });
-    tasks.startLoop("agent", new Signal(), MAINTENANCE_INTERVAL, this::maintainRegistration);
+    tasks.startLoop("agent", voterChanges, MAINTENANCE_INTERVAL, this::maintainRegistration);
     tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     // Only this loop waits for a hung disk.
     tasks.startLoop(
@@ -213,7 +214,11 @@ public final class NodeAgent {
     }
     probedAtNanos = System.nanoTime();
     steps.updateFence(probe.fence());
+    List<String> previousVoters = directory.voterAddresses();
     directory = probe.directory();
+    if (!directory.voterAddresses().equals(previousVoters)) {
+      voterChanges.notifyChange();
+    }
     endpoint.setTimeoutScale(directory.timeoutScale());
     if (probe.tombstoneCount() != tombstoneCount) {
       tombstoneCount = probe.tombstoneCount();
