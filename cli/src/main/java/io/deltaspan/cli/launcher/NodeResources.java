@@ -38,7 +38,6 @@ public record NodeResources(long heapBytes, int threadCount) {
           "-XX:MinHeapFreeRatio=20",
           "-XX:MaxHeapFreeRatio=40",
           "-XX:-ShrinkHeapInSteps",
-          "-XX:-UseNotificationThread",
           "--finalization=disabled");
 
   /** What a JVM needs beside its heap, at the least. */
