@@ -398,22 +398,31 @@ class Client(ExportMethods, TokenMethods):
         self._delete_snapshot(_get_name(snapshot), self._resolve_id(snapshot))
 
     def run_sssp(
-        self, snapshot: Snapshot | str, sources: VertexIds, *, priority: Priority | None = None
+        self,
+        snapshot: Snapshot | str,
+        sources: VertexIds,
+        *,
+        targets: VertexIds | None = None,
+        priority: Priority | None = None,
     ) -> SsspResult:
         """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
-        return self.get_sssp_result(self.submit_sssp(snapshot, sources, priority=priority))
+        job = self.submit_sssp(snapshot, sources, targets=targets, priority=priority)
+        return self.get_sssp_result(job)
 
     def submit_sssp(
         self,
         snapshot: Snapshot | str,
         sources: VertexIds,
         *,
+        targets: VertexIds | None = None,
         delta: Weight | str | None = None,
         use_index: bool = True,
         priority: Priority | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
         """Submit a shortest-path job. ``delta`` and ``use_index`` change only its run time.
+
+        The job also stores the table of ``targets``, which makes reading that table faster.
 
         A submission that repeats an ``idempotency_key`` returns the first one's job. It raises
         ``ConflictError`` if that job had other arguments or has been deleted.
@@ -422,6 +431,7 @@ class Client(ExportMethods, TokenMethods):
             "snapshot": _get_name(snapshot),
             "snapshot_id": _get_id(snapshot),
             "sources": format_ids("sources", sources),
+            "targets": None if targets is None else format_ids("targets", targets),
             "delta": format_weight(delta),
             "no_index": not use_index,
             "priority": priority,

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * Submits shortest paths from {@code sources}; {@code delta} is chosen automatically if absent.
  *
  * @param snapshotId the submission fails if {@code snapshot} has another id
+ * @param targets the job also stores the distances to these vertices, so that their export sweeps
+ *     nothing
  */
 public record SsspRequest(
     String snapshot,
@@ -15,7 +17,8 @@ public record SsspRequest(
     @Nullable String delta,
     boolean noIndex,
     @Nullable Priority priority,
-    @Nullable Long snapshotId)
+    @Nullable Long snapshotId,
+    @Nullable List<String> targets)
     implements SnapshotQuery {
   public SsspRequest(
       String snapshot,
@@ -23,7 +26,7 @@ public record SsspRequest(
       @Nullable String delta,
       boolean noIndex,
       @Nullable Priority priority) {
-    this(snapshot, sources, delta, noIndex, priority, null);
+    this(snapshot, sources, delta, noIndex, priority, null, null);
   }
 
   public SsspRequest(
@@ -33,6 +36,10 @@ public record SsspRequest(
 
   @Override
   public SsspRequest withSnapshotId(@Nullable Long id) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id);
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets);
+  }
+
+  public SsspRequest withTargets(@Nullable List<String> ids) {
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids);
   }
 }

@@ -109,7 +109,8 @@ final class DayCommand implements Callable<Integer> {
       cluster.startCluster(workload.options.workDirectory);
       DeltaspanClient client = cluster.createClient("day");
       Snapshot snapshot = cluster.loadBase(client, workload, graph, new Measurements());
-      Refresh base = new Refresh(snapshot, Refresh.runDepots(client, Workload.SNAPSHOT, depots));
+      Refresh base =
+          new Refresh(snapshot, Refresh.runDepots(client, Workload.SNAPSHOT, depots, targets));
       samples.addValue("base_result_mb", base.depotRun().metrics().resultBytes() / 1e6);
       // A certificate needs the result, and would compete with the timed work.
       DayTraffic traffic =

@@ -116,7 +116,7 @@ final class DayTraffic {
     PhaseTimer timer = new PhaseTimer(arrivalNanos);
     Refresh refresh;
     try {
-      refresh = Refresh.runRefresh(client, submission.request(), timer::endPhase);
+      refresh = Refresh.runRefresh(client, submission.request(), targets, timer::endPhase);
       exportTable(client, refresh, submission.tableFile());
       timer.endPhase("table");
     } catch (DeltaspanException failure) {

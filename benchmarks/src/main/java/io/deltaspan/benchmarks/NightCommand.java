@@ -172,6 +172,7 @@ final class NightCommand implements Callable<Integer> {
         Refresh.runRefresh(
             client,
             request,
+            List.of(),
             phase -> {
               wall.endPhase(phase);
               cpu.endPhase(phase);

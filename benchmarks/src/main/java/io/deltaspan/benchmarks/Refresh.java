@@ -26,11 +26,15 @@ record Refresh(Snapshot snapshot, Job depotRun) {
       List<String> depots) {}
 
   /**
-   * Passes {@code upload}, {@code derive}, {@code index} and {@code depots} to {@code
-   * phaseListener} as each phase ends. The upload ends when its last byte is acknowledged.
+   * The depot run stores the table of {@code targets}. Passes {@code upload}, {@code derive},
+   * {@code index} and {@code depots} to {@code phaseListener} as each phase ends. The upload ends
+   * when its last byte is acknowledged.
    */
   static Refresh runRefresh(
-      DeltaspanClient client, Request request, Consumer<String> phaseListener) {
+      DeltaspanClient client,
+      Request request,
+      List<String> targets,
+      Consumer<String> phaseListener) {
     ProgressListener uploadListener =
         (phase, fraction) -> {
           if (phase.equals("upload") && fraction >= 1) {
@@ -46,7 +50,7 @@ record Refresh(Snapshot snapshot, Job depotRun) {
     phaseListener.accept("derive");
     Snapshot snapshot = awaitIndex(client, request.name());
     phaseListener.accept("index");
-    Job depotRun = runDepots(client, request.name(), request.depots());
+    Job depotRun = runDepots(client, request.name(), request.depots(), targets);
     phaseListener.accept("depots");
     return new Refresh(snapshot, depotRun);
   }
@@ -59,9 +63,15 @@ record Refresh(Snapshot snapshot, Job depotRun) {
     return snapshot;
   }
 
-  static Job runDepots(DeltaspanClient client, String name, List<String> depots) {
-    return client.awaitCompletion(
-        client.submitSssp(new SsspRequest(name, depots, null, false)), ProgressListener.NONE);
+  static Job runDepots(
+      DeltaspanClient client, String name, List<String> depots, List<String> targets) {
+    SsspRequest request = new SsspRequest(name, depots, null, false);
+    try {
+      request = targets.isEmpty() ? request : request.withTargets(targets);
+    } catch (NoSuchMethodError _) {
+      // The client of --build predates stored tables.
+    }
+    return client.awaitCompletion(client.submitSssp(request), ProgressListener.NONE);
   }
 
   void deleteData(DeltaspanClient client) {

@@ -35,6 +35,12 @@ final class SsspCommand extends BaseCommand implements Runnable {
       description = "One source per line, or a CSV or Parquet table.")
   @Nullable Path sourcesFile;
 
+  @Option(
+      names = "--targets-file",
+      paramLabel = "FILE",
+      description = "Also store the table of these vertices, which makes its export faster.")
+  @Nullable Path targetsFile;
+
   @Mixin ListOptions lists;
 
   @Option(
@@ -58,6 +64,12 @@ final class SsspCommand extends BaseCommand implements Runnable {
                 sources, sourcesFile, () -> createClient().getSnapshot(snapshot), getConsole()),
             List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
-    runJob("sssp", new SsspRequest(snapshot, ids, delta, noIndex, priority.value), submission);
+    List<String> targets =
+        lists.collectVertexIds(
+            null, targetsFile, () -> createClient().getSnapshot(snapshot), getConsole());
+    runJob(
+        "sssp",
+        new SsspRequest(snapshot, ids, delta, noIndex, priority.value).withTargets(targets),
+        submission);
   }
 }

@@ -125,7 +125,7 @@ class NodeStageDriverTest {
     TaskBatchRunner<?> runner =
         new TaskBatchRunner<>(
             new ReplicatedTopStrategy(),
-            new TaskStrategy.Input(LAYOUT, index, 1, MEMORY_BYTES, MEMORY_BYTES),
+            new TaskStrategy.Input(LAYOUT, index, 1, MEMORY_BYTES, MEMORY_BYTES, new long[0]),
             batch);
     StagePlan plan =
         new StagePlan(

@@ -95,6 +95,10 @@ class ResultQueriesTest {
     Path sourcesFile = writeIds(sources);
     jobs.put("indexed", cluster.runJob("sssp", name, "--sources-file", sourcesFile));
     jobs.put("plain", cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index"));
+    jobs.put(
+        "stored",
+        cluster.runJob(
+            "sssp", name, "--sources-file", sourcesFile, "--targets-file", writeIds(targets)));
   }
 
   private Path writeIds(List<Long> ids) {
@@ -158,7 +162,14 @@ class ResultQueriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"indexed, 100000", "indexed, 60", "plain, 60", "plain, 0"})
+  @CsvSource({
+    "indexed, 100000",
+    "indexed, 60",
+    "stored, 100000",
+    "stored, 60",
+    "plain, 60",
+    "plain, 0"
+  })
   void exportsTablesAndNearestSourcesWithinLimit(String kind, long limit) {
     Path targetsFile = writeIds(targets);
     assertExport(
@@ -205,6 +216,20 @@ class ResultQueriesTest {
         .isBetween((long) sources.size(), 2L * sources.size());
     assertThat(countDecodings(job, "--nearest", "--targets-file", writeIds(List.of(0L))))
         .isLessThan(sources.size() / 2);
+  }
+
+  @Test
+  void sweepsOnlyTheCellsOfTargetsThatTheJobDidNotStore() throws Exception {
+    Job job = jobs.get("stored");
+
+    assertThat(countDecodings(job, "--targets-file", writeIds(targets))).isZero();
+    assertThat(countDecodings(job, "--source", 1, "--targets-file", writeIds(List.of(HUB))))
+        .isZero();
+    assertThat(countDecodings(job, "--targets-file", writeIds(List.of(HUB, 1L))))
+        .isEqualTo(sources.size());
+    cluster
+        .run("sssp", job.snapshot(), "--source", 0, "--targets-file", writeIds(List.of(999_999L)))
+        .requireFailure(2, "unknown target 999999");
   }
 
   private long countDecodings(Job job, Object... filters) throws Exception {

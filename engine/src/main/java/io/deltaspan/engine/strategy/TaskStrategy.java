@@ -20,13 +20,15 @@ public interface TaskStrategy<P> extends SearchStrategy {
    *
    * @param workerMemoryBytes the smallest memory budget of any worker
    * @param nodeMemoryBytes the smallest memory budget of any node
+   * @param targetAddresses ascending; the vertices whose distances the batch should store
    */
   record Input(
       SnapshotLayout layout,
       PartSource indexParts,
       int workerCount,
       long workerMemoryBytes,
-      long nodeMemoryBytes) {}
+      long nodeMemoryBytes,
+      long[] targetAddresses) {}
 
   /**
    * Shares of every node's memory budget.

@@ -9,6 +9,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.testing.MemoryArtifact;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -88,7 +89,7 @@ final class BatchReadAssertions {
 
   private void assertLazyDistances(int cell, int vertexCount) {
     for (int source = 0; source < sources.length; source += 1 + sources.length / 8) {
-      LazySweep sweep = reader.openCell(cell, source, reader.openGroup(cell, source));
+      LazySweep sweep = reader.openCell(cell, source, new MemoryArtifact()::getDerived);
       long[] words = new long[expectedWords[cell][source].length];
       for (int vertex = vertexCount - 1; vertex >= 0; vertex--) {
         arithmetic.copyDistance(sweep.getDistance(vertex), 0, words, vertex);

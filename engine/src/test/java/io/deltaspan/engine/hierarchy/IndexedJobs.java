@@ -111,14 +111,32 @@ public record IndexedJobs(
         MemoryBackoff.NONE);
   }
 
+  public static IndexedBatchPlan replaceStoredLevel(IndexedBatchPlan plan, int storedLevel) {
+    return new IndexedBatchPlan(
+        plan.sourceAddresses(),
+        plan.blockWidths(),
+        plan.workerMemoryBytes(),
+        plan.batchesSearches(),
+        storedLevel);
+  }
+
   public SourceBatchOutput runTasks(
       IndexedBatchPlan plan, int nodeCount, long orderSeed, MemoryArtifact batch) {
+    return runTasks(plan, new long[0], nodeCount, orderSeed, batch);
+  }
+
+  private SourceBatchOutput runTasks(
+      IndexedBatchPlan plan,
+      long[] targetAddresses,
+      int nodeCount,
+      long orderSeed,
+      MemoryArtifact batch) {
     byte[] totals =
         TestTasks.runTasks(
             nodeCount,
             orderSeed,
             batch,
-            node -> new IndexedBatchTasks(node, snapshot.layout(), index, plan));
+            node -> new IndexedBatchTasks(node, snapshot.layout(), index, plan, targetAddresses));
     return SweepTotals.decodeBatch(snapshot.layout(), plan, List.of(totals));
   }
 
@@ -148,11 +166,23 @@ public record IndexedJobs(
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
     MemoryArtifact batch = new MemoryArtifact();
     long[] sourceAddresses = findAddresses(snapshot, sourceIds);
+    long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
+    long[] targetAddresses =
+        Arrays.stream(addresses)
+            .filter(address -> !distributed && VertexAddress.getLocalIndex(address) % 5 == 1)
+            .sorted()
+            .toArray();
+    int storedLevel = countLevels() - 1 - Math.floorMod(orderSeed / 4, countLevels());
     Supplier<SourceBatchOutput> job =
         () ->
             distributed
                 ? runCoreBatch(sourceAddresses, workerCount, orderSeed, batch)
-                : runTasks(planBatch(sourceAddresses, workerCount), workerCount, orderSeed, batch);
+                : runTasks(
+                    replaceStoredLevel(planBatch(sourceAddresses, workerCount), storedLevel),
+                    targetAddresses,
+                    workerCount,
+                    orderSeed,
+                    batch);
     if (Arrays.stream(expected)
         .flatMapToLong(Arrays::stream)
         .anyMatch(distance -> distance == OVERFLOW)) {
@@ -168,7 +198,7 @@ public record IndexedJobs(
       TestJobs.verifyTotals(
           graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
-    long[] addresses = findAddresses(snapshot, oracle.getVertexIds());
+
     IndexedBatchReader reader = new IndexedBatchReader(batch, index, snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
@@ -177,6 +207,9 @@ public record IndexedJobs(
           cellIndex,
           addresses,
           expected);
+      if (!distributed) {
+        verifyStoredTable(reader, cellIndex, expected.length);
+      }
     }
     BatchReadAssertions.assertPartialReads(reader, index, snapshot.layout(), expected.length);
     WordScale scale = graph.weightFormat().exactSums();
@@ -184,6 +217,18 @@ public record IndexedJobs(
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));
     }
     return batchOutput.counters();
+  }
+
+  /** Compares the stored targets of a cell with its sweeps, which {@link #verifyCell} checks. */
+  private void verifyStoredTable(IndexedBatchReader reader, int cellIndex, int sourceCount) {
+    int vertexCount = snapshot.layout().cellVertexCounts()[cellIndex];
+    int[] targets = IntStream.range(0, vertexCount).filter(vertex -> vertex % 5 == 1).toArray();
+    int[] sources = IntStream.range(0, sourceCount).toArray();
+    if (targets.length > 0) {
+      assertThat(reader.readStoredTable(cellIndex, sources, targets))
+          .isDeepEqualTo(reader.readDistances(cellIndex, sources, targets));
+    }
+    assertThat(reader.readStoredTable(cellIndex, sources, new int[] {1, 2})).isNull();
   }
 
   /** Checks the unrounded distances of the first source. */

@@ -65,6 +65,26 @@ public final class SourceBatchPart {
     appendOffset();
   }
 
+  /** Starts a part that has {@code preamble} in the position of a reference column. */
+  public static SourceBatchPart createWithPreamble(int sourceCount, byte[] preamble) {
+    SourceBatchPart part = new SourceBatchPart(sourceCount);
+    part.columns.putBytes(preamble, 0, preamble.length);
+    part.header.clear();
+    part.header.putByte(FORMAT_VERSION).putInt(sourceCount);
+    part.appendOffset();
+
+    return part;
+  }
+
+  /** Reads at most {@code maxLength} bytes of what precedes the first column. */
+  public static ByteReader readPreamble(PartSource batchParts, int partIndex, int maxLength) {
+    byte[] table = batchParts.readRange(partIndex, 0, getOffsetPosition(1));
+    int start = getColumnsPosition(readSourceCount(table));
+    int length = Math.min(maxLength, readOffset(table, 0) - start);
+    return new ByteReader(
+        length == 0 ? new byte[0] : batchParts.readRange(partIndex, start, length));
+  }
+
   /** Returns an upper bound on the bytes that a column of {@code count} distances adds. */
   public static long getMaxColumnBytes(int count) {
     return 72 + 8L * count + count / 16;

@@ -13,10 +13,12 @@ import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.jobs.stage.TaskStageProgram;
 import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
+import java.util.Objects;
 
 /** Computes the next batch of a job's sources with the index, as a task stage. */
 public final class IndexedBatchProgram implements TaskStageProgram {
@@ -79,7 +81,9 @@ public final class IndexedBatchProgram implements TaskStageProgram {
             .mapToLong(node -> node.memoryBytes() / node.threadCount())
             .min()
             .orElseThrow(),
-        nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow());
+        nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow(),
+        Objects.requireNonNullElse(
+            SsspSpec.Search.decode(context.getJob()).targetAddresses(), new long[0]));
   }
 
   /** See {@link TaskStrategy.MemoryShares#own}. */

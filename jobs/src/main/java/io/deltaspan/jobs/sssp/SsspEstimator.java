@@ -36,14 +36,20 @@ public final class SsspEstimator {
       SubmissionServices services,
       SnapshotRecord snapshot,
       SearchPlan plan,
-      List<NodeRecord> nodes) {
+      List<NodeRecord> nodes,
+      int targetCount) {
     LoadDetail load = LoadDetail.decode(snapshot);
     List<JobTotals> earlierResults =
         plan.sourceCount() < MIN_MEASURED_SOURCE_COUNT
             ? List.of()
             : listEarlierResults(services.control(), snapshot);
     if (plan.method().usesIndex()) {
-      return estimateSearch(load.layout(), plan, earlierResults);
+      ResourceEstimate search = estimateSearch(load.layout(), plan, earlierResults);
+      long distanceBytes = load.layout().weightFormat().float64() ? Long.BYTES : Integer.BYTES;
+      return new ResourceEstimate(
+          search.memoryBytes(),
+          search.workerBytes(),
+          search.diskBytes() + distanceBytes * targetCount * plan.sourceCount());
     }
     long snapshotId = snapshot.load().artifactId();
     return services.estimateResources(

@@ -31,7 +31,9 @@ import io.deltaspan.query.result.SsspDetail;
 import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.VertexResolver;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the distances from a list of sources, in one stage per batch of sources. */
 public final class SsspJob implements JobType<SsspRequest> {
@@ -39,6 +41,9 @@ public final class SsspJob implements JobType<SsspRequest> {
   private static final int MAX_INTERACTIVE_SOURCES = 16;
 
   private static final int MAX_SOURCE_COUNT = 20_000;
+
+  /** The targets are part of the job's log entry. */
+  private static final int MAX_TARGET_COUNT = 100_000;
 
   @Override
   public JobKind getKind() {
@@ -68,6 +73,7 @@ public final class SsspJob implements JobType<SsspRequest> {
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
     VertexResolver.Vertices sources =
         services.resolver().resolveVertices(snapshot, "source", sourceNames);
+    long[] targetAddresses = resolveTargets(services, snapshot, request.targets());
     List<NodeRecord> nodes = control.getClusterView().nodes();
     SearchPlan plan =
         SearchPlans.predictPlan(
@@ -86,14 +92,32 @@ public final class SsspJob implements JobType<SsspRequest> {
             delta,
             request.noIndex(),
             plan.lacksIndex(),
-            plan);
+            plan,
+            targetAddresses);
     boolean interactive = sources.addresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1);
     return submission.createRequest(
         snapshot.name(),
         snapshot.load().artifactId(),
         new Submission.Options(null, null, usesIndex, interactive),
-        SsspEstimator.estimateResources(services, snapshot, plan, nodes),
+        SsspEstimator.estimateResources(
+            services, snapshot, plan, nodes, targetAddresses == null ? 0 : targetAddresses.length),
         spec);
+  }
+
+  private static long @Nullable [] resolveTargets(
+      SubmissionServices services, SnapshotRecord snapshot, @Nullable List<String> targets) {
+    if (targets == null || targets.isEmpty()) {
+      return null;
+    }
+    List<String> names = targets.stream().distinct().limit(MAX_TARGET_COUNT + 1).toList();
+    if (names.size() > MAX_TARGET_COUNT) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "a job stores the table of at most %d targets, not %d; pass them to the export only"
+              .formatted(MAX_TARGET_COUNT, targets.size()));
+    }
+    long[] addresses = services.resolver().resolveAddresses(snapshot, "target", names);
+    return Arrays.stream(addresses).sorted().distinct().toArray();
   }
 
   private static List<String> listSources(SsspRequest request) {

@@ -17,8 +17,8 @@ public final class ColumnCache {
     long[] getDistance(int localIndex);
   }
 
-  /** {@code partIndex} is a cell's index, or the complement of a group's. */
-  record Key(long artifactId, int partIndex, int source) {}
+  /** {@code subject} identifies a value within the batch {@code artifactId}. */
+  record Key(long artifactId, Object subject) {}
 
   record Entry<T>(T value, long sizeBytes) {}
 

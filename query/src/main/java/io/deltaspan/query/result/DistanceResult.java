@@ -183,12 +183,12 @@ public final class DistanceResult {
               Arrays.stream(sources)
                   .filter(source -> minima.stream().anyMatch(cell -> cell[source] <= limit))
                   .toArray();
-          decodedColumnCount.add((long) inRange.length * cellIndexes.length);
-          long[][][] words = wave.readTables(cellIndexes, localIndexes, inRange);
+          long[][][] distances =
+              wave.readTables(cellIndexes, localIndexes, inRange, decodedColumnCount);
           for (int member = 0; member < tables.length; member++) {
             for (int row = 0; row < inRange.length; row++) {
               tables[member][Arrays.binarySearch(sourceIndexes, firstSource + inRange[row])] =
-                  arithmetic.roundDistances(words[member][row], localIndexes.get(member).length);
+                  distances[member][row];
             }
           }
         });

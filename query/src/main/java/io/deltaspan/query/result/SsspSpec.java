@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param delta an encoded weight, or 0 for automatic
  * @param indexMissing whether the job was to start without an index that would have helped
  * @param plan at the submission; null in a job of release 0.1.0
+ * @param targetAddresses ascending; the vertices whose table the job stores, if any
  */
 public record SsspSpec(
     WeightFormat weightFormat,
@@ -24,7 +25,8 @@ public record SsspSpec(
     long delta,
     boolean noIndex,
     boolean indexMissing,
-    @Nullable SearchPlan plan) {
+    @Nullable SearchPlan plan,
+    long @Nullable [] targetAddresses) {
   /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
   @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
   public record Search(
@@ -32,7 +34,8 @@ public record SsspSpec(
       long delta,
       boolean noIndex,
       boolean indexMissing,
-      @Nullable SearchPlan plan) {
+      @Nullable SearchPlan plan,
+      long @Nullable [] targetAddresses) {
     public static Search decode(JobRecord job) {
       return job.request().spec().unpackStrictly(Search.class);
     }

@@ -6,6 +6,7 @@ import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.LazySweep;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
@@ -13,16 +14,38 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.query.artifact.ArtifactReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The distances of one batch, in any encoding. Sources are indexes within the batch. */
 final class StoredBatch {
+  private record CellColumn(int cellIndex, int source) {}
+
+  /** The sweeps of single sources, which are too many for the cache of parts. */
+  private record GroupColumns(ColumnCache cache, long artifactId) implements SweepCache {
+    @Override
+    public <T> T getValue(
+        PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+      return cache.getValue(
+          new ColumnCache.Key(artifactId, key),
+          () -> {
+            T value = function.get();
+            return new ColumnCache.Entry<>(value, sizeInBytes.applyAsLong(value));
+          });
+    }
+  }
+
   private final PartSource parts;
   private final Cache<Integer, long[]> minimaOfCell =
       Caffeine.newBuilder().softValues().executor(Runnable::run).build();
@@ -88,7 +111,7 @@ final class StoredBatch {
       ColumnCache cache,
       Supplier<long[]> wholeReader) {
     long artifactId = artifactIds.getFirst();
-    ColumnCache.Key key = new ColumnCache.Key(artifactId, cellIndex, source);
+    ColumnCache.Key key = new ColumnCache.Key(artifactId, new CellColumn(cellIndex, source));
     if (!(reader instanceof IndexedBatchReader indexed)) {
       return cache.getValue(
           key,
@@ -106,17 +129,11 @@ final class StoredBatch {
         cache.getValue(
             key,
             () -> {
-              LazySweep group =
-                  cache.getValue(
-                      new ColumnCache.Key(artifactId, ~findGroup(cellIndex), source),
-                      () -> createEntry(indexed.openGroup(cellIndex, source)));
-              return createEntry(indexed.openCell(cellIndex, source, group));
+              LazySweep sweep =
+                  indexed.openCell(cellIndex, source, new GroupColumns(cache, artifactId));
+              return new ColumnCache.Entry<>(sweep, sweep.getMaxMemoryBytes());
             });
     return cell::getDistance;
-  }
-
-  private static ColumnCache.Entry<LazySweep> createEntry(LazySweep sweep) {
-    return new ColumnCache.Entry<>(sweep, sweep.getMaxMemoryBytes());
   }
 
   private ColumnCache.Distances wrapWords(long[] words) {
@@ -124,17 +141,42 @@ final class StoredBatch {
     return localIndex -> arithmetic.getDistance(words, localIndex);
   }
 
-  /** See {@link BatchReader#readTables}; the cells may be of several groups. */
-  long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
+  /**
+   * Returns the rounded distances by cell, source and vertex. Cells whose stored tables lack some
+   * of their {@code localIndexes} are swept, which {@code sweptColumnCount} counts for each source.
+   */
+  long[][][] readTables(
+      int[] cellIndexes, List<int[]> localIndexes, int[] sources, LongAdder sweptColumnCount) {
     long[][][] tables = new long[cellIndexes.length][sources.length][];
-    for (int start = 0, end = 1; start < tables.length && sources.length > 0; end++) {
-      if (end < tables.length && findGroup(cellIndexes[end]) == findGroup(cellIndexes[start])) {
-        continue;
+    Map<Integer, IntList> sweptMembersByGroup = new TreeMap<>();
+    for (int member = 0; member < tables.length && sources.length > 0; member++) {
+      long[][] stored =
+          reader instanceof IndexedBatchReader indexed
+              ? indexed.readStoredTable(cellIndexes[member], sources, localIndexes.get(member))
+              : null;
+      if (stored != null) {
+        tables[member] = stored;
+      } else {
+        sweptMembersByGroup
+            .computeIfAbsent(findGroup(cellIndexes[member]), _ -> new IntArrayList())
+            .add(member);
       }
-      int[] cells = Arrays.copyOfRange(cellIndexes, start, end);
-      long[][][] group = reader.readTables(cells, localIndexes.subList(start, end), sources);
-      System.arraycopy(group, 0, tables, start, group.length);
-      start = end;
+    }
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    for (IntList members : sweptMembersByGroup.values()) {
+      sweptColumnCount.add((long) members.size() * sources.length);
+      long[][][] words =
+          reader.readTables(
+              members.intStream().map(member -> cellIndexes[member]).toArray(),
+              members.intStream().mapToObj(localIndexes::get).toList(),
+              sources);
+      for (int index = 0; index < words.length; index++) {
+        long[][] columns = words[index];
+        int vertexCount = localIndexes.get(members.getInt(index)).length;
+        Arrays.setAll(
+            tables[members.getInt(index)],
+            lane -> arithmetic.roundDistances(columns[lane], vertexCount));
+      }
     }
     return tables;
   }

@@ -8,6 +8,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.EntryProgram;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.result.TargetTable;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +34,7 @@ final class BatchSweeper {
   private final DistanceLayout layout;
   private final CellSweeper sweeper;
   private final DistanceRows coreRows;
-  private final DistanceRows emptyRows;
+
   private final RowCodec codec = new RowCodec();
 
   /** Soft on its own, since the sweep of a cell has reserved no memory for it. */
@@ -43,7 +44,6 @@ final class BatchSweeper {
     this.layout = layout;
     sweeper = new CellSweeper(layout);
     coreRows = new DistanceRows(layout);
-    emptyRows = new DistanceRows(layout);
   }
 
   /** Returns the calling thread's instance. */
@@ -66,51 +66,111 @@ final class BatchSweeper {
             * (program.getPositionCount() + program.inputCount());
   }
 
-  /**
-   * Returns the encoded rows of each member and then, if {@code isStored}, a {@link
-   * SourceBatchPart} of these sources.
-   *
-   * @param inputLoader fills the rows of the group's core vertices and mirrors
-   * @param searches of each source of the block
-   */
+  /** The encoded rows of each member of a group, and the summary of each source. */
+  record SweptGroup(List<byte[]> memberRows, List<SweepSummary> summaries) {}
+
+  /** What the part of a group has. */
+  enum Storage {
+    /** The group is above the stored level, and has no part. */
+    NONE,
+    SEEDS,
+    CORE_AND_SEEDS
+  }
+
+  /** Like the other overload, for a batch that stores the first level if {@code isStored}. */
   List<byte[]> sweepGroup(
       GroupIndex group,
       Consumer<DistanceRows> inputLoader,
       List<UpwardSearch> searches,
       boolean isStored) {
+    return sweepGroup(
+        group, inputLoader, searches, isStored ? Storage.CORE_AND_SEEDS : Storage.NONE, false);
+  }
+
+  /**
+   * Returns the encoded rows of each member and then, unless {@code storage} is {@code NONE}, a
+   * {@link SourceBatchPart} of these sources.
+   *
+   * @param prunesSeeds whether to omit the seeds that the sweep has improved, which are most
+   */
+  List<byte[]> sweepGroup(
+      GroupIndex group,
+      Consumer<DistanceRows> inputLoader,
+      List<UpwardSearch> searches,
+      Storage storage,
+      boolean prunesSeeds) {
+    DistanceRows targetRows = getGroupRows();
+    SweptGroup swept = sweepGroup(group, inputLoader, searches);
+    if (storage == Storage.NONE) {
+      return swept.memberRows();
+    }
+    int width = searches.size();
+    SourceBatchPart part = new SourceBatchPart(width);
+    for (int first = 0; first < width; first += COLUMNS_PER_COPY) {
+      int count = Math.min(COLUMNS_PER_COPY, width - first);
+      long[][] columns =
+          storage == Storage.SEEDS ? new long[count][0] : coreRows.copyColumns(first, count);
+      for (int source = first; source < first + count; source++) {
+        UpwardSearch seeds = searches.get(source);
+        StoredColumn.appendColumn(
+            layout,
+            part,
+            new SweepInput(
+                columns[source - first],
+                prunesSeeds ? seeds.retainFinalSeeds(layout, targetRows, source) : seeds),
+            swept.summaries().get(source));
+      }
+    }
+    List<byte[]> outputs = new ArrayList<>(swept.memberRows());
+    outputs.add(part.toByteArray());
+    return outputs;
+  }
+
+  private DistanceRows getGroupRows() {
+    DistanceRows rows = groupRows.get();
+    if (rows == null) {
+      rows = new DistanceRows(layout);
+      groupRows = new SoftReference<>(rows);
+    }
+    return rows;
+  }
+
+  /**
+   * Sweeps a group for one block of sources.
+   *
+   * @param inputLoader fills the rows of the group's core vertices and mirrors
+   * @param searches of each source of the block
+   */
+  SweptGroup sweepGroup(
+      GroupIndex group, Consumer<DistanceRows> inputLoader, List<UpwardSearch> searches) {
+
     SweepProgram program = group.program();
     int width = searches.size();
     coreRows.resize(program.inputCount(), width);
     inputLoader.accept(coreRows);
     // A row for each position, and then for each mirror.
     int[] positions = IntStream.range(0, program.getPositionCount()).toArray();
-    DistanceRows targetRows = groupRows.get();
-    if (targetRows == null) {
-      targetRows = new DistanceRows(layout);
-      groupRows = new SoftReference<>(targetRows);
-    }
+    DistanceRows targetRows = getGroupRows();
+
     targetRows.resize(positions.length + program.inputCount() - program.ownedCoreCount(), width);
     targetRows.copyLastRows(coreRows, program.ownedCoreCount());
     List<SweepSummary> summaries =
         sweeper.sweepRows(program, coreRows, searches, positions, targetRows);
-    List<byte[]> outputs = new ArrayList<>();
+    List<byte[]> memberRows = new ArrayList<>();
     for (int[] memberPositions : group.memberPositions()) {
-      outputs.add(codec.encodeRows(targetRows, memberPositions));
+      memberRows.add(codec.encodeRows(targetRows, memberPositions));
     }
-    if (isStored) {
-      SourceBatchPart part = new SourceBatchPart(width);
-      for (int first = 0; first < width; first += COLUMNS_PER_COPY) {
-        int source = first;
-        for (long[] column :
-            coreRows.copyColumns(first, Math.min(COLUMNS_PER_COPY, width - first))) {
-          StoredColumn.appendColumn(
-              layout, part, new SweepInput(column, searches.get(source)), summaries.get(source));
-          source++;
-        }
-      }
-      outputs.add(part.toByteArray());
-    }
-    return outputs;
+    return new SweptGroup(memberRows, summaries);
+  }
+
+  /** Like the other overload, for a batch that stores the first level and no table. */
+  byte[] sweepCell(
+      SweepProgram program,
+      List<byte[]> blocks,
+      List<UpwardSearch> searches,
+      long memoryBudgetBytes,
+      Runnable checkCancelled) {
+    return sweepCell(program, blocks, searches, 0, new int[0], memoryBudgetBytes, checkCancelled);
   }
 
   /**
@@ -118,16 +178,24 @@ final class BatchSweeper {
    *
    * @param blocks the cell's encoded rows, for {@link DistanceRows#BLOCK_WIDTH} sources each
    * @param searches of each source of the batch
+   * @param targetVertices the ascending local indexes of the cell's {@link TargetTable}
    */
   byte[] sweepCell(
       SweepProgram program,
       List<byte[]> blocks,
       List<UpwardSearch> searches,
+      int storedLevel,
+      int[] targetVertices,
       long memoryBudgetBytes,
       Runnable checkCancelled) {
+    TargetTable table =
+        new TargetTable(targetVertices, new long[targetVertices.length][searches.size()]);
     SweepSummary[] summaries =
-        summarizeCell(program, blocks, searches, memoryBudgetBytes, checkCancelled);
-    SourceBatchPart part = new SourceBatchPart(summaries.length);
+        summarizeCell(program, blocks, searches, table, memoryBudgetBytes, checkCancelled);
+    SourceBatchPart part =
+        SourceBatchPart.createWithPreamble(
+            summaries.length,
+            CellPreamble.encode(storedLevel, targetVertices.length == 0 ? null : table));
     SweepTotals totals = new SweepTotals(summaries.length);
     for (int source = 0; source < summaries.length; source++) {
       SweepSummary summary = summaries[source];
@@ -138,14 +206,38 @@ final class BatchSweeper {
     return part.toByteArray(totals.encode());
   }
 
+  /** Sweeps one pass of a cell, and stores the targets' distances for {@code sources}. */
+  private List<SweepSummary> sweepPass(
+      SweepProgram program,
+      DistanceRows inputRows,
+      List<UpwardSearch> seeds,
+      int[] sources,
+      TargetTable table) {
+    SweepTargets targets = SweepTargets.create(program, table.localIndexes());
+    DistanceRows targetRows = new DistanceRows(layout);
+    targetRows.resize(targets.positions().length, sources.length);
+    List<SweepSummary> summaries =
+        sweeper.sweepRows(program, inputRows, seeds, targets.positions(), targetRows);
+    for (int target = 0; target < table.rows().length; target++) {
+      int start = targets.rows()[target] * sources.length;
+      for (int lane = 0; lane < sources.length; lane++) {
+        table.rows()[target][sources[lane]] =
+            layout.roundDistance(targetRows.getArray(), start + lane);
+      }
+    }
+    return summaries;
+  }
+
   /** With an entry program, the few sources inside the cell are repeated in a pass of their own. */
   private SweepSummary[] summarizeCell(
       SweepProgram program,
       List<byte[]> blocks,
       List<UpwardSearch> searches,
+      TargetTable table,
       long memoryBudgetBytes,
       Runnable checkCancelled) {
     int sourceCount = searches.size();
+
     int[] insideSources =
         IntStream.range(0, sourceCount)
             .filter(source -> searches.get(source).positions().length > 0)
@@ -171,19 +263,24 @@ final class BatchSweeper {
           BLOCK_WIDTH,
           coreRows);
       summaries.addAll(
-          sweeper.sweepRows(sweep, coreRows, seeds.subList(first, end), new int[0], emptyRows));
+          sweepPass(
+              sweep,
+              coreRows,
+              seeds.subList(first, end),
+              IntStream.range(first, end).toArray(),
+              table));
       for (; index < repeatedSources.length && repeatedSources[index] < end; index++) {
         repeatedRows.setColumn(index, coreRows.copyColumn(repeatedSources[index] - first));
       }
     }
     if (repeatedSources.length > 0) {
       List<SweepSummary> repeated =
-          sweeper.sweepRows(
+          sweepPass(
               program,
               repeatedRows,
               Arrays.stream(repeatedSources).mapToObj(searches::get).toList(),
-              new int[0],
-              emptyRows);
+              repeatedSources,
+              table);
       for (int index = 0; index < repeatedSources.length; index++) {
         summaries.set(repeatedSources[index], repeated.get(index));
       }

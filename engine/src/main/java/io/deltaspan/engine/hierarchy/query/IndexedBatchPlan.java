@@ -8,7 +8,6 @@ import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.strategy.TaskStrategy;
-import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -23,9 +22,14 @@ import java.util.List;
  * @param workerMemoryBytes the smallest memory budget of any worker
  * @param batchesSearches whether the upward searches of one cell run as one task, because the
  *     caches may not keep its program from one search to the next
+ * @param storedLevel see {@link StoredLevels}
  */
 public record IndexedBatchPlan(
-    long[] sourceAddresses, int[] blockWidths, long workerMemoryBytes, boolean batchesSearches) {
+    long[] sourceAddresses,
+    int[] blockWidths,
+    long workerMemoryBytes,
+    boolean batchesSearches,
+    int storedLevel) {
   /** The lanes of the widest pass. A narrower batch leaves some idle. */
   static final int FULL_WIDTH = 512;
 
@@ -120,7 +124,11 @@ public record IndexedBatchPlan(
         estimateSweepBytes(layout, layout.vertexCount(), layout.edgeCount())
             > workerCount * workerMemoryBytes / 2;
     return new IndexedBatchPlan(
-        Arrays.copyOf(sourceAddresses, width), blockWidths, workerMemoryBytes, batchesSearches);
+        Arrays.copyOf(sourceAddresses, width),
+        blockWidths,
+        workerMemoryBytes,
+        batchesSearches,
+        StoredLevels.chooseLevel(summary, GraphShape.countWords(layout)));
   }
 
   /**
@@ -222,15 +230,11 @@ public record IndexedBatchPlan(
         memoryBytes
             / SOURCE_MEMORY_DIVISOR
             / estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount);
-    double largestShare =
-        first.groupArcCounts().length == 0
-            ? 1.0 / first.groups().countGroups()
-            : (double) Arrays.stream(first.groupArcCounts()).max().orElseThrow()
-                / (double) Math.max(1, Arrays.stream(first.groupArcCounts()).sum());
     long partWidth =
-        SourceBatchPart.MAX_BYTES
-            / SourceBatchPart.getMaxColumnBytes(
-                (int) (largestShare * (double) first.remainingVertexCount() * wordCount));
+        StoredLevels.chooseLevel(summary, wordCount) == 0
+            ? StoredLevels.findMaxPartWidth(first, wordCount)
+            : MAX_WIDTH;
+
     return Math.clamp(Math.min(memoryWidth, partWidth), 1, MAX_WIDTH);
   }
 

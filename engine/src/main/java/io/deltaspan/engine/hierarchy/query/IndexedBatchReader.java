@@ -3,18 +3,20 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceChecksum;
+import io.deltaspan.format.result.TargetTable;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a batch that ran on the index, by sweeping a cell's group and then the cell. */
+/** Reads a batch that ran on the index, by sweeping from its stored level down to a cell. */
 public final class IndexedBatchReader implements BatchReader {
   private final SnapshotLayout snapshot;
   private final PartSource batchParts;
@@ -35,14 +37,14 @@ public final class IndexedBatchReader implements BatchReader {
 
   @Override
   public long[] readWords(int cellIndex, int source) {
-    int[] sources = {source};
-    GroupSweep group = findGroup(cellIndex).createSweep(new int[] {cellIndex});
-    group.sweepSources(sources);
-    StoredColumns column = StoredColumns.read(layout, batchParts, cellIndex, sources);
-    SweepInput input =
-        new SweepInput(group.gatherCoreRows(0).copyColumn(0), column.searches().getFirst());
     SweepProgram program = CellIndex.loadPart(indexParts, cellIndex).program();
+    StoredColumns column = StoredColumns.read(layout, batchParts, cellIndex, new int[] {source});
+    SweepInput input =
+        new SweepInput(
+            readCoreDistances(cellIndex, program, source, batchParts::getDerived),
+            column.searches().getFirst());
     long[] words = ScalarSweep.computeDistances(layout, program, input);
+
     DistanceChecksum.verifyChecksum(
         roundDistances(words), column.checksums()[0], cellIndex, source);
     return words;
@@ -88,33 +90,40 @@ public final class IndexedBatchReader implements BatchReader {
     return NearestSweep.sweepCell(findGroup(cellIndex), cellIndex, sources, maxDistance);
   }
 
-  /** Returns the source's distances in the cell's group, for {@link #openCell}. */
-  public LazySweep openGroup(int cellIndex, int source) {
-    StoredGroup group = findGroup(cellIndex);
-    DistanceRows coreRows = new DistanceRows(layout);
-    StoredColumns column = group.readColumns(new int[] {source}, coreRows);
-    return new LazySweep(
-        layout,
-        LazySweep.Links.load(indexParts, group.getIndexPart(), group.index().program()),
-        column.searches().getFirst(),
-        (coreIndex, output, index) ->
-            layout.copyDistance(coreRows.getArray(), coreIndex, output, index));
+  /**
+   * Returns the rounded distances by source and then by vertex if the batch stored them for all of
+   * {@code localIndexes}, and otherwise null.
+   */
+  public long @Nullable [][] readStoredTable(int cellIndex, int[] sources, int[] localIndexes) {
+    TargetTable table = CellPreamble.readTable(batchParts, cellIndex);
+    return table == null ? null : table.selectColumns(sources, localIndexes);
   }
 
   /** Returns the source's distances in the cell, which are computed on demand and unverified. */
-  public LazySweep openCell(int cellIndex, int source, LazySweep groupDistances) {
-    int[] corePositions = findGroup(cellIndex).getCorePositions(cellIndex);
+  public LazySweep openCell(int cellIndex, int source, SweepCache cache) {
     SweepProgram program = CellIndex.loadPart(indexParts, cellIndex).program();
     return new LazySweep(
         layout,
         LazySweep.Links.load(indexParts, cellIndex, program),
         StoredColumns.read(layout, batchParts, cellIndex, new int[] {source}).searches().getFirst(),
-        (coreIndex, output, index) ->
-            groupDistances.copyPosition(corePositions[coreIndex], output, index));
+        readCoreDistances(cellIndex, program, source, cache));
+  }
+
+  private long[] readCoreDistances(
+      int cellIndex, SweepProgram program, int source, SweepCache cache) {
+    byte[] inputs = findGroup(cellIndex).readMemberRows(cellIndex, new int[] {source}, cache);
+    DistanceRows rows = new DistanceRows(layout);
+    rows.resize(program.inputCount(), 1);
+    RowCodec.decodeBlocks(List.of(inputs), 1, rows);
+    return rows.getArray();
   }
 
   private StoredGroup findGroup(int cellIndex) {
-    return StoredGroup.find(layout, batchParts, indexParts, cellIndex);
+    StoredLevels levels =
+        new StoredLevels(
+            IndexSummary.load(indexParts, snapshot.countCells()),
+            CellPreamble.readStoredLevel(batchParts, cellIndex));
+    return new StoredGroup(layout, batchParts, indexParts, levels, 0, findGroupIndex(cellIndex));
   }
 
   private long[] roundDistances(long[] words) {

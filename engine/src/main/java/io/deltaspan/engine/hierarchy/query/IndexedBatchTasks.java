@@ -1,8 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -16,18 +16,22 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Computes and stores one batch of sources with an index, as one task stage. A task either sweeps
- * one cell for all sources, or writes the rows of one group of the first level. Both pull their
- * inputs from the {@link LevelDataflow}.
+ * one cell for all sources, or writes one part of a group. Both pull their inputs from the {@link
+ * LevelDataflow}.
  *
- * <p>The sweeps compute every distance, but only the groups' rows and the checksums of all
- * distances are stored; a read repeats the sweeps that it needs.
+ * <p>The sweeps compute every distance, but only one level's rows, the targets' table and the
+ * checksums of all distances are stored; a read repeats the sweeps that it needs.
  */
 public final class IndexedBatchTasks implements TaskSet {
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
-  private final int groupCount;
+  private final CellTargets targets;
+
+  /** The first tasks write these, and the others the cells' parts. */
+  private final List<GroupPart> groupParts = new ArrayList<>();
+
   private final LongAdder sweptArcCount = new LongAdder();
 
   /** By task: a cell's rows or a group's columns, for each block of sources. */
@@ -36,33 +40,52 @@ public final class IndexedBatchTasks implements TaskSet {
   /** By task: what it computes from its prepared inputs. */
   private final FutureCache<Integer, PartEncoder> encoders = new FutureCache<>();
 
+  /** The columns of a group for the sources {@code from} to {@code to}, exclusive. */
+  private record GroupPart(int partIndex, int level, int group, int from, int to) {}
+
   private interface PartEncoder {
     byte[] encodePart(TaskContext context);
   }
 
+  /** The parts also store the distances to {@code targetAddresses}, which are ascending. */
   public IndexedBatchTasks(
-      StageNode node, SnapshotLayout snapshot, PartSource indexParts, IndexedBatchPlan plan) {
+      StageNode node,
+      SnapshotLayout snapshot,
+      PartSource indexParts,
+      IndexedBatchPlan plan,
+      long[] targetAddresses) {
     this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.plan = plan;
     dataflow = new LevelDataflow(node, snapshot, indexParts, plan);
-    groupCount = dataflow.getGroups(0).countGroups();
+    targets = new CellTargets(targetAddresses, snapshot, plan);
+    StoredLevels levels =
+        new StoredLevels(IndexSummary.load(indexParts, snapshot.countCells()), plan.storedLevel());
+    int sourceCount = plan.sourceAddresses().length;
+    for (int level = plan.storedLevel(); level >= 0; level--) {
+      int width = Math.min(sourceCount, levels.getPartWidth(level));
+      for (int from = 0; from < sourceCount; from += width) {
+        for (int group = 0; group < levels.countGroups(level); group++) {
+          int partIndex = levels.findPartIndex(level, group, from);
+          groupParts.add(
+              new GroupPart(partIndex, level, group, from, Math.min(sourceCount, from + width)));
+        }
+      }
+    }
   }
 
   /** The groups come first, so that their large parts are replicated during the cells' sweeps. */
   @Override
   public List<Task> listTasks() {
-    CellGroups groups = dataflow.getGroups(0);
     List<Task> tasks = new ArrayList<>();
-    for (int group = 0; group < groupCount; group++) {
-      int middleCell = (groups.firstMembers()[group] + groups.firstMembers()[group + 1]) / 2;
-      // Replicating the group's part takes about as long as sweeping a cell.
-      tasks.add(
-          new Task(
-              middleCell,
-              new int[] {groups.getBatchPartIndex(group)},
-              1L + snapshot.cellEdgeCounts()[middleCell]));
+    for (GroupPart part : groupParts) {
+      int homeCell = dataflow.findHomeCell(part.level(), part.group(), part.from());
+      // Replicating the distances of a core takes about as long as sweeping a cell.
+      long cost =
+          snapshot.cellEdgeCounts()[homeCell] / (part.level() == plan.storedLevel() ? 1 : 8);
+      tasks.add(new Task(homeCell, new int[] {part.partIndex()}, 1 + cost));
     }
+
     for (int cell = 0; cell < snapshot.countCells(); cell++) {
       tasks.add(Task.forPart(cell, 1L + snapshot.cellEdgeCounts()[cell]));
     }
@@ -71,9 +94,8 @@ public final class IndexedBatchTasks implements TaskSet {
 
   @Override
   public long estimateMemoryBytes(int taskIndex) {
-    return taskIndex < groupCount
-        ? 0
-        : plan.computeCellReservation(snapshot, taskIndex - groupCount);
+    int cell = taskIndex - groupParts.size();
+    return cell < 0 ? 0 : plan.computeCellReservation(snapshot, cell) + targets.estimateBytes(cell);
   }
 
   /** Pulls all inputs at once: a value that is requested later would wait behind a cell. */
@@ -87,10 +109,13 @@ public final class IndexedBatchTasks implements TaskSet {
   private CompletableFuture<List<byte[]>> fetchInputs(int taskIndex) {
     return inputs.getFuture(
         taskIndex,
-        _ ->
-            taskIndex < groupCount
-                ? dataflow.fetchColumns(taskIndex)
-                : dataflow.fetchCellRows(taskIndex - groupCount));
+        _ -> {
+          if (taskIndex >= groupParts.size()) {
+            return dataflow.fetchCellRows(taskIndex - groupParts.size());
+          }
+          GroupPart part = groupParts.get(taskIndex);
+          return dataflow.fetchColumns(part.level(), part.group(), part.from(), part.to());
+        });
   }
 
   @Override
@@ -100,14 +125,14 @@ public final class IndexedBatchTasks implements TaskSet {
 
   private CompletableFuture<PartEncoder> getEncoder(int taskIndex) {
     return encoders.getFuture(
-        taskIndex, taskIndex < groupCount ? this::prepareGroup : this::prepareCell);
+        taskIndex, taskIndex < groupParts.size() ? this::prepareGroup : this::prepareCell);
   }
 
-  /** The first group's part also stores the totals of the top graph's searches. */
-  private CompletableFuture<PartEncoder> prepareGroup(int group) {
-    return fetchInputs(group)
+  /** The first task's part also stores the totals of the top graph's searches. */
+  private CompletableFuture<PartEncoder> prepareGroup(int taskIndex) {
+    return fetchInputs(taskIndex)
         .thenCombine(
-            group == 0
+            taskIndex == 0
                 ? dataflow.fetchSearchTotals()
                 : CompletableFuture.completedFuture(List.<byte[]>of()),
             (columns, totals) ->
@@ -117,7 +142,7 @@ public final class IndexedBatchTasks implements TaskSet {
   }
 
   private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
-    int cell = taskIndex - groupCount;
+    int cell = taskIndex - groupParts.size();
     CompletableFuture<List<byte[]>> rows = fetchInputs(taskIndex);
     CompletableFuture<List<UpwardSearch>> searches =
         dataflow.listSearches(LevelDataflow.CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
@@ -131,15 +156,22 @@ public final class IndexedBatchTasks implements TaskSet {
     SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
     sweptArcCount.add((long) program.inArcs().getArcCount() * searches.size());
     return BatchSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
-        .sweepCell(program, rows, searches, plan.workerMemoryBytes(), context::checkCancelled);
+        .sweepCell(
+            program,
+            rows,
+            searches,
+            plan.storedLevel(),
+            targets.listVertices(cell),
+            plan.workerMemoryBytes(),
+            context::checkCancelled);
   }
 
   @Override
   public void runTask(int taskIndex, TaskContext context) {
     int partIndex =
-        taskIndex < groupCount
-            ? dataflow.getGroups(0).getBatchPartIndex(taskIndex)
-            : taskIndex - groupCount;
+        taskIndex < groupParts.size()
+            ? groupParts.get(taskIndex).partIndex()
+            : taskIndex - groupParts.size();
     context.writePart(partIndex, getEncoder(taskIndex).join().encodePart(context));
   }
 

@@ -13,15 +13,11 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One source's sweep of a cell or group, evaluated on demand. A position depends only on its
- * neighbors of higher rank, so a vertex or a route needs a few percent of the positions. They are
- * visited depth-first and memoized (journal/point-reads.md). Thread-safe.
+ * One source's sweep of a cell, evaluated on demand. A position depends only on its neighbors of
+ * higher rank, so a vertex or a route needs a few percent of the positions. They are visited
+ * depth-first and memoized (journal/point-reads.md). Thread-safe.
  */
 public final class LazySweep {
-  /** Provides the final distances of the core vertices and mirrors. */
-  interface CoreDistances {
-    void copyDistance(int coreIndex, long[] output, int outputIndex);
-  }
 
   /**
    * A program with its arcs by position, since a slot is valid only in the order of a whole sweep.
@@ -66,12 +62,12 @@ public final class LazySweep {
   private final int wordCount;
   private final Links links;
   private final UpwardSearch seeds;
-  private final CoreDistances coreDistances;
+  private final long[] coreDistances;
   private final long[] @Nullable [] pages;
   private final IntArrayList stack = new IntArrayList();
   private final long[] sum;
 
-  LazySweep(DistanceLayout layout, Links links, UpwardSearch seeds, CoreDistances coreDistances) {
+  LazySweep(DistanceLayout layout, Links links, UpwardSearch seeds, long[] coreDistances) {
     this.layout = layout;
     this.links = links;
     this.seeds = seeds;
@@ -93,7 +89,7 @@ public final class LazySweep {
     return distance;
   }
 
-  synchronized void copyPosition(int position, long[] output, int outputIndex) {
+  private synchronized void copyPosition(int position, long[] output, int outputIndex) {
     stack.clear();
     stack.push(position);
     while (!stack.isEmpty()) {
@@ -110,7 +106,7 @@ public final class LazySweep {
     long[] page = getPage(position);
     int index = position & PAGE_MASK;
     if (position < program.ownedCoreCount() || position >= program.getPositionCount()) {
-      coreDistances.copyDistance(program.getCoreIndex(position), page, index);
+      layout.copyDistance(coreDistances, program.getCoreIndex(position), page, index);
       return true;
     }
     SweepArcs arcs = program.inArcs();

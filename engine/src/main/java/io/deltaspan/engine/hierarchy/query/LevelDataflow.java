@@ -141,11 +141,13 @@ final class LevelDataflow implements ValueFetcher.Values {
     return fetchMemberRows(0, cell, 0, plan.sourceAddresses().length);
   }
 
-  /** Returns the stored columns of a group of the first level, for each block of sources. */
-  CompletableFuture<List<byte[]>> fetchColumns(int group) {
-    int[] firstMembers = getGroups(0).firstMembers();
-    return fetchBlocks(
-        0, group, firstMembers[group + 1] - firstMembers[group], 0, plan.sourceAddresses().length);
+  /**
+   * Returns the stored columns of a group, for each block of the sources {@code from} to {@code
+   * to}.
+   */
+  CompletableFuture<List<byte[]>> fetchColumns(int level, int group, int from, int to) {
+    int[] firstMembers = getGroups(level).firstMembers();
+    return fetchBlocks(level, group, firstMembers[group + 1] - firstMembers[group], from, to);
   }
 
   /** Returns the encoded {@link SweepTotals} of each block's searches of the top graph. */
@@ -167,17 +169,23 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
-    int firstCell = key.group();
+    return node.listReplicaNodeIds(findHomeCell(key.level(), key.group(), key.source()));
+  }
+
+  /**
+   * Returns the cell on whose replica nodes the values of {@code source} in a group are computed.
+   */
+  int findHomeCell(int level, int group, int source) {
+    int firstCell = group;
     int endCell = firstCell + 1;
-    for (int level = key.level(); level >= 0; level--) {
-      firstCell = getGroups(level).firstMembers()[firstCell];
-      endCell = getGroups(level).firstMembers()[endCell];
+    for (int lower = level; lower >= 0; lower--) {
+      firstCell = getGroups(lower).firstMembers()[firstCell];
+      endCell = getGroups(lower).firstMembers()[endCell];
     }
-    int block = key.level() == CELL_LEVEL ? 0 : key.source() / plan.blockWidths()[key.level()];
+    int block = level == CELL_LEVEL ? 0 : source / plan.blockWidths()[level];
     // Bit reversal spreads any number of blocks evenly, and each keeps its node in every job.
-    int fraction = Integer.reverse(block) + Math.min(key.level(), topLevel - 1) * GOLDEN_RATIO;
-    return node.listReplicaNodeIds(
-        firstCell + (int) ((Integer.toUnsignedLong(fraction) * (endCell - firstCell)) >>> 32));
+    int fraction = Integer.reverse(block) + Math.min(level, topLevel - 1) * GOLDEN_RATIO;
+    return firstCell + (int) ((Integer.toUnsignedLong(fraction) * (endCell - firstCell)) >>> 32);
   }
 
   @Override
@@ -336,12 +344,19 @@ final class LevelDataflow implements ValueFetcher.Values {
       int level, GroupIndex group, List<byte[]> inputs, List<UpwardSearch> seeds) {
     SweepProgram program = group.program();
     sweptArcCount.add((long) program.inArcs().getArcCount() * seeds.size());
+    BatchSweeper.Storage storage =
+        level > plan.storedLevel()
+            ? BatchSweeper.Storage.NONE
+            : level < plan.storedLevel()
+                ? BatchSweeper.Storage.SEEDS
+                : BatchSweeper.Storage.CORE_AND_SEEDS;
     return BatchSweeper.getInstance(layout)
         .sweepGroup(
             group,
             rows -> RowCodec.decodeBlocks(inputs, plan.blockWidths()[level + 1], rows),
             seeds,
-            level == 0);
+            storage,
+            plan.storedLevel() > 0);
   }
 
   private CompletableFuture<List<byte[]>> computeTopBlock(int from, int to) {

@@ -26,7 +26,7 @@ public final class NearestSweep {
   /** By local index; the distances are rounded. */
   public record Nearest(int[] sources, long[] distances) {}
 
-  private record GroupKey(int groupIndex, IntList sources)
+  private record GroupKey(int level, int groupIndex, IntList sources)
       implements PartSource.DerivedKey<NearestSweep> {}
 
   /** A packed label is below this, and so is the packed weight that is added to it. */
@@ -65,40 +65,55 @@ public final class NearestSweep {
   /** See {@link IndexedBatchReader#findNearest}. */
   static @Nullable Nearest sweepCell(
       StoredGroup group, int cellIndex, int[] sources, long maxDistance) {
-    NearestSweep groupLabels =
-        group
-            .batchParts()
-            .getDerived(
-                new GroupKey(group.groupIndex(), IntArrayList.wrap(sources)),
-                () -> sweepGroup(group, sources, maxDistance),
-                sweep ->
-                    4L * (sources.length + sweep.sources.length + 2L * sweep.distances.length));
-    if (groupLabels.isAmbiguous) {
-      return null;
-    }
     SweepProgram program = CellIndex.loadPart(group.indexParts(), cellIndex).program();
     NearestSweep sweep = new NearestSweep(group.layout(), program, maxDistance);
-    int[] corePositions = group.getCorePositions(cellIndex);
-    for (int coreIndex = 0; coreIndex < corePositions.length; coreIndex++) {
-      int position = corePositions[coreIndex];
-      sweep.offerLabel(
-          getInputPosition(program, coreIndex),
-          groupLabels.distances,
-          position,
-          groupLabels.sources[position]);
+    sweep.offerCoreLabels(program, group, cellIndex, sources);
+    if (sweep.isAmbiguous) {
+      return null;
     }
     sweep.offerSeeds(StoredColumns.read(group.layout(), group.batchParts(), cellIndex, sources));
     sweep.runProgram(program, sources[sources.length - 1]);
     return sweep.isAmbiguous ? null : sweep.orderByVertex(program);
   }
 
+  /** Takes the labels of the inputs of {@code program} from the cached sweep of {@code parent}. */
+  private void offerCoreLabels(
+      SweepProgram program, StoredGroup parent, int childIndex, int[] selectedSources) {
+    NearestSweep labels =
+        parent
+            .batchParts()
+            .getDerived(
+                new GroupKey(
+                    parent.level(), parent.groupIndex(), IntArrayList.wrap(selectedSources)),
+                () -> sweepGroup(parent, selectedSources, maxDistance),
+                sweep ->
+                    4L
+                        * (selectedSources.length
+                            + sweep.sources.length
+                            + 2L * sweep.distances.length));
+    isAmbiguous |= labels.isAmbiguous;
+    int[] positions = parent.loadIndex().memberPositions().get(parent.findMember(childIndex));
+    for (int coreIndex = 0; coreIndex < positions.length; coreIndex++) {
+      int position = positions[coreIndex];
+      offerLabel(
+          getInputPosition(program, coreIndex),
+          labels.distances,
+          position,
+          labels.sources[position]);
+    }
+  }
+
   private static NearestSweep sweepGroup(StoredGroup group, int[] sources, long maxDistance) {
-    SweepProgram program = group.index().program();
+    SweepProgram program = group.loadIndex().program();
     NearestSweep sweep = new NearestSweep(group.layout(), program, maxDistance);
+    StoredGroup parent = group.findParent();
+    if (parent != null) {
+      sweep.offerCoreLabels(program, parent, group.groupIndex(), sources);
+    }
     DistanceRows rows = new DistanceRows(group.layout());
-    for (int[] block : GroupSweep.cutBlocks(sources)) {
-      sweep.offerSeeds(group.readColumns(block, rows));
-      for (int row = 0; row < program.inputCount(); row++) {
+    for (int[] block : StoredGroup.cutBlocks(sources)) {
+      sweep.offerSeeds(group.readColumns(block, program.inputCount(), rows));
+      for (int row = 0; row < rows.getRowCount(); row++) {
         int position = getInputPosition(program, row);
         for (int lane = 0; lane < block.length; lane++) {
           sweep.offerLabel(position, rows.getArray(), row * block.length + lane, block[lane]);

@@ -90,7 +90,8 @@ public final class ReplicatedTopStrategy extends IndexStrategy
 
   @Override
   public TaskSet createTasks(StageNode node, Input input, IndexedBatchPlan batch) {
-    return new IndexedBatchTasks(node, input.layout(), input.indexParts(), batch);
+    return new IndexedBatchTasks(
+        node, input.layout(), input.indexParts(), batch, input.targetAddresses());
   }
 
   @Override

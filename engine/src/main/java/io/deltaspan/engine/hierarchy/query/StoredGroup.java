@@ -1,51 +1,106 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.CellIndex;
+import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
+
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
-import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** One first-level group of the index, with the distances that a batch stored for its core. */
+/**
+ * One group of the index, with what a batch stored of it. The group is always swept whole, so its
+ * checksums verify the rows of its members.
+ */
 record StoredGroup(
     DistanceLayout layout,
     PartSource batchParts,
     PartSource indexParts,
-    IndexLevel level,
-    int groupIndex,
-    GroupIndex index) {
+    StoredLevels levels,
+    int level,
+    int groupIndex) {
+  private record SweepKey(int level, int groupIndex, IntList sources)
+      implements PartSource.DerivedKey<List<byte[]>> {}
 
-  /** Returns the group of a cell. */
-  static StoredGroup find(
-      DistanceLayout layout, PartSource batchParts, PartSource indexParts, int cellIndex) {
-    int cellCount = CellIndex.loadPart(indexParts, cellIndex).cellCount();
-    IndexLevel level = IndexSummary.load(indexParts, cellCount).levels.getFirst();
-    int groupIndex = level.groups().findGroup(cellIndex);
-    return new StoredGroup(
-        layout, batchParts, indexParts, level, groupIndex, level.loadGroup(indexParts, groupIndex));
+  /** Cuts {@code sources} into blocks for {@link #readMemberRows}. */
+  static List<int[]> cutBlocks(int[] sources) {
+    return IntStream.iterate(0, first -> first < sources.length, first -> first + BLOCK_WIDTH)
+        .mapToObj(
+            first ->
+                Arrays.copyOfRange(sources, first, Math.min(sources.length, first + BLOCK_WIDTH)))
+        .toList();
   }
 
-  int getIndexPart() {
-    return level.firstPart() + groupIndex;
+  GroupIndex loadIndex() {
+    return getIndexLevel(level).loadGroup(indexParts, groupIndex);
   }
 
-  /** Returns, by the cell's core index, the positions in the group's program. */
-  int[] getCorePositions(int cellIndex) {
-    return index.memberPositions().get(cellIndex - level.groups().firstMembers()[groupIndex]);
+  /** Returns null on the stored level. */
+  @Nullable StoredGroup findParent() {
+    if (level == levels.storedLevel()) {
+      return null;
+    }
+    int parentIndex = getIndexLevel(level + 1).groups().findGroup(groupIndex);
+    return new StoredGroup(layout, batchParts, indexParts, levels, level + 1, parentIndex);
   }
 
-  StoredColumns readColumns(int[] sources, DistanceRows coreRows) {
+  /** Returns the index in this group of a cell, or of a group of the level below. */
+  int findMember(int childIndex) {
+    return childIndex - getIndexLevel(level).groups().firstMembers()[groupIndex];
+  }
+
+  /** Also stores the core's rows in {@code coreRows}; there are none below the stored level. */
+  StoredColumns readColumns(int[] sources, int inputCount, DistanceRows coreRows) {
     return StoredColumns.read(
-        layout,
         batchParts,
-        level.groups().getBatchPartIndex(groupIndex),
+        source -> levels.findPartIndex(level, groupIndex, source),
+        levels.getPartWidth(level),
         sources,
-        index.program().inputCount(),
+        level == levels.storedLevel() ? inputCount : 0,
+        layout,
         coreRows);
   }
 
-  GroupSweep createSweep(int[] cellIndexes) {
-    return new GroupSweep(this, cellIndexes);
+  /** Returns the encoded core rows of a member, for one block of sources. */
+  byte[] readMemberRows(int childIndex, int[] sources, SweepCache cache) {
+    return cache
+        .getValue(
+            new SweepKey(level, groupIndex, IntArrayList.wrap(sources.clone())),
+            () -> sweepBlock(sources, cache),
+            rows -> rows.stream().mapToLong(content -> content.length).sum())
+        .get(findMember(childIndex));
+  }
+
+  private List<byte[]> sweepBlock(int[] sources, SweepCache cache) {
+    GroupIndex index = loadIndex();
+    DistanceRows storedRows = new DistanceRows(layout);
+    StoredColumns columns = readColumns(sources, index.program().inputCount(), storedRows);
+    StoredGroup parent = findParent();
+    // The parent's sweep uses the same buffers, so it must end before this one begins.
+    byte[] inputs = parent == null ? null : parent.readMemberRows(groupIndex, sources, cache);
+    BatchSweeper.SweptGroup swept =
+        BatchSweeper.getInstance(layout)
+            .sweepGroup(
+                index,
+                rows -> {
+                  if (inputs == null) {
+                    rows.copyLastRows(storedRows, 0);
+                  } else {
+                    RowCodec.decodeBlocks(List.of(inputs), BLOCK_WIDTH, rows);
+                  }
+                },
+                columns.searches());
+    columns.verifyChecksums(swept.summaries());
+    return swept.memberRows();
+  }
+
+  private IndexLevel getIndexLevel(int index) {
+    return levels.summary().levels.get(index);
   }
 }

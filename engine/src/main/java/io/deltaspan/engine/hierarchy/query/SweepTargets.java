@@ -1,59 +1,43 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.index.SweepProgram;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 
 /**
- * The positions whose distances a read takes from a sweep. A sweep stores distinct owned positions
- * in ascending order, while a read asks for them in any order, repeatedly, and for mirrors too.
+ * The vertices whose distances are taken from a sweep. A sweep stores distinct positions in
+ * ascending order, while a caller names owned vertices in any order, and repeatedly.
  *
  * @param positions the targets of the {@link SweepTask}
- * @param rows per requested position, its target row, or the complement of a mirror's core index
+ * @param rows the target row of each requested vertex
  */
 record SweepTargets(int[] positions, int[] rows) {
   /** The cache misses of a tile's rows overlap, and the rows then stay cached for all columns. */
   private static final int TILE_ROW_COUNT = 128;
 
-  static SweepTargets create(SweepProgram program, int[] requestedPositions) {
-    int ownedCount = program.getPositionCount();
-    int[] rowOfPosition = new int[ownedCount];
-    for (int position : requestedPositions) {
-      if (position < ownedCount) {
-        rowOfPosition[position] = 1;
+  static SweepTargets create(SweepProgram program, int[] vertices) {
+    BitSet requested = new BitSet();
+    Arrays.stream(vertices).forEach(requested::set);
+    int[] distinctVertices = requested.stream().toArray();
+    int[] positions = new int[distinctVertices.length];
+    int[] localIndexes = program.localIndexes();
+    // With few targets, a search is cheaper than an array over all vertices.
+    boolean isDense = vertices.length > localIndexes.length / Long.SIZE;
+    int[] rowOfKey = new int[isDense ? localIndexes.length : positions.length];
+    IntUnaryOperator findKey =
+        vertex -> isDense ? vertex : Arrays.binarySearch(distinctVertices, vertex);
+    for (int position = 0, row = 0; row < positions.length; position++) {
+      if (requested.get(localIndexes[position])) {
+        rowOfKey[findKey.applyAsInt(localIndexes[position])] = row;
+        positions[row++] = position;
       }
     }
-    IntArrayList positions = new IntArrayList();
-    for (int position = 0; position < ownedCount; position++) {
-      if (rowOfPosition[position] != 0) {
-        rowOfPosition[position] = positions.size();
-        positions.add(position);
-      }
-    }
-    int[] rows = new int[requestedPositions.length];
-    for (int index = 0; index < rows.length; index++) {
-      int position = requestedPositions[index];
-      rows[index] =
-          position < ownedCount ? rowOfPosition[position] : ~program.getCoreIndex(position);
-    }
-    return new SweepTargets(positions.toIntArray(), rows);
+    return new SweepTargets(
+        positions, Arrays.stream(vertices).map(findKey).map(key -> rowOfKey[key]).toArray());
   }
 
-  /** Fills all rows of {@code output} with the requested positions from {@code firstIndex} on. */
-  void gatherRows(
-      int firstIndex, DistanceRows coreRows, DistanceRows targetRows, DistanceRows output) {
-    int length = output.getWidth() * output.getWordCount();
-    for (int index = 0; index < output.getRowCount(); index++) {
-      int row = rows[firstIndex + index];
-      System.arraycopy(
-          (row < 0 ? coreRows : targetRows).getArray(),
-          (row < 0 ? ~row : row) * length,
-          output.getArray(),
-          index * length,
-          length);
-    }
-  }
-
-  /** Returns each source's distances to the requested positions, none of which is a mirror. */
+  /** Returns each source's distances to the requested vertices. */
   long[][] gatherColumns(DistanceRows targetRows) {
     int wordCount = targetRows.getWordCount();
     long[] distances = targetRows.getArray();

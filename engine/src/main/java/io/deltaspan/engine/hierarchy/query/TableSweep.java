@@ -3,6 +3,7 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.hierarchy.CellIndex;
+import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
 import java.util.Arrays;
@@ -26,9 +27,10 @@ final class TableSweep {
   private static final int MIN_RESTRICTED_SOURCE_COUNT = 8;
 
   private final StoredGroup group;
-  private final GroupSweep groupSweep;
+  private final CellSweeper sweeper;
   private final int[] cellIndexes;
   private final List<int[]> localIndexes;
+  private final DistanceRows coreRows;
   private final DistanceRows targetRows;
   private boolean isVerified;
 
@@ -36,25 +38,27 @@ final class TableSweep {
     this.group = group;
     this.cellIndexes = cellIndexes;
     this.localIndexes = localIndexes;
-    groupSweep = group.createSweep(cellIndexes);
+    sweeper = new CellSweeper(group.layout());
+    coreRows = new DistanceRows(group.layout());
     targetRows = new DistanceRows(group.layout());
   }
 
   /** Returns the unrounded distances by cell and source. */
   long[][][] computeTables(int[] sources) {
     long[][][] tables = new long[cellIndexes.length][sources.length][];
+    List<int[]> blocks = StoredGroup.cutBlocks(sources);
     CellTable[] cells = new CellTable[cellIndexes.length];
-    int doneCount = 0;
-    for (int[] block : GroupSweep.cutBlocks(sources)) {
-      groupSweep.sweepSources(block);
+    for (int step = 0; step < blocks.size(); step++) {
+      // Concurrent reads start with different blocks, and so share the sweeps of upper levels.
+      int blockIndex = (step + group.groupIndex()) % blocks.size();
       for (int member = 0; member < cells.length; member++) {
-        if (doneCount == 0) {
+        if (step == 0) {
           cells[member] = new CellTable(member, sources.length);
         }
-        long[][] columns = cells[member].sweepBlock(block, groupSweep.gatherCoreRows(member));
-        System.arraycopy(columns, 0, tables[member], doneCount, block.length);
+        long[][] columns = cells[member].sweepBlock(blocks.get(blockIndex));
+        System.arraycopy(
+            columns, 0, tables[member], blockIndex * DistanceRows.BLOCK_WIDTH, columns.length);
       }
-      doneCount += block.length;
     }
     return tables;
   }
@@ -62,17 +66,16 @@ final class TableSweep {
   /** Keeps no reference to the cell's whole program, which only the node's cache accounts for. */
   private final class CellTable {
     private final int cellIndex;
+    private final int inputCount;
     private final SweepTargets targets;
     private final @Nullable RestrictedSweep restricted;
 
     CellTable(int member, int sourceCount) {
       cellIndex = cellIndexes[member];
       SweepProgram program = loadProgram();
-      int[] positionOfVertex = program.computePositions();
+      inputCount = program.inputCount();
       int[] vertices = localIndexes.get(member);
-      int[] positions = new int[vertices.length];
-      Arrays.setAll(positions, index -> positionOfVertex[vertices[index]]);
-      targets = SweepTargets.create(program, positions);
+      targets = SweepTargets.create(program, vertices);
       restricted =
           sourceCount >= MIN_RESTRICTED_SOURCE_COUNT
                   && vertices.length <= program.getPositionCount() / MIN_POSITIONS_PER_TARGET
@@ -84,19 +87,22 @@ final class TableSweep {
       return CellIndex.loadPart(group.indexParts(), cellIndex).program();
     }
 
-    long[][] sweepBlock(int[] block, DistanceRows coreRows) {
+    long[][] sweepBlock(int[] block) {
+      byte[] inputs = group.readMemberRows(cellIndex, block, group.batchParts()::getDerived);
+      coreRows.resize(inputCount, block.length);
+      RowCodec.decodeBlocks(List.of(inputs), DistanceRows.BLOCK_WIDTH, coreRows);
       StoredColumns stored =
           StoredColumns.read(group.layout(), group.batchParts(), cellIndex, block);
       if (restricted == null) {
         return sweepWhole(stored, coreRows);
       }
       targetRows.resize(targets.positions().length, block.length);
-      restricted.sweepRows(groupSweep.getSweeper(), coreRows, stored.searches(), targetRows);
+      restricted.sweepRows(sweeper, coreRows, stored.searches(), targetRows);
       long[][] columns = targets.gatherColumns(targetRows);
       int[] lanes =
           IntStream.range(0, block.length).filter(lane -> hasDoubtfulSeeds(stored, lane)).toArray();
       if (lanes.length > 0 || !isVerified) {
-        verifyLanes(lanes.length > 0 ? lanes : new int[1], stored, coreRows, columns);
+        verifyLanes(lanes.length > 0 ? lanes : new int[1], stored, columns);
         isVerified = true;
       }
       return columns;
@@ -117,13 +123,15 @@ final class TableSweep {
           || !Arrays.equals(seeds.distances(), repeated.distances());
     }
 
-    private long[][] sweepWhole(StoredColumns stored, DistanceRows coreRows) {
-      stored.sweepAndVerify(groupSweep.getSweeper(), loadProgram(), coreRows, targets, targetRows);
+    private long[][] sweepWhole(StoredColumns stored, DistanceRows inputRows) {
+      targetRows.resize(targets.positions().length, stored.sources().length);
+      stored.verifyChecksums(
+          sweeper.sweepRows(
+              loadProgram(), inputRows, stored.searches(), targets.positions(), targetRows));
       return targets.gatherColumns(targetRows);
     }
 
-    private void verifyLanes(
-        int[] lanes, StoredColumns stored, DistanceRows coreRows, long[][] columns) {
+    private void verifyLanes(int[] lanes, StoredColumns stored, long[][] columns) {
       DistanceRows selectedRows = new DistanceRows(group.layout());
       selectedRows.resize(coreRows.getRowCount(), lanes.length);
       for (int index = 0; index < lanes.length; index++) {

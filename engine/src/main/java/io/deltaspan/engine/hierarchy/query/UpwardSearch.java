@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The distances from a source to the vertices of its cell over arcs of ascending rank. They are
@@ -91,6 +92,25 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
     DistanceCodec.writeDistances(
         output, coreDistances, 0, coreDistances.length / wordCount, wordCount);
     return output;
+  }
+
+  /** Returns the seeds whose distances equal those of {@code source} in the swept {@code rows}. */
+  UpwardSearch retainFinalSeeds(DistanceLayout layout, DistanceRows rows, int source) {
+    int[] seeds =
+        IntStream.range(0, positions.length)
+            .filter(
+                seed ->
+                    layout.compareDistances(
+                            distances,
+                            seed,
+                            rows.getArray(),
+                            positions[seed] * rows.getWidth() + source)
+                        == 0)
+            .toArray();
+    return new UpwardSearch(
+        Arrays.stream(seeds).map(seed -> positions[seed]).toArray(),
+        layout.selectDistances(distances, seeds),
+        EMPTY.coreDistances);
   }
 
   /** Returns this search with only what a sweep needs. */

@@ -82,9 +82,12 @@ class IndexedBatchTest {
     verifyJob(graph, snapshot, graph.drawVertexIds(4, random), 2, 0);
   }
 
-  /** The worker counts give one searcher per worker, and fewer searchers than workers. */
+  /**
+   * The worker counts give one searcher per worker, and fewer searchers than workers. The seeds
+   * select the stored level.
+   */
   @ParameterizedTest
-  @CsvSource({"20, true, 1, 3", "150, false, 0, 2"})
+  @CsvSource({"20, true, 1, 3", "20, false, 5, 3", "20, true, 9, 3", "150, false, 0, 2"})
   void matchesDijkstraThroughUpperLevels(
       int workerCount, boolean directed, long orderSeed, int minLevelCount) {
     SplittableRandom random = new SplittableRandom(workerCount);

@@ -38,7 +38,7 @@ class TopReplicationTest {
     assertThat(topBytes).isPositive();
     TaskStrategy.Input input =
         new TaskStrategy.Input(
-            snapshot.layout(), index, 1, LARGE_BUDGET_BYTES, memoryFactor * topBytes);
+            snapshot.layout(), index, 1, LARGE_BUDGET_BYTES, memoryFactor * topBytes, new long[0]);
     MemoryBackoff backoff = new MemoryBackoff(500, halvingCount);
     assertThat(new ReplicatedTopStrategy().planBatch(input, new long[500], backoff).isPresent())
         .isEqualTo(expected);
