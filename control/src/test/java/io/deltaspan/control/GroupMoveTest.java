@@ -142,11 +142,11 @@ class GroupMoveTest {
     List<Manifest.Entry> expected =
         IntStream.range(0, FakeStageDriver.PART_COUNT)
             .mapToObj(
-                part -> FakeStageDriver.createContent(new BlobId(artifact.artifactId(), part)))
-            .map(
-                content ->
-                    new Manifest.Entry(
-                        artifact.artifactId(), content.length, Manifest.computeDigest(content)))
+                part -> {
+                  byte[] content =
+                      FakeStageDriver.createContent(new BlobId(artifact.artifactId(), part));
+                  return new Manifest.Entry(part, content.length, Manifest.computeDigest(content));
+                })
             .toList();
     assertThat(
             IntStream.range(0, 3)
@@ -154,7 +154,9 @@ class GroupMoveTest {
                 .filter(store -> store.containsBlob(manifestId))
                 .map(
                     store ->
-                        Manifest.decode(store.readRange(manifestId, 0, Integer.MAX_VALUE))
+                        Manifest.decode(
+                                artifact.artifactId(),
+                                store.readRange(manifestId, 0, Integer.MAX_VALUE))
                             .entries()))
         .containsExactly(expected, expected);
   }

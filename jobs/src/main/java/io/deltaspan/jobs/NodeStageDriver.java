@@ -184,7 +184,7 @@ public final class NodeStageDriver implements StageDriver {
         blobs,
         assignment.artifactId(),
         part -> assignment.selectReplicaNodes(part, selfId),
-        assignment.participants().stream().map(NodeRecord::node).toList(),
+        assignment.writableNodes(),
         ArtifactWriter.computeWindowBytes(memoryBytes));
   }
 

@@ -4,7 +4,7 @@ package io.deltaspan.runtime;
 public interface TaskContext {
   /**
    * Writes one of the task's output parts in the background. The caller must not change {@code
-   * content} afterwards.
+   * content} afterwards. Thread-safe.
    */
   void writePart(int partIndex, byte[] content);
 

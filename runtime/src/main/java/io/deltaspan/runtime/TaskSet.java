@@ -17,9 +17,9 @@ public interface TaskSet {
    *
    * @param homePart the task runs preferably on a replica node of this part of the snapshot, or
    *     anywhere if it is {@link #NO_HOME}. Each node runs its tasks in the order of the list
-   * @param outputParts the parts that it writes, at least one. Together, the tasks write parts 0 to
-   *     n - 1 once each. A part is stored with the parts of the same index of the snapshot and of
-   *     its index
+   * @param outputParts the ids of the parts that it writes, at least one. No two tasks write the
+   *     same part. A part is stored with the parts of the same index of the snapshot and of its
+   *     index
    * @param cost its running time relative to the other tasks, at least 1
    */
   record Task(int homePart, int[] outputParts, long cost) {

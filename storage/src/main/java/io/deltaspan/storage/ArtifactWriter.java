@@ -1,6 +1,7 @@
 package io.deltaspan.storage;
 
 import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.PartId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +33,8 @@ public final class ArtifactWriter {
   /**
    * Creates a writer.
    *
+   * @param artifactId that of layer 0
+   * @param replicasOfPart by part index, in any layer
    * @param spareNodes the nodes that may take a copy that is late or fails
    * @param windowBytes bounds the content that is written but not yet durable
    */
@@ -55,33 +58,33 @@ public final class ArtifactWriter {
   }
 
   /** Starts to write a part; blocks while the window is full. */
-  public void writePart(int partIndex, byte[] content) {
-    var _ = startWrite(partIndex, content);
+  public void writePart(int partId, byte[] content) {
+    var _ = startWrite(partId, content);
   }
 
   /** Like {@link #writePart}; the result names the nodes on which the part became durable. */
-  public CompletableFuture<PartPlacement> startWrite(int partIndex, byte[] content) {
-    List<StorageNode> nodes = replicasOfPart.apply(partIndex);
+  public CompletableFuture<PartPlacement> startWrite(int partId, byte[] content) {
+    List<StorageNode> nodes = replicasOfPart.apply(PartId.getIndex(partId));
     // The minimum charge bounds the number of concurrent writes of small parts.
     int charge = Math.clamp(content.length, windowBytes / 32, windowBytes);
     acquireWindow(charge);
     CompletableFuture<PartPlacement> write =
         client.writeReplicas(
-            new BlobId(artifactId, partIndex), content, nodes, spareNodes, BlobClient.TIMEOUT);
-    pendingWrites.put(partIndex, write);
+            BlobId.forPart(artifactId, partId), content, nodes, spareNodes, BlobClient.TIMEOUT);
+    pendingWrites.put(partId, write);
     return write.handle(
-        (placement, failure) -> {
-          pendingWrites.remove(partIndex);
-          if (failure == null) {
-            placements.add(placement);
-          } else {
-            abort(DeltaspanException.from(failure));
-          }
-          window.release(charge);
+        (blob, failure) -> {
+          pendingWrites.remove(partId);
           if (failure != null) {
+            abort(DeltaspanException.from(failure));
+            window.release(charge);
             // The other writes were only cancelled because of it.
             throw firstFailure.join();
           }
+          PartPlacement placement =
+              new PartPlacement(partId, blob.sizeBytes(), blob.digest(), blob.nodeIds());
+          placements.add(placement);
+          window.release(charge);
           return placement;
         });
   }

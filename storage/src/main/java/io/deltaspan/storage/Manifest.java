@@ -4,31 +4,30 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Hashing;
+import io.deltaspan.common.PartId;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Describes the content of an artifact. It is stored as the artifact's last part, so that the
- * catalog holds nothing for each part.
+ * Describes the parts that an artifact has written; a shared part is in the manifest of its origin.
+ * It is stored as the artifact's last part, so that the catalog holds nothing for each part.
  *
- * @param entries by part index
+ * @param entries by ascending part index
  */
 public record Manifest(List<Entry> entries) {
-  /**
-   * One part.
-   *
-   * @param artifactId the artifact whose part of the same index has the content: the manifest's
-   *     own, or one whose manifest has the size and the digest, which are then 0 here
-   */
-  public record Entry(long artifactId, int sizeBytes, long digest) {}
+  /** One written part. */
+  public record Entry(int partIndex, int sizeBytes, long digest) {}
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
-  /** Describes an artifact with {@code parts}, which are ordered by index. */
-  public static Manifest describeParts(long artifactId, List<PartPlacement> parts) {
+  /** Has an entry for every part, with its origin's id in place of its index. */
+  private static final int RELEASED_VERSION = 1;
+
+  /** Describes the written {@code parts} of one layer, which are ordered by index. */
+  public static Manifest describeParts(List<PartPlacement> parts) {
     return new Manifest(
         parts.stream()
-            .map(part -> new Entry(part.resolveOrigin(artifactId), part.sizeBytes(), part.digest()))
+            .map(part -> new Entry(PartId.getIndex(part.partId()), part.sizeBytes(), part.digest()))
             .toList());
   }
 
@@ -39,19 +38,25 @@ public record Manifest(List<Entry> entries) {
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter().putByte(FORMAT_VERSION);
-    output.putPackedColumn(entries.size(), index -> entries.get(index).artifactId());
+    output.putPackedColumn(entries.size(), index -> entries.get(index).partIndex());
     output.putPackedColumn(entries.size(), index -> entries.get(index).sizeBytes());
     entries.forEach(entry -> output.putLong(entry.digest()));
     return output.toByteArray();
   }
 
-  public static Manifest decode(byte[] content) {
-    ByteReader input = FormatVersion.openPart(content, "a manifest", FORMAT_VERSION);
-    long[] artifactIds = input.getPackedLongs();
+  public static Manifest decode(long artifactId, byte[] content) {
+    ByteReader input = new ByteReader(content);
+    int version = input.getByte();
+    boolean isReleased = version == RELEASED_VERSION;
+    FormatVersion.check("a manifest", version, isReleased ? RELEASED_VERSION : FORMAT_VERSION);
+    long[] keys = input.getPackedLongs();
     int[] sizes = input.getPackedInts();
     List<Entry> entries = new ArrayList<>();
     for (int index = 0; index < sizes.length; index++) {
-      entries.add(new Entry(artifactIds[index], sizes[index], input.getLong()));
+      long digest = input.getLong();
+      if (!isReleased || keys[index] == artifactId) {
+        entries.add(new Entry(isReleased ? index : (int) keys[index], sizes[index], digest));
+      }
     }
     return new Manifest(entries);
   }

@@ -7,10 +7,9 @@ package io.deltaspan.storage;
  * @param originId 0, or the artifact that already stores the part. Nothing was written then, and
  *     the other components are empty
  */
-public record PartPlacement(
-    int partIndex, int sizeBytes, long digest, int[] nodeIds, long originId) {
-  public PartPlacement(int partIndex, int sizeBytes, long digest, int[] nodeIds) {
-    this(partIndex, sizeBytes, digest, nodeIds, 0);
+public record PartPlacement(int partId, int sizeBytes, long digest, int[] nodeIds, long originId) {
+  public PartPlacement(int partId, int sizeBytes, long digest, int[] nodeIds) {
+    this(partId, sizeBytes, digest, nodeIds, 0);
   }
 
   /** Returns a part that has the content of the blob {@code origin}, and its index. */
@@ -20,10 +19,5 @@ public record PartPlacement(
 
   public boolean sharesBlob() {
     return originId != 0;
-  }
-
-  /** Returns the artifact that stores this part of the artifact {@code artifactId}. */
-  public long resolveOrigin(long artifactId) {
-    return sharesBlob() ? originId : artifactId;
   }
 }

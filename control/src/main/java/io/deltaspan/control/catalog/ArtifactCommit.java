@@ -1,11 +1,13 @@
 package io.deltaspan.control.catalog;
 
+import io.deltaspan.common.PartId;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +43,8 @@ public record ArtifactCommit(
     for (PartPlacement blob : blobs) {
       if (!blob.sharesBlob()
           && !PlacementTable.hasSameNodes(
-              blob.nodeIds(), table.findReplicaNodeIds(blob.partIndex()))) {
-        exceptions.put(blob.partIndex(), blob.nodeIds());
+              blob.nodeIds(), table.findReplicaNodeIds(PartId.getIndex(blob.partId())))) {
+        exceptions.put(PartId.getIndex(blob.partId()), blob.nodeIds());
       }
     }
     long nodeCount =
@@ -63,5 +65,27 @@ public record ArtifactCommit(
   /** Returns the artifact that already stores the part, or 0 if the part was written. */
   long findOriginId(int partIndex) {
     return origins == null ? 0 : origins.findArtifactId(partIndex);
+  }
+
+  /** Returns this commit with the origins of {@code base} for the parts that name it. */
+  ArtifactCommit flattenOrigins(ArtifactEntry base) {
+    if (origins == null || base.origins() == null) {
+      return this;
+    }
+    PartOrigins flat =
+        PartOrigins.collectRuns(
+            blobCount,
+            part ->
+                findOriginId(part) == base.id() && part < base.countParts()
+                    ? base.findOriginId(part)
+                    : findOriginId(part));
+    return new ArtifactCommit(
+        tableId, tableVersion, blobCount, hasManifest, sizeBytes, exceptions, maxGroupParts, flat);
+  }
+
+  /** Returns {@code table} with groups for those blobs that have none. */
+  public PlacementTable extendTable(PlacementTable table) {
+    return table.appendGroups(
+        blobCount, part -> Objects.requireNonNull(exceptions.get(part)), maxGroupParts);
   }
 }

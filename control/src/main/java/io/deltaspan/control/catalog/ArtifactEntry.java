@@ -1,6 +1,6 @@
 package io.deltaspan.control.catalog;
 
-import io.deltaspan.control.model.ArtifactRecord;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     and only stores parts that other artifacts share
  * @param moveCount the applied moves of version 1, whose commands name this number
  * @param origins null if it stores all its parts
+ * @param layerIds the artifacts of the layers from 1 on, with 0 for an absent one. They outlive it,
+ *     like its references. Null if it has a single layer, or is a further layer itself
  */
 public record ArtifactEntry(
     long id,
@@ -38,7 +40,8 @@ public record ArtifactEntry(
     long[] references,
     int retainCount,
     int moveCount,
-    @Nullable PartOrigins origins) {
+    @Nullable PartOrigins origins,
+    @JsonInclude(JsonInclude.Include.NON_NULL) long @Nullable [] layerIds) {
 
   public ArtifactEntry {
     exceptions = exceptions.isEmpty() ? Map.of() : exceptions;
@@ -57,12 +60,13 @@ public record ArtifactEntry(
         new long[0],
         0,
         0,
+        null,
         null);
   }
 
   /** Returns whether the part is a blob of this artifact, and is neither shared nor deleted. */
   public boolean storesPart(int partIndex) {
-    return origins == null || origins.findArtifactId(partIndex) == id;
+    return findOriginId(partIndex) == id;
   }
 
   public int countStoredBlobs() {
@@ -82,7 +86,14 @@ public record ArtifactEntry(
             .distinct();
   }
 
-  ArtifactEntry replaceOrigins(@Nullable PartOrigins newOrigins) {
+  /** Returns the artifacts of the further layers that are present. */
+  public LongStream streamLayerIds() {
+    return layerIds == null
+        ? LongStream.empty()
+        : Arrays.stream(layerIds).filter(each -> each != 0);
+  }
+
+  ArtifactEntry replaceSources(@Nullable PartOrigins newOrigins, long @Nullable [] newLayerIds) {
     return new ArtifactEntry(
         id,
         tableId,
@@ -94,7 +105,8 @@ public record ArtifactEntry(
         references,
         retainCount,
         moveCount,
-        newOrigins);
+        newOrigins,
+        newLayerIds);
   }
 
   /** Returns the deleted artifact, which keeps its manifest and {@code sharedParts}. */
@@ -117,16 +129,21 @@ public record ArtifactEntry(
         new long[0],
         -1,
         moveCount,
-        kept);
+        kept,
+        null);
   }
 
   public int[] findReplicaNodeIds(PlacementTable table, int partIndex) {
     return table.findReplicaNodeIds(partIndex, exceptions);
   }
 
-  ArtifactRecord toRecord(PlacementTable table, Map<Integer, int[]> allExceptions) {
-    return new ArtifactRecord(
-        id, blobCount - (hasManifest ? 1 : 0), hasManifest, table, allExceptions, origins);
+  /** Returns the number of parts without the manifest. */
+  int countParts() {
+    return blobCount - (hasManifest ? 1 : 0);
+  }
+
+  long findOriginId(int partIndex) {
+    return origins == null ? id : origins.findArtifactId(partIndex);
   }
 
   /**
@@ -174,6 +191,7 @@ public record ArtifactEntry(
         newReferences,
         newRetainCount,
         newMoveCount,
-        origins);
+        origins,
+        layerIds);
   }
 }

@@ -3,6 +3,7 @@ package io.deltaspan.control.catalog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
@@ -14,6 +15,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An artifact may share blobs of others in its table. That is no reference: a deleted artifact
  * releases what it refers to at once, and keeps only the blobs that live artifacts share. A chain
  * of derivations therefore stores no part that none of its snapshots has.
+ *
+ * <p>Each layer of a stage's output is an artifact, and all are in one table.
  */
 final class ArtifactTable {
   /** The serialized table. */
@@ -95,26 +99,40 @@ final class ArtifactTable {
     return findArtifact(id).filter(artifact -> !artifact.isDeleted()).isPresent();
   }
 
-  /** The record also has the exceptions of the blobs that the artifact shares. */
   ArtifactRecord getRecord(long id) {
     ArtifactEntry artifact = getEntry(id);
+    List<ArtifactRecord.Layer> layers = new ArrayList<>(List.of(describeLayer(artifact)));
+    for (long layerId : Objects.requireNonNullElse(artifact.layerIds(), new long[0])) {
+      layers.add(layerId == 0 ? ArtifactRecord.Layer.ABSENT : describeLayer(getEntry(layerId)));
+    }
+    return new ArtifactRecord(getTable(artifact.tableId()), layers);
+  }
+
+  /** The layer also has the exceptions of the blobs that it shares. */
+  private ArtifactRecord.Layer describeLayer(ArtifactEntry artifact) {
     Map<Integer, int[]> exceptions = new TreeMap<>(artifact.exceptions());
-    artifact
-        .streamOriginIds()
-        .forEach(
-            originId ->
-                artifacts
-                    .get(originId)
-                    .exceptions()
-                    .forEach(
-                        (part, nodeIds) -> {
-                          if (part < artifact.blobCount()
-                              && Objects.requireNonNull(artifact.origins()).findArtifactId(part)
-                                  == originId) {
-                            exceptions.put(part, nodeIds);
-                          }
-                        }));
-    return artifact.toRecord(getTable(artifact.tableId()), exceptions);
+    for (long originId : artifact.streamOriginIds().toArray()) {
+      artifacts
+          .get(originId)
+          .exceptions()
+          .forEach(
+              (part, nodeIds) -> {
+                if (part < artifact.blobCount() && artifact.findOriginId(part) == originId) {
+                  exceptions.put(part, nodeIds);
+                }
+              });
+    }
+    return new ArtifactRecord.Layer(
+        artifact.id(),
+        artifact.countParts(),
+        artifact.hasManifest(),
+        exceptions,
+        artifact.origins());
+  }
+
+  /** Returns whether {@code layerId} is a layer of the readable artifact {@code id}. */
+  boolean hasLayer(long id, long layerId) {
+    return id == layerId || getEntry(id).streamLayerIds().anyMatch(each -> each == layerId);
   }
 
   int countArtifacts() {
@@ -148,7 +166,10 @@ final class ArtifactTable {
 
   /** Fails unless {@code commit} is current and names enough machines for each blob. */
   void checkCommit(ArtifactCommit commit, NodeTable nodes) {
-    PlacementTable table = getTable(commit.tableId());
+    checkCommit(commit, getTable(commit.tableId()), nodes);
+  }
+
+  private void checkCommit(ArtifactCommit commit, PlacementTable table, NodeTable nodes) {
     int[] checkedIds = null;
     for (int part = 0; part < commit.blobCount(); part++) {
       if (commit.findOriginId(part) != 0) {
@@ -193,16 +214,51 @@ final class ArtifactTable {
             commit.sizeBytes());
     if (commit.origins() != null) {
       artifact =
-          artifact.replaceOrigins(
+          artifact.replaceSources(
               PartOrigins.collectRuns(
                   commit.blobCount(),
-                  part -> commit.findOriginId(part) == 0 ? id : commit.findOriginId(part)));
+                  part -> commit.findOriginId(part) == 0 ? id : commit.findOriginId(part)),
+              null);
     }
     if (commit.blobCount() > getTable(commit.tableId()).countParts()) {
       extendTable(
           commit.tableId(), commit.blobCount(), commit.exceptions(), commit.maxGroupParts());
     }
     putArtifact(artifact.replaceExceptions(getTable(commit.tableId()), commit.exceptions()));
+  }
+
+  /**
+   * Adds the layers of the stage {@code id}, or fails without a change. Layer 0 has one owner, and
+   * owns the others.
+   */
+  void addLayers(
+      long id, List<LayerPlan> plans, List<Command.NewLayer> newLayers, NodeTable nodes) {
+    Map<Integer, ArtifactCommit> commits = new LinkedHashMap<>();
+    PlacementTable table = getTable(newLayers.getFirst().artifact().tableId());
+    for (Command.NewLayer layer : newLayers) {
+      ArtifactCommit commit =
+          findArtifact(plans.get(layer.layer()).baseArtifactId())
+              .map(layer.artifact()::flattenOrigins)
+              .orElse(layer.artifact());
+      checkCommit(commit, table, nodes);
+      table = commit.extendTable(table);
+      commits.put(layer.layer(), commit);
+    }
+    commits.forEach((layer, commit) -> addArtifact(id + layer, commit));
+    long[] layerIds = new long[plans.size() - 1];
+    for (int layer = 1; layer < plans.size(); layer++) {
+      long baseId = plans.get(layer).baseArtifactId();
+      layerIds[layer - 1] = commits.containsKey(layer) ? id + layer : baseId;
+      if (!commits.containsKey(layer)) {
+        addTombstone(id + layer);
+        if (baseId != 0) {
+          retain(baseId);
+        }
+      }
+    }
+    if (layerIds.length > 0) {
+      putArtifact(getEntry(id).replaceSources(getEntry(id).origins(), layerIds));
+    }
   }
 
   /** Gives a group to each part that has none, on the nodes of the oldest artifact that has it. */
@@ -304,6 +360,7 @@ final class ArtifactTable {
         sharingIds.remove(releasedId);
         deleteUnsharedParts(releasedId);
         if (artifact != null) {
+          artifact.streamLayerIds().forEach(releasedIds::add);
           artifact
               .streamOriginIds()
               .filter(originId -> !isReadable(originId))

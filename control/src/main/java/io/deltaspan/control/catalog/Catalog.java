@@ -517,6 +517,7 @@ public final class Catalog implements ReplicatedState {
           value = jobs.openStage(open.jobId(), open.plan(), term, nowMillis);
       case Command.CommitStep commit -> jobs.commitStep(commit, nowMillis);
       case Command.CommitStage commit -> jobs.commitStage(commit, nowMillis);
+      case Command.CommitLayeredStage commit -> jobs.commitLayeredStage(commit, nowMillis);
       case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
       case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
       case Command.RecordWaits record -> jobs.recordWaits(record.jobId(), record.waits());

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AbortStage.class, name = "abort_stage"),
   @JsonSubTypes.Type(value = Command.CommitStep.class, name = "commit_step"),
   @JsonSubTypes.Type(value = Command.CommitStage.class, name = "commit_stage"),
+  @JsonSubTypes.Type(value = Command.CommitLayeredStage.class, name = "commit_layered_stage"),
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
   @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
   @JsonSubTypes.Type(value = Command.RecordWaits.class, name = "record_waits"),
@@ -114,13 +115,29 @@ public sealed interface Command {
   /** Version 1 of {@link OpenStage}, without a plan. */
   record StartAttempt(String jobId) implements Command {}
 
-  /** Aborts the job's open stage, opens a new one, and responds with its artifact id. */
+  /**
+   * Aborts the job's open stage, opens a new one, and responds with its artifact id. Further layers
+   * get the following ids.
+   */
   record OpenStage(String jobId, StagePlan plan) implements Command {}
 
   /** Deletes the parts of the job's open stage, if that is still {@code artifactId}. */
   record AbortStage(String jobId, long artifactId) implements Command {}
 
-  /** Publishes the artifact of an open stage. */
+  /**
+   * Publishes all layers of an open stage. A layer of its plan that is not in {@code newLayers} is
+   * its base, or absent without one.
+   *
+   * @param newLayers layer 0 among them, with the longest first. Each differs from the table as
+   *     those before it have extended it, and names its base as the origin of every shared part
+   */
+  record CommitLayeredStage(
+      String jobId, CommittedStage step, boolean lastStep, List<NewLayer> newLayers)
+      implements Command {}
+
+  record NewLayer(int layer, ArtifactCommit artifact) {}
+
+  /** Version 2 of {@link CommitLayeredStage}, for a single layer. */
   record CommitStage(String jobId, CommittedStage step, boolean lastStep, ArtifactCommit artifact)
       implements Command {}
 

@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,12 @@ public record JobEntry(
   }
 
   /** An open stage, which writes the artifact {@code artifactId}. */
-  public record Stage(long artifactId, StagePlan plan) {}
+  public record Stage(long artifactId, StagePlan plan) {
+    /** Returns the artifact ids that the stage's layers may be written under. */
+    public LongStream streamLayerIds() {
+      return LongStream.range(artifactId, artifactId + plan.listLayers().size());
+    }
+  }
 
   static JobEntry createQueued(
       long jobNumber, JobRequest request, long nowMillis, long clientTimeMillis) {

@@ -8,6 +8,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import java.util.ArrayList;
@@ -121,9 +122,21 @@ final class JobTable {
         throw createConflict("artifact %d, an input of %s, was deleted".formatted(inputId, jobId));
       }
     }
+    for (LayerPlan layer : plan.layers()) {
+      long baseId = layer.baseArtifactId();
+      if (baseId != 0
+          && (entry.status().snapshotArtifactId() == 0
+              || plan.inputIds().stream().noneMatch(id -> artifacts.hasLayer(id, baseId)))) {
+        throw new DeltaspanException(
+            ErrorCode.INTERNAL,
+            "the base %d is no layer of an input of %s in its snapshot's table"
+                .formatted(baseId, jobId));
+      }
+    }
     plan.inputIds().forEach(artifacts::retain);
     abortStage(entry);
     long artifactId = artifacts.allocateId(term, nowMillis);
+    artifacts.skipIds(artifactId + plan.listLayers().size() - 1);
     jobs.putJob(entry.openStage(new JobEntry.Stage(artifactId, plan), nowMillis));
     return artifactId;
   }
@@ -133,6 +146,36 @@ final class JobTable {
       JobEntry entry = jobs.getJob(jobId);
       abortStage(entry);
       jobs.putJob(entry.abortStage());
+    }
+  }
+
+  void commitLayeredStage(Command.CommitLayeredStage command, long nowMillis) {
+    JobEntry entry = jobs.getJob(command.jobId());
+    CommittedStage step = command.step();
+    StagePlan plan = getOpenPlan(entry, step.artifactId());
+    artifacts.addLayers(step.artifactId(), plan.listLayers(), command.newLayers(), nodes);
+    closeStage(entry, plan, step, command.lastStep(), nowMillis);
+    JobStatus job = entry.status();
+    if (plan.output() == StagePlan.Output.CONVERSION) {
+      attachConversion(entry, step, nowMillis);
+    } else if (plan.output() == StagePlan.Output.RESULT && job.kind().createsSnapshot()) {
+      snapshots.putSnapshot(
+          snapshots.getSnapshot(job.snapshotName()).withOrigin(job.snapshotArtifactId(), null));
+    }
+  }
+
+  /** The base keeps its first conversion, and gets an index that derivations can start from. */
+  private void attachConversion(JobEntry derivation, CommittedStage conversion, long nowMillis) {
+    JobStatus job = derivation.status();
+    SnapshotRecord base = snapshots.findByArtifact(job.snapshotArtifactId()).orElse(null);
+    if (base == null || base.conversion() != null) {
+      return;
+    }
+    artifacts.retain(conversion.artifactId());
+    snapshots.putSnapshot(base.withOrigin(base.baseId(), conversion));
+    JobRequest build = derivation.job().request().followUp();
+    if (build != null && !jobs.isUnfinished(base.indexJobId())) {
+      addJob(build.reindexBase(job, base), nowMillis, job.clientTimeMillis());
     }
   }
 
@@ -252,7 +295,17 @@ final class JobTable {
       inputIds.add(snapshot.index().artifactId());
     }
     if (request.kind().buildsIndex() && snapshot.index() == null) {
-      snapshots.findBaseIndexId(snapshot).ifPresent(inputIds::add);
+      snapshots
+          .findIndexedBase(snapshot)
+          .ifPresent(
+              base -> {
+                inputIds.add(Objects.requireNonNull(base.index()).artifactId());
+                inputIds.add(
+                    Objects.requireNonNullElse(base.conversion(), base.load()).artifactId());
+              });
+    }
+    if (request.kind().createsSnapshot() && snapshot.conversion() != null) {
+      inputIds.add(snapshot.conversion().artifactId());
     }
     if (request.inputJobId() != null) {
       JobEntry input = jobs.getJob(request.inputJobId());
@@ -380,7 +433,7 @@ final class JobTable {
 
   private void abortStage(JobEntry entry) {
     if (entry.stage() != null) {
-      artifacts.addTombstone(entry.intentId());
+      entry.stage().streamLayerIds().forEach(artifacts::addTombstone);
       entry.stage().plan().inputIds().forEach(artifacts::release);
     }
   }

@@ -5,19 +5,21 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.SnapshotRecord;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The snapshots by name. Each owns the artifacts of its load and of its current index. */
+/**
+ * The snapshots by name. Each owns the artifacts of its load, its conversion and its current index.
+ */
 final class SnapshotTable {
   private final ArtifactTable artifacts;
   private final TreeMap<String, SnapshotRecord> snapshots = new TreeMap<>();
+  private final Map<Long, String> namesByArtifact = new HashMap<>();
   private long descriptorBytes;
 
   SnapshotTable(ArtifactTable artifacts) {
@@ -37,23 +39,26 @@ final class SnapshotTable {
   }
 
   Optional<SnapshotRecord> findByArtifact(long artifactId) {
-    return snapshots.values().stream()
-        .filter(snapshot -> snapshot.load().artifactId() == artifactId)
-        .findAny();
+    return Optional.ofNullable(namesByArtifact.get(artifactId)).map(snapshots::get);
   }
 
-  /** Returns the index of the latest snapshot that has one and stores parts of {@code derived}. */
-  Optional<Long> findBaseIndexId(SnapshotRecord derived) {
-    Set<Long> originIds =
-        artifacts.findArtifact(derived.load().artifactId()).stream()
-            .flatMap(artifact -> artifact.streamOriginIds().boxed())
-            .collect(Collectors.toSet());
-    return snapshots.values().stream()
-        .filter(
-            snapshot ->
-                snapshot.index() != null && originIds.contains(snapshot.load().artifactId()))
-        .max(Comparator.comparingLong(snapshot -> snapshot.load().artifactId()))
-        .map(snapshot -> Objects.requireNonNull(snapshot.index()).artifactId());
+  /**
+   * Returns the nearest ancestor of {@code derived} that has an index or, where the chain is
+   * broken, the latest snapshot that has one and stores parts of {@code derived}.
+   */
+  Optional<SnapshotRecord> findIndexedBase(SnapshotRecord derived) {
+    Optional<SnapshotRecord> base = findByArtifact(derived.baseId());
+    while (base.isPresent() && base.get().index() == null) {
+      base = findByArtifact(base.get().baseId());
+    }
+    return base.or(
+        () ->
+            artifacts.findArtifact(derived.load().artifactId()).stream()
+                .flatMapToLong(ArtifactEntry::streamOriginIds)
+                .mapToObj(this::findByArtifact)
+                .flatMap(Optional::stream)
+                .filter(snapshot -> snapshot.index() != null)
+                .max(Comparator.comparingLong(snapshot -> snapshot.load().artifactId())));
   }
 
   /** Returns the snapshots whose name sorts after {@code afterName}, in order. */
@@ -71,6 +76,7 @@ final class SnapshotTable {
 
   void putSnapshot(SnapshotRecord snapshot) {
     descriptorBytes += countBytes(snapshot) - countBytes(snapshots.put(snapshot.name(), snapshot));
+    namesByArtifact.put(snapshot.load().artifactId(), snapshot.name());
   }
 
   void setIndexJob(String name, @Nullable String jobId) {
@@ -89,6 +95,10 @@ final class SnapshotTable {
     SnapshotRecord snapshot = getSnapshot(name);
     releaseIndex(snapshot);
     artifacts.release(snapshot.load().artifactId());
+    if (snapshot.conversion() != null) {
+      artifacts.release(snapshot.conversion().artifactId());
+    }
+    namesByArtifact.remove(snapshot.load().artifactId());
     descriptorBytes -= countBytes(snapshots.remove(name));
   }
 
@@ -117,7 +127,9 @@ final class SnapshotTable {
             snapshot.clientTimeMillis(),
             snapshot.load(),
             index,
-            jobId));
+            jobId,
+            snapshot.baseId(),
+            snapshot.conversion()));
   }
 
   private static long countBytes(@Nullable SnapshotRecord snapshot) {

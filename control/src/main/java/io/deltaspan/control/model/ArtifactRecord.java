@@ -4,9 +4,11 @@ import io.deltaspan.common.PartId;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,24 @@ public record ArtifactRecord(PlacementTable table, List<Layer> layers) {
   public int[] findReplicaNodeIds(int partId) {
     return table.findReplicaNodeIds(
         PartId.getIndex(partId), getLayer(PartId.getLayer(partId)).exceptions());
+  }
+
+  /** Streams the ids of all parts of all layers, in ascending order. */
+  public IntStream streamPartIds() {
+    return IntStream.range(0, layers.size())
+        .flatMap(
+            layer ->
+                IntStream.range(
+                    PartId.pack(layer, 0), PartId.pack(layer, getLayer(layer).partCount())));
+  }
+
+  /** Streams the replica nodes of each group that has a part, and of each exception. */
+  public Stream<int[]> streamPlacements() {
+    int partCount = layers.stream().mapToInt(Layer::partCount).max().orElse(0);
+    return Stream.concat(
+        Arrays.stream(table.replicaNodeIds())
+            .limit(partCount == 0 ? 0 : table.findGroup(partCount - 1) + 1),
+        layers.stream().flatMap(layer -> layer.exceptions().values().stream()));
   }
 
   /**

@@ -58,7 +58,7 @@ public record JobDetails(
   public JobDetails addStage(CommittedStage step, StagePlan.Output output) {
     return switch (output) {
       case RESULT -> new JobDetails(request, appendStage(steps, step), checkpoints);
-      case CHECKPOINT -> new JobDetails(request, steps, appendStage(checkpoints, step));
+      case CHECKPOINT, CONVERSION -> new JobDetails(request, steps, appendStage(checkpoints, step));
     };
   }
 

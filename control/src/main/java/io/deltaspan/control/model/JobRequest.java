@@ -117,14 +117,23 @@ public record JobRequest(
 
   /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */
   public JobRequest followJob(JobStatus previous, long builtSnapshotId) {
+    return enqueueBuild(previous, "follow-up", previous.snapshotName(), builtSnapshotId);
+  }
+
+  /** Returns this build for the {@code base} that {@code derivation} has converted. */
+  public JobRequest reindexBase(JobStatus derivation, SnapshotRecord base) {
+    return enqueueBuild(derivation, "conversion", base.name(), base.load().artifactId());
+  }
+
+  private JobRequest enqueueBuild(JobStatus cause, String reason, String name, long snapshotId) {
     // A line feed cannot occur in an HTTP header, so this key collides with no client's key.
     return new JobRequest(
         kind,
-        previous.user(),
-        "follow-up\n" + previous.jobId(),
+        cause.user(),
+        reason + "\n" + cause.jobId(),
         0,
-        previous.snapshotName(),
-        builtSnapshotId,
+        name,
+        snapshotId,
         null,
         null,
         usesIndex,

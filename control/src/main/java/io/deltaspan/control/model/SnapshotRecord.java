@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param load the load's stage, whose artifact is the snapshot
  * @param index the index build's stage, once it is committed
  * @param indexJobId the index build, in whatever state, if one was enqueued
+ * @param baseId the snapshot that this release derived it from, which may be deleted; or 0
+ * @param conversion the same snapshot in the current format, if its own is a released one and a
+ *     derivation has converted it
  */
 public record SnapshotRecord(
     String name,
@@ -21,9 +24,36 @@ public record SnapshotRecord(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long clientTimeMillis,
     CommittedStage load,
     @Nullable CommittedStage index,
-    @Nullable String indexJobId) {
+    @Nullable String indexJobId,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseId,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedStage conversion) {
+  public SnapshotRecord(
+      String name,
+      String user,
+      long createdAtMillis,
+      long clientTimeMillis,
+      CommittedStage load,
+      @Nullable CommittedStage index,
+      @Nullable String indexJobId) {
+    this(name, user, createdAtMillis, clientTimeMillis, load, index, indexJobId, 0, null);
+  }
+
   public SnapshotRecord withClientTime(long timeMillis) {
-    return new SnapshotRecord(name, user, createdAtMillis, timeMillis, load, index, indexJobId);
+    return new SnapshotRecord(
+        name, user, createdAtMillis, timeMillis, load, index, indexJobId, baseId, conversion);
+  }
+
+  public SnapshotRecord withOrigin(long newBaseId, @Nullable CommittedStage newConversion) {
+    return new SnapshotRecord(
+        name,
+        user,
+        createdAtMillis,
+        clientTimeMillis,
+        load,
+        index,
+        indexJobId,
+        newBaseId,
+        newConversion);
   }
 
   /** Returns this snapshot; fails with {@code NOT_FOUND} if {@code snapshotId} is another's. */

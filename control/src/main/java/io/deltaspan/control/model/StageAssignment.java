@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt at a job's next stage, identical on all participants.
  *
- * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned
+ * @param artifactId the artifact to write, which is unique to the stage; 0 while it is planned.
+ *     Further layers have the following ids
  * @param snapshot null for a load
  * @param artifacts the plan's inputs, the snapshot's first
  * @param movingGroups the new replica nodes of those groups of the snapshot's table that are moving
- * @param participants the nodes that compute and that may receive replicas, in rank order
+ * @param participants the nodes that compute, in rank order
+ * @param writableNodes the nodes that may receive replicas; in a task stage, the participants
  * @param readableNodes every node that may serve reads, participants included
  */
 public record StageAssignment(
@@ -28,8 +30,35 @@ public record StageAssignment(
     List<ArtifactRecord> artifacts,
     Map<Integer, int[]> movingGroups,
     List<NodeRecord> participants,
+    List<StorageNode> writableNodes,
     List<StorageNode> readableNodes,
     int replicaCount) {
+
+  /** Creates an assignment whose participants receive all replicas. */
+  public StageAssignment(
+      long artifactId,
+      JobRecord job,
+      StagePlan plan,
+      @Nullable SnapshotRecord snapshot,
+      @Nullable JobRecord inputJob,
+      List<ArtifactRecord> artifacts,
+      Map<Integer, int[]> movingGroups,
+      List<NodeRecord> participants,
+      List<StorageNode> readableNodes,
+      int replicaCount) {
+    this(
+        artifactId,
+        job,
+        plan,
+        snapshot,
+        inputJob,
+        artifacts,
+        movingGroups,
+        participants,
+        participants.stream().map(NodeRecord::node).toList(),
+        readableNodes,
+        replicaCount);
+  }
 
   /** Fails with {@code UNAVAILABLE} if the node at {@code address} takes no part. */
   public NodeRecord getParticipant(String address) {
@@ -51,11 +80,10 @@ public record StageAssignment(
 
   /**
    * Places an output part on the replica nodes of its group or, in a load, first on its writer.
-   * Other participants stand in for replica nodes that take no part in the stage.
+   * Other writable nodes stand in for replica nodes that are not writable.
    */
   public List<StorageNode> selectReplicaNodes(int partIndex, int writerId) {
-    return selectReplicaNodes(
-        participants.stream().map(NodeRecord::node).toList(), partIndex, writerId);
+    return selectReplicaNodes(writableNodes, partIndex, writerId);
   }
 
   /** Like {@link #selectReplicaNodes(int, int)}, but among {@code nodes}. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.common.PackedJson;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every choice that affects the bytes of one stage of a job. One log entry commits it when the
@@ -16,6 +17,7 @@ import java.util.Objects;
  *     leader sets aside for a task stage
  * @param layers of the output; empty in the log entries of earlier releases, and for a single
  *     {@link LayerPlan#NEW}
+ * @param scope null for a stage of all nodes
  */
 public record StagePlan(
     Execution execution,
@@ -23,7 +25,23 @@ public record StagePlan(
     List<Long> inputIds,
     PackedJson parameters,
     double memoryShare,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LayerPlan> layers) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LayerPlan> layers,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Scope scope) {
+
+  /**
+   * Restricts a small stage to the nodes that store its parts. It takes memory only there, and runs
+   * beside other stages. The program must be correct with any nodes: an attempt that follows a lack
+   * of memory has all of them.
+   *
+   * @param homeParts part indexes; for tasks, those of their homes and of their outputs
+   * @param workerCount the most workers of a collective stage, on all nodes together
+   * @param workerBytes the memory of each of them
+   */
+  public record Scope(int[] homeParts, int workerCount, long workerBytes) {
+    public static Scope forTasks(int[] homeParts) {
+      return new Scope(homeParts, 0, 0);
+    }
+  }
 
   public StagePlan {
     layers = Objects.requireNonNullElse(layers, List.of());
@@ -35,7 +53,7 @@ public record StagePlan(
       List<Long> inputIds,
       PackedJson parameters,
       double memoryShare) {
-    this(execution, output, inputIds, parameters, memoryShare, List.of());
+    this(execution, output, inputIds, parameters, memoryShare, List.of(), null);
   }
 
   public StagePlan(Execution execution, Output output, List<Long> inputIds, PackedJson parameters) {
@@ -57,7 +75,9 @@ public record StagePlan(
     /** A part of the job's result; a load's is the snapshot, and an index build's the index. */
     RESULT,
     /** An input of the job's later stages, which is deleted when the job ends in any way. */
-    CHECKPOINT
+    CHECKPOINT,
+    /** A checkpoint that also becomes the {@link SnapshotRecord#conversion} of the job's base. */
+    CONVERSION
   }
 
   /** Returns this stage with half of its work, {@code halvingCount} times over. */
@@ -70,7 +90,8 @@ public record StagePlan(
             inputIds,
             PackedJson.pack(new Halving(halvingCount)),
             memoryShare,
-            layers);
+            layers,
+            scope);
   }
 
   /** Returns the argument of {@link #withHalvingCount} for a plan of {@link #createStep}, or 0. */
@@ -81,12 +102,16 @@ public record StagePlan(
   }
 
   public StagePlan withMemoryShare(double share) {
-    return new StagePlan(execution, output, inputIds, parameters, share, layers);
+    return new StagePlan(execution, output, inputIds, parameters, share, layers, scope);
   }
 
   /** Returns this stage with an output of {@code newLayers}, whose parts it writes by part id. */
   public StagePlan withLayers(List<LayerPlan> newLayers) {
-    return new StagePlan(execution, output, inputIds, parameters, memoryShare, newLayers);
+    return new StagePlan(execution, output, inputIds, parameters, memoryShare, newLayers, scope);
+  }
+
+  public StagePlan withScope(@Nullable Scope newScope) {
+    return new StagePlan(execution, output, inputIds, parameters, memoryShare, layers, newScope);
   }
 
   /** Returns the layers of the output, at least one. */
@@ -96,7 +121,7 @@ public record StagePlan(
 
   public StagePlan withCheckpoint(Execution newExecution) {
     return new StagePlan(
-        newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare, layers);
+        newExecution, Output.CHECKPOINT, inputIds, parameters, memoryShare, layers, scope);
   }
 
   /** Returns the plan of a stage: one collective run that adds to the job's result. */

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * One participant's share of a stage. The first participant's {@code output} and {@code lastStep}
- * count. Together, the participants wrote parts 0 to n - 1 once each.
+ * count. No two participants wrote the same part.
  *
  * @param continues whether the workers have gone on with the job's next stage
  */

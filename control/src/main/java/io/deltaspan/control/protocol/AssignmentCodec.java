@@ -11,6 +11,8 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,10 +40,15 @@ public final class AssignmentCodec {
       List<ArtifactRecord> artifacts,
       Map<Integer, int[]> movingGroups,
       List<NodeRecord> participants,
+      int[] writableIds,
       List<StorageNode> readableNodes,
       int replicaCount) {}
 
-  private record DecodedInputs(String digest, Inputs inputs, List<ArtifactRecord> artifacts) {}
+  private record DecodedInputs(
+      String digest,
+      Inputs inputs,
+      List<ArtifactRecord> artifacts,
+      List<StorageNode> writableNodes) {}
 
   private final SharedContent content;
   private volatile @Nullable DecodedInputs latest;
@@ -65,6 +72,7 @@ public final class AssignmentCodec {
                 .toList(),
             assignment.movingGroups(),
             assignment.participants(),
+            assignment.writableNodes().stream().mapToInt(StorageNode::id).toArray(),
             assignment.readableNodes(),
             assignment.replicaCount());
     List<String> addresses =
@@ -105,6 +113,7 @@ public final class AssignmentCodec {
         decoded.artifacts(),
         inputs.movingGroups(),
         inputs.participants(),
+        decoded.writableNodes(),
         inputs.readableNodes(),
         inputs.replicaCount());
   }
@@ -116,11 +125,15 @@ public final class AssignmentCodec {
             .unpack(Inputs.class);
     Map<Long, PlacementTable> tables =
         inputs.tables().stream().collect(Collectors.toMap(PlacementTable::id, table -> table));
+    Map<Integer, StorageNode> nodes = new HashMap<>();
+    inputs.readableNodes().forEach(node -> nodes.put(node.id(), node));
+    inputs.participants().forEach(record -> nodes.put(record.node().id(), record.node()));
     return new DecodedInputs(
         reference.digest(),
         inputs,
         inputs.artifacts().stream()
             .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
-            .toList());
+            .toList(),
+        Arrays.stream(inputs.writableIds()).mapToObj(nodes::get).toList());
   }
 }

@@ -8,15 +8,18 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's calls to the nodes of a task stage. Each may be repeated, by any leader. */
+/**
+ * The leader's calls to the nodes of a task stage. Each may be repeated, by any leader. Parts are
+ * named by their part ids.
+ */
 public final class TaskProtocol {
   /**
    * Starts a generation of the stage, which replaces an earlier one on the node. The epoch of the
    * request's fence identifies it.
    *
-   * @param finishedParts the parts that need not be computed again, as the bytes of a bit set
+   * @param finishedParts the parts that need not be computed again
    */
-  public record Start(NodeProtocol.StageRequest step, byte[] finishedParts) {}
+  public record Start(NodeProtocol.StageRequest step, int[] finishedParts) {}
 
   /**
    * Asks for a report. It is due after {@code waitMillis}, or once the node has run its own tasks
@@ -38,10 +41,10 @@ public final class TaskProtocol {
   /**
    * A node's whole state in a stage.
    *
-   * @param partCount the stage's parts, or 0 if the node does not know them
+   * @param partCount the parts that the stage's tasks write, or 0 if the node does not know them
    * @param writtenParts what the node has written in its latest generation, with the nodes that
    *     acknowledged the copies
-   * @param heldParts the parts of which it has a copy, from any writer
+   * @param heldParts those of these parts of which it has a copy, from any writer
    */
   public record Report(
       long version,

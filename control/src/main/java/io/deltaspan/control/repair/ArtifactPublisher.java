@@ -3,6 +3,7 @@ package io.deltaspan.control.repair;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
+import io.deltaspan.common.PartId;
 import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.membership.Member;
@@ -16,7 +17,10 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -44,7 +48,8 @@ public record ArtifactPublisher(
     return CompletableFuture.supplyAsync(
         () -> {
           PartPlacement blob =
-              writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId);
+              Futures.awaitResult(
+                  writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId));
           // With explicit replica nodes, the commit does not depend on the table's version.
           return ArtifactCommit.describeBlobs(
               PlacementTable.createEmpty(tableId), List.of(blob), false);
@@ -53,7 +58,7 @@ public record ArtifactPublisher(
   }
 
   /**
-   * Writes the manifest of a stage's {@code parts}, and commits the command that {@code
+   * Writes the manifests of a stage's ordered {@code parts}, and commits the command that {@code
    * commandFactory} returns for all blobs.
    *
    * @param participants the stage's nodes as they were before they wrote or confirmed their copies
@@ -62,28 +67,33 @@ public record ArtifactPublisher(
       StageAssignment assignment,
       List<Member> participants,
       List<PartPlacement> parts,
-      Function<ArtifactCommit, Command> commandFactory) {
+      Function<List<Command.NewLayer>, Command> commandFactory) {
     long artifactId = assignment.artifactId();
-    List<PartPlacement> written = new ArrayList<>(parts);
-    if (!parts.isEmpty()) {
-      List<StorageNode> nodes =
-          participants.stream().map(member -> member.entry().toStorageNode()).toList();
-      int[] preferredIds =
-          listIds(
-              assignment.selectReplicaNodes(nodes, parts.size(), participants.getFirst().getId()));
-      written.add(
-          writeBlob(
-              new BlobId(artifactId, parts.size()),
-              Manifest.describeParts(artifactId, parts).encode(),
-              nodes,
-              preferredIds,
-              artifactId));
+    List<WrittenLayer> layers = WrittenLayer.splitParts(assignment, parts);
+    List<WrittenLayer> newLayers =
+        layers.stream()
+            .filter(WrittenLayer::isNew)
+            .sorted(Comparator.comparingInt(WrittenLayer::partCount).reversed())
+            .toList();
+    Map<Integer, CompletableFuture<PartPlacement>> writes = new HashMap<>();
+    if (layers.stream().anyMatch(layer -> layer.partCount() > 0)) {
+      newLayers.forEach(
+          layer ->
+              writes.put(layer.layer(), writeManifest(assignment, participants, layer, parts)));
     }
+    Map<Integer, PartPlacement> manifests = new HashMap<>();
+    writes.forEach((layer, write) -> manifests.put(layer, Futures.awaitResult(write)));
     Supplier<JsonNode> commit =
         () -> {
           PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
-          return context.commitCommand(
-              commandFactory.apply(ArtifactCommit.describeBlobs(table, written, !parts.isEmpty())));
+          List<Command.NewLayer> commits = new ArrayList<>();
+          for (WrittenLayer layer : newLayers) {
+            ArtifactCommit artifact = layer.describeCommit(table, manifests.get(layer.layer()));
+            commits.add(new Command.NewLayer(layer.layer(), artifact));
+            // Another stage may extend any table but this stage's own first.
+            table = table.id() == artifactId ? artifact.extendTable(table) : table;
+          }
+          return context.commitCommand(commandFactory.apply(commits));
         };
     try {
       for (int tryCount = 1; context.catalog().findArtifact(artifactId).isEmpty(); tryCount++) {
@@ -102,15 +112,39 @@ public record ArtifactPublisher(
     }
   }
 
-  /** Returns once the blob is durable on enough of {@code nodes}. */
-  private PartPlacement writeBlob(
+  /** Stores a manifest with the parts of its index in other layers. */
+  private CompletableFuture<PartPlacement> writeManifest(
+      StageAssignment assignment,
+      List<Member> participants,
+      WrittenLayer layer,
+      List<PartPlacement> allParts) {
+    int index = layer.partCount();
+    List<StorageNode> nodes =
+        participants.stream().map(member -> member.entry().toStorageNode()).toList();
+    int[] preferredIds =
+        allParts.stream()
+            .filter(part -> PartId.getIndex(part.partId()) == index && !part.sharesBlob())
+            .map(PartPlacement::nodeIds)
+            .findFirst()
+            .orElseGet(
+                () -> listIds(assignment.selectReplicaNodes(nodes, index, nodes.getFirst().id())));
+    return writeBlob(
+        new BlobId(assignment.artifactId() + layer.layer(), index),
+        Manifest.describeParts(layer.parts().stream().filter(part -> !part.sharesBlob()).toList())
+            .encode(),
+        nodes,
+        preferredIds,
+        assignment.artifactId());
+  }
+
+  /** Completes once the blob is durable on enough of {@code nodes}. */
+  private CompletableFuture<PartPlacement> writeBlob(
       BlobId id, byte[] content, List<StorageNode> nodes, int[] preferredIds, long key) {
     int replicaCount = context.catalog().getSettings().countReplicas();
     context.checkLeading();
     List<StorageNode> replicaNodes =
         ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
-    return Futures.awaitResult(
-        blobs.writeReplicas(id, content, replicaNodes, nodes, context.timings().callTimeout()));
+    return blobs.writeReplicas(id, content, replicaNodes, nodes, context.timings().callTimeout());
   }
 
   private static int[] listIds(List<StorageNode> nodes) {

@@ -1,6 +1,5 @@
 package io.deltaspan.control.scheduler;
 
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.model.JobRecord;
@@ -105,9 +104,8 @@ final class CollectiveRun {
     List<PartPlacement> parts =
         results.stream()
             .flatMap(result -> result.writtenParts().stream())
-            .sorted(Comparator.comparingInt(PartPlacement::partIndex))
+            .sorted(Comparator.comparingInt(PartPlacement::partId))
             .toList();
-    checkParts(parts);
     StageResult first = results.getFirst();
     return new StageResult(parts, first.output(), first.lastStep(), first.continues());
   }
@@ -270,20 +268,6 @@ final class CollectiveRun {
         // A node whose memory is in use makes the others fail for capacity.
         .min(Comparator.comparing(failure -> failure.code() != ErrorCode.BUSY))
         .orElse(first);
-  }
-
-  private void checkParts(List<PartPlacement> parts) {
-    int replicaCount = context.catalog().getSettings().countReplicas();
-    for (int index = 0; index < parts.size(); index++) {
-      PartPlacement part = parts.get(index);
-      if (part.partIndex() != index
-          || (!part.sharesBlob() && part.nodeIds().length != replicaCount)) {
-        throw new DeltaspanException(
-            ErrorCode.INTERNAL,
-            "the step wrote part %d with %d copies; expected part %d with %d"
-                .formatted(part.partIndex(), part.nodeIds().length, index, replicaCount));
-      }
-    }
   }
 
   private boolean hasAllOutcomes() {

@@ -46,11 +46,11 @@ record ConfirmedParts(List<PartPlacement> parts, List<Member> nodes, TaskProgram
     Map<Integer, IntArrayList> heldParts = new HashMap<>();
     Map<Integer, IntArrayList> writtenParts = new HashMap<>();
     for (PartPlacement part : parts) {
-      int writerId = ledger.getWriterId(part.partIndex());
-      writtenParts.computeIfAbsent(writerId, _ -> new IntArrayList()).add(part.partIndex());
+      int writerId = ledger.getWriterId(part.partId());
+      writtenParts.computeIfAbsent(writerId, _ -> new IntArrayList()).add(part.partId());
       heldParts.computeIfAbsent(writerId, _ -> new IntArrayList());
       for (int replicaNodeId : part.nodeIds()) {
-        heldParts.computeIfAbsent(replicaNodeId, _ -> new IntArrayList()).add(part.partIndex());
+        heldParts.computeIfAbsent(replicaNodeId, _ -> new IntArrayList()).add(part.partId());
       }
     }
     Map<Integer, Member> members = services.membership().getMembers();

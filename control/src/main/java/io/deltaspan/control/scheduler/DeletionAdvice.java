@@ -1,6 +1,5 @@
 package io.deltaspan.control.scheduler;
 
-import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.model.CommittedStage;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -52,10 +52,17 @@ final class DeletionAdvice {
         + "more machines or free disk space also make room";
   }
 
-  /** Returns the sum over the artifacts that have not been deleted. */
+  /**
+   * Returns the sum over the artifacts that have not been deleted, with the layers that they wrote.
+   */
   static long sumBytes(Catalog catalog, LongStream artifactIds) {
     return artifactIds
-        .map(id -> catalog.findArtifact(id).map(ArtifactEntry::sizeBytes).orElse(0L))
+        .mapToObj(catalog::findArtifact)
+        .flatMap(Optional::stream)
+        .mapToLong(
+            artifact ->
+                artifact.sizeBytes()
+                    + sumBytes(catalog, artifact.streamLayerIds().filter(id -> id > artifact.id())))
         .sum();
   }
 
@@ -67,7 +74,7 @@ final class DeletionAdvice {
   }
 
   private static LongStream streamIds(SnapshotRecord snapshot) {
-    return Stream.of(snapshot.load(), snapshot.index())
+    return Stream.of(snapshot.load(), snapshot.index(), snapshot.conversion())
         .filter(Objects::nonNull)
         .mapToLong(CommittedStage::artifactId);
   }

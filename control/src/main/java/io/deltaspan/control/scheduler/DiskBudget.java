@@ -184,12 +184,13 @@ public final class DiskBudget {
   }
 
   /** Like {@link #findShortage}, for what the nodes have stored of an open stage's artifact. */
-  synchronized Optional<DeltaspanException> findOverrun(JobRecord job, long artifactId) {
+  synchronized Optional<DeltaspanException> findOverrun(JobRecord job, long... layerIds) {
     long writtenBytes =
         members.get().stream()
                 .filter(Member::isUp)
-                .mapToLong(
-                    member -> member.disk().writtenBytesByArtifact().getOrDefault(artifactId, 0L))
+                .map(member -> member.disk().writtenBytesByArtifact())
+                .flatMapToLong(
+                    bytes -> Arrays.stream(layerIds).map(id -> bytes.getOrDefault(id, 0L)))
                 .sum()
             / catalog.getSettings().countReplicas();
     Demand demand = getDemand(job);

@@ -5,14 +5,15 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.protocol.TaskProtocol.Activity;
 import io.deltaspan.control.protocol.TaskProtocol.Report;
 import io.deltaspan.storage.PartPlacement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a task stage's parts at one moment, derived from the latest reports of the usable
@@ -20,77 +21,75 @@ import org.jspecify.annotations.Nullable;
  * nodes. Otherwise it is <em>recoverable</em> if one of them can write its copy again.
  */
 final class PartDurability {
+  private record Write(int writerId, PartPlacement placement) {}
+
   private final Map<Integer, Report> reports;
   private final int partCount;
-  private final @Nullable PartPlacement[] placements;
-  private final int[] writerIds;
-  private final BitSet durableParts = new BitSet();
-  private final BitSet existingParts = new BitSet();
+  private final Int2ObjectMap<Write> writesByPart = new Int2ObjectOpenHashMap<>();
+  private final IntSet durableParts = new IntOpenHashSet();
+  private final IntSet existingParts = new IntOpenHashSet();
 
   /** Fails if two nodes wrote different content for one part. */
   PartDurability(Map<Integer, Report> reports) {
     this.reports = reports;
     partCount = reports.values().stream().mapToInt(Report::partCount).max().orElse(0);
-    placements = new PartPlacement[partCount];
-    writerIds = new int[partCount];
     reports.forEach(
         (nodeId, report) -> {
           report.writtenParts().forEach(placement -> addPlacement(nodeId, placement));
-          if (canRewrite(report)) {
-            for (int part : report.heldParts()) {
-              // A manifest of an earlier leader follows the parts.
-              existingParts.set(part, part < partCount);
-            }
+          for (int part : listRewritableParts(report)) {
+            existingParts.add(part);
           }
         });
-    existingParts.or(durableParts);
+    existingParts.addAll(durableParts);
   }
 
   private void addPlacement(int writerId, PartPlacement placement) {
-    int part = placement.partIndex();
-    PartPlacement other = placements[part];
-    if (other != null && other.digest() != placement.digest()) {
+    int part = placement.partId();
+    Write other = writesByPart.get(part);
+    if (other != null && other.placement.digest() != placement.digest()) {
       throw new DeltaspanException(
           ErrorCode.INTERNAL,
           "nodes %d and %d wrote part %d with the digests %x and %x"
-              .formatted(writerIds[part], writerId, part, other.digest(), placement.digest()));
+              .formatted(
+                  other.writerId, writerId, part, other.placement.digest(), placement.digest()));
     }
-    if (!durableParts.get(part)) {
-      placements[part] = placement;
-      writerIds[part] = writerId;
+    if (!durableParts.contains(part)) {
+      writesByPart.put(part, new Write(writerId, placement));
       boolean isDurable = true;
       for (int replicaNodeId : placement.nodeIds()) {
         isDurable &= reports.containsKey(replicaNodeId);
       }
-      durableParts.set(part, isDurable);
+      if (isDurable) {
+        durableParts.add(part);
+      }
     }
   }
 
-  private static boolean canRewrite(Report report) {
-    return report.partCount() > 0 && report.activity() != Activity.FAILED;
+  private static int[] listRewritableParts(Report report) {
+    return report.activity() == Activity.FAILED ? new int[0] : report.heldParts();
   }
 
   boolean isDurable() {
-    return partCount > 0 && durableParts.cardinality() == partCount;
+    return partCount > 0 && durableParts.size() == partCount;
   }
 
   /** Returns whether no task needs to run any more. */
   boolean hasAllParts() {
-    return partCount > 0 && existingParts.cardinality() == partCount;
+    return partCount > 0 && existingParts.size() == partCount;
   }
 
   /** Returns the durable and the recoverable parts. */
-  BitSet getExistingParts() {
-    return existingParts;
+  int[] listExistingParts() {
+    return existingParts.toIntArray();
   }
 
   /** Grows with every part that is computed or becomes durable. */
   int measureProgress() {
-    return existingParts.cardinality() + durableParts.cardinality();
+    return existingParts.size() + durableParts.size();
   }
 
   double getFraction() {
-    return (double) existingParts.cardinality() / Math.max(1, partCount);
+    return (double) existingParts.size() / Math.max(1, partCount);
   }
 
   /** Returns for each recoverable part the nodes that can write it again. */
@@ -98,8 +97,8 @@ final class PartDurability {
     Map<Integer, List<Integer>> replicaNodeIdsByPart = new HashMap<>();
     reports.forEach(
         (nodeId, report) -> {
-          for (int part : canRewrite(report) ? report.heldParts() : new int[0]) {
-            if (part < partCount && !durableParts.get(part)) {
+          for (int part : listRewritableParts(report)) {
+            if (!durableParts.contains(part)) {
               replicaNodeIdsByPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(nodeId);
             }
           }
@@ -109,11 +108,14 @@ final class PartDurability {
 
   /** Returns the parts of a durable stage in order. */
   List<PartPlacement> listPlacements() {
-    return Arrays.stream(placements).map(Objects::requireNonNull).toList();
+    return writesByPart.values().stream()
+        .map(Write::placement)
+        .sorted(Comparator.comparingInt(PartPlacement::partId))
+        .toList();
   }
 
   /** Returns the one node whose totals of a durable part count. */
-  int getWriterId(int partIndex) {
-    return writerIds[partIndex];
+  int getWriterId(int partId) {
+    return writesByPart.get(partId).writerId;
   }
 }

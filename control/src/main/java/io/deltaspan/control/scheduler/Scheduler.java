@@ -137,7 +137,7 @@ public final class Scheduler {
 
   public synchronized boolean isParticipant(int nodeId) {
     return listAttempts().stream()
-        .flatMap(attempt -> attempt.getPlan().participants().stream())
+        .flatMap(attempt -> attempt.getPlan().workers().participants().stream())
         .anyMatch(member -> member.getId() == nodeId);
   }
 
@@ -396,12 +396,13 @@ public final class Scheduler {
     if (!scheduled.retryPolicy.isDue()) {
       return "the last attempt failed because " + scheduled.restartCause;
     }
-    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, listGrants())) {
+    if (!StageSlots.hasFreeSlot(job.request(), expectsTasks, scheduled.taskDemand, listGrants())) {
       return "other jobs of its priority have their turn";
     }
     return memoryIsClaimed
             && !(expectsTasks
-                && StageSlots.fitsGuaranteedShare(scheduled.taskDemand.share(), listGrants()))
+                && StageSlots.fitsGuaranteedShare(
+                    scheduled.taskDemand.share(), scheduled.taskDemand, listGrants()))
         ? "a job with an earlier turn waits for memory"
         : null;
   }
@@ -515,6 +516,7 @@ public final class Scheduler {
     others.remove(getGrant(scheduled));
     Optional<StageSlots.Grant> resized =
         StageSlots.grantTaskMemory(scheduled.request, demand, others)
+            .filter(_ -> StageSlots.hasFreeSlot(scheduled.request, true, demand, others))
             .filter(
                 grant -> !memoryIsClaimed || (grant.memoryShare() == 0 && !grant.sharesMemory()));
     resized.ifPresent(grant -> scheduled.grant = grant);

@@ -5,6 +5,8 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.StageDriver;
 import io.deltaspan.control.TaskProgram;
+import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.health.HealthMonitor;
@@ -24,14 +26,17 @@ import io.deltaspan.control.repair.Reconciler;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,6 +100,7 @@ public final class StageAttempt {
   /** The committed stage whose workers run the open one, or 0. */
   private long continuedId;
 
+  private double collectiveShare;
   private boolean needsCollective;
   private boolean deferred;
   private volatile boolean preempted;
@@ -237,29 +243,19 @@ public final class StageAttempt {
             StagePlan.createStep(inputIds).withHalvingCount(backoff.halvingCount()),
             inputs.snapshot(),
             findInputJob());
-    StagePlan planned = callDriver(() -> services.driver().planStage(draft));
-    boolean isCollective = planned.execution() == StagePlan.Execution.COLLECTIVE;
-    needsCollective = isCollective && grant.isTaskStage();
-    deferred =
-        isCollective
-            ? needsCollective
-            : !taskMemory.test(
-                new StageSlots.TaskDemand(
-                    planned.memoryShare(),
-                    callDriver(() -> services.driver().estimateOwnShare(draft, planned)),
-                    planned.inputIds()));
-    if (deferred) {
+    StagePlan stage = grantMemory(draft, callDriver(() -> services.driver().planStage(draft)));
+    if (stage == null) {
+      deferred = true;
       return false;
     }
-    StagePlan stage = isCollective ? planned.withMemoryShare(grant.memoryShare()) : planned;
     artifactId = context.commitCommand(new Command.OpenStage(jobId, stage)).asLong();
     // From here on, the replica nodes that the assignment names keep their copies.
-    services.fences().addAttempt(artifactId);
+    services.fences().addAttempt(artifactId, stage.listLayers().size());
     StageAssignment assignment =
         createAssignment(artifactId, stage, draft.snapshot(), draft.inputJob());
     if (stage.execution() == StagePlan.Execution.TASKS) {
       TaskCoordinator coordinator = createCoordinator(stage);
-      coordinator.startGeneration(assignment, new BitSet());
+      coordinator.startGeneration(assignment, new int[0]);
       LOG.info(
           "opened a task stage of {} as {} after {} ms", jobId, artifactId, getElapsedMillis());
       finishTasks(coordinator, assignment);
@@ -270,12 +266,59 @@ public final class StageAttempt {
     hasStalled = run::hasStalled;
     stuckNodes = run::getStuckNodes;
     StageResult result = run.runStep(continuedId);
-    if (result.continues() && stage.output() != StagePlan.Output.CHECKPOINT) {
+    if (result.continues() && stage.output() == StagePlan.Output.RESULT) {
       throw new IllegalStateException("the workers wrote a checkpoint; expected the job's result");
     }
     services.fences().removeAttempt(continuedId);
-    commitStage(assignment, plan.participants(), result);
+    commitStage(assignment, plan.workers().participants(), result);
     return result.continues();
+  }
+
+  /**
+   * Selects the nodes of {@code planned}, and returns it with its share of their memory, or null if
+   * it has to wait for another grant.
+   */
+  private @Nullable StagePlan grantMemory(StageAssignment draft, StagePlan planned) {
+    boolean isCollective = planned.execution() == StagePlan.Execution.COLLECTIVE;
+    if (continuedId != 0) {
+      // The workers keep the nodes and the memory with which they started.
+      return planned.withMemoryShare(collectiveShare);
+    }
+    StagePlan.Scope scope = plan.demand().needsAllMemory() ? null : planned.scope();
+    StagePlan stage = planned.withScope(scope);
+    restrictNodes(stage);
+    if (isCollective && (scope == null || !grant.isTaskStage())) {
+      needsCollective = grant.isTaskStage();
+      collectiveShare = grant.memoryShare();
+      return needsCollective ? null : stage.withMemoryShare(collectiveShare);
+    }
+    double share = planned.memoryShare();
+    if (isCollective && scope != null) {
+      share = collectiveShare = ScopeSelector.computeShare(scope, plan.records());
+    }
+    StageSlots.TaskDemand demand =
+        new StageSlots.TaskDemand(
+            share,
+            isCollective
+                ? share
+                : callDriver(() -> services.driver().estimateOwnShare(draft, planned)),
+            planned.inputIds(),
+            scope == null
+                ? Set.of()
+                : plan.participants().stream().map(Member::getId).collect(Collectors.toSet()));
+    return taskMemory.test(demand) ? stage.withMemoryShare(share) : null;
+  }
+
+  private void restrictNodes(StagePlan stage) {
+    Catalog catalog = context.catalog();
+    long tableId =
+        stage.inputIds().stream()
+            .findFirst()
+            .flatMap(catalog::findArtifact)
+            .map(ArtifactEntry::tableId)
+            .orElse(PlacementTable.NO_ID);
+    plan =
+        plan.restrictNodes(stage, catalog.getTable(tableId), catalog.getSettings().countReplicas());
   }
 
   private TaskCoordinator createCoordinator(StagePlan stage) {
@@ -285,6 +328,7 @@ public final class StageAttempt {
         this::isOpen,
         () -> {
           plan = services.planner().planStage(getJob(), plan.demand(), plan.unreliable());
+          restrictNodes(stage);
           return createAssignment(artifactId, stage);
         });
   }
@@ -299,7 +343,7 @@ public final class StageAttempt {
       TaskProgram.Outcome outcome = callDriver(() -> program.finishStage(confirmed.summary()));
       commitStage(
           assignment,
-          confirmed.nodes(),
+          Stream.concat(confirmed.nodes().stream(), streamOtherNodes(coordinator)).toList(),
           new StageResult(confirmed.parts(), outcome.output(), outcome.lastStep()));
       LOG.info(
           "task stage {} was durable after {} ms, confirmed after {} and committed after {}",
@@ -313,6 +357,15 @@ public final class StageAttempt {
         services.endStage(artifactId, plan.participants());
       }
     }
+  }
+
+  /** Returns the nodes outside the stage's scope, which may receive its manifests. */
+  private Stream<Member> streamOtherNodes(TaskCoordinator coordinator) {
+    Set<Integer> polledIds = coordinator.listNodeIds();
+    Map<Integer, Member> members = services.membership().getMembers();
+    return plan.workers().participants().stream()
+        .filter(member -> !polledIds.contains(member.getId()))
+        .filter(member -> members.getOrDefault(member.getId(), member).live());
   }
 
   /**
@@ -353,7 +406,11 @@ public final class StageAttempt {
         inputs.isEmpty()
             ? Map.of()
             : services.reconciler().getMovingGroups(inputs.getFirst().table().id()),
-        plan.workers().listRecords(),
+        plan.records(),
+        (stage.execution() == StagePlan.Execution.TASKS
+                ? plan.participants()
+                : plan.workers().participants())
+            .stream().map(member -> member.entry().toStorageNode()).toList(),
         plan.readableNodes().stream().map(member -> member.entry().toStorageNode()).toList(),
         context.catalog().getSettings().countReplicas());
   }
@@ -373,8 +430,8 @@ public final class StageAttempt {
             assignment,
             replicaNodes,
             result.writtenParts(),
-            artifact -> new Command.CommitStage(jobId, step, result.lastStep(), artifact));
-    if (assignment.plan().output() == StagePlan.Output.CHECKPOINT) {
+            layers -> new Command.CommitLayeredStage(jobId, step, result.lastStep(), layers));
+    if (assignment.plan().output() != StagePlan.Output.RESULT) {
       LOG.info("committed a checkpoint of {} after {} ms", jobId, durationMillis);
     }
   }
@@ -403,7 +460,11 @@ public final class StageAttempt {
   private boolean hasOverrun() {
     if (diskShortage == null && context.getNanos() - nextDiskCheckNanos >= 0) {
       nextDiskCheckNanos = context.getNanos() + context.timings().probeInterval().toNanos();
-      diskShortage = services.disk().findOverrun(getJob(), artifactId).orElse(null);
+      long[] layerIds =
+          Stream.ofNullable(context.catalog().getEntry(jobId).stage())
+              .flatMapToLong(JobEntry.Stage::streamLayerIds)
+              .toArray();
+      diskShortage = services.disk().findOverrun(getJob(), layerIds).orElse(null);
     }
     return diskShortage != null;
   }

@@ -11,11 +11,15 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.Upload;
+import io.deltaspan.control.placement.Inventory;
 import io.deltaspan.control.placement.ReplicaView;
 import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PlacementTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -34,6 +38,8 @@ public final class StagePlanner {
   /**
    * The nodes of a stage.
    *
+   * @param workers those of a stage of all nodes, which are also the nodes that may receive copies
+   * @param records the participants, each with the number of its workers as its thread count
    * @param hasAbsentReplicaNodes whether a copy of the stage's input is on a node that it may not
    *     read
    * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
@@ -41,14 +47,36 @@ public final class StagePlanner {
    */
   record Plan(
       WorkerAllocation workers,
+      List<Member> participants,
+      List<NodeRecord> records,
       WorkerAllocation.Demand demand,
       UnreliableNodes unreliable,
       boolean avoidsNodes,
       List<Member> readableNodes,
       boolean hasAbsentReplicaNodes,
       long largerWorkerBytes) {
-    List<Member> participants() {
-      return workers.participants();
+    /** Returns this plan with the participants that {@code stage} needs. */
+    Plan restrictNodes(StagePlan stage, PlacementTable table, int replicaCount) {
+      StagePlan.Scope scope = stage.scope();
+      List<NodeRecord> selected = workers.listRecords();
+      if (scope != null) {
+        selected =
+            stage.execution() == StagePlan.Execution.TASKS
+                ? ScopeSelector.selectTaskNodes(scope, table, selected, replicaCount)
+                : ScopeSelector.selectWorkers(scope, table, selected);
+      }
+      Map<Integer, Member> members =
+          workers.participants().stream().collect(Collectors.toMap(Member::getId, each -> each));
+      return new Plan(
+          workers,
+          selected.stream().map(record -> members.get(record.node().id())).toList(),
+          selected,
+          demand,
+          unreliable,
+          avoidsNodes,
+          readableNodes,
+          hasAbsentReplicaNodes,
+          largerWorkerBytes);
     }
   }
 
@@ -123,6 +151,8 @@ public final class StagePlanner {
     WorkerAllocation workers = WorkerAllocation.select(request, candidates, replicaCount, demand);
     return new Plan(
         workers,
+        workers.participants(),
+        workers.listRecords(),
         demand,
         unreliable,
         candidates.size() < usable.size(),
@@ -145,7 +175,8 @@ public final class StagePlanner {
   boolean canAvoidStuckNodes(JobRequest request, Plan plan, List<Member> stuckNodes) {
     UnreliableNodes unreliable = plan.unreliable().addStuckNodes(stuckNodes);
     return plan.unreliable().allowsStuckAttempt()
-        && removeUnreliable(request, plan.participants(), plan.demand(), unreliable::containsNode)
+        && removeUnreliable(
+                request, plan.workers().participants(), plan.demand(), unreliable::containsNode)
             .stream()
             .noneMatch(unreliable::containsNode);
   }
@@ -254,8 +285,13 @@ public final class StagePlanner {
   private static Optional<BlobId> findUnreadablePart(
       List<ArtifactRecord> artifacts, List<Member> readableNodes, ReplicaView view) {
     Set<Integer> readableIds = getIds(readableNodes);
+    if (view.getNodes().stream().allMatch(node -> readableIds.contains(node.node().id()))
+        && view.listNodesWith(Inventory::missing).isEmpty()
+        && !hasReplacedNode(artifacts, view)) {
+      return Optional.empty();
+    }
     for (ArtifactRecord artifact : artifacts) {
-      for (int part = 0; part < artifact.partCount(); part++) {
+      for (int part : artifact.streamPartIds().toArray()) {
         BlobId blobId = artifact.resolveBlob(part);
         if (Arrays.stream(artifact.findReplicaNodeIds(part))
             .noneMatch(
@@ -269,14 +305,20 @@ public final class StagePlanner {
     return Optional.empty();
   }
 
+  private static boolean hasReplacedNode(List<ArtifactRecord> artifacts, ReplicaView view) {
+    return streamReplicaNodeIds(artifacts).anyMatch(nodeId -> view.findNode(nodeId) == null);
+  }
+
   private static boolean hasAbsentReplicaNodes(
       List<ArtifactRecord> artifacts, Set<Integer> readableIds, Set<Integer> memberIds) {
-    return artifacts.stream()
-        .flatMap(
-            artifact ->
-                IntStream.range(0, artifact.partCount()).mapToObj(artifact::findReplicaNodeIds))
-        .flatMapToInt(Arrays::stream)
+    return streamReplicaNodeIds(artifacts)
         .anyMatch(nodeId -> memberIds.contains(nodeId) && !readableIds.contains(nodeId));
+  }
+
+  private static IntStream streamReplicaNodeIds(List<ArtifactRecord> artifacts) {
+    return artifacts.stream()
+        .flatMap(ArtifactRecord::streamPlacements)
+        .flatMapToInt(Arrays::stream);
   }
 
   private static Set<Integer> getIds(List<Member> members) {

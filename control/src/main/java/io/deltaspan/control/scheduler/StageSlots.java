@@ -5,6 +5,8 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,7 +15,8 @@ import java.util.stream.Stream;
  * collective query, and a few for task stages and for interactive jobs. A collective stage gets the
  * same share of every node's memory, and the shares add up to at most 1, so it has its memory on
  * all nodes or does not start. So does a task stage for the values that its tasks do not reserve,
- * unless they fit in {@link #GUARANTEED_TASK_SHARE}.
+ * unless they fit in {@link #GUARANTEED_TASK_SHARE}. A stage with a scope counts as a task stage,
+ * and only on its own nodes.
  */
 final class StageSlots {
   /**
@@ -40,9 +43,25 @@ final class StageSlots {
    * The memory of a task stage.
    *
    * @param ownShare what it needs beside a stage of its kind that has the same {@code inputIds}
+   * @param nodeIds the participants of a stage with a scope, which may be a collective one; empty
+   *     for a stage of all nodes
    */
-  record TaskDemand(double share, double ownShare, List<Long> inputIds) {
+  record TaskDemand(double share, double ownShare, List<Long> inputIds, Set<Integer> nodeIds) {
+    /** Also that of a stage that is not planned yet. */
     static final TaskDemand NONE = new TaskDemand(0, 0, List.of());
+
+    TaskDemand(double share, double ownShare, List<Long> inputIds) {
+      this(share, ownShare, inputIds, Set.of());
+    }
+
+    boolean usesNode(int nodeId) {
+      return nodeIds.isEmpty() || nodeIds.contains(nodeId);
+    }
+
+    /** Returns whether the stage is known to run on all nodes. */
+    boolean isWide() {
+      return nodeIds.isEmpty() && !equals(NONE);
+    }
   }
 
   /** The stages of one class compete for the same slots. Writes to files may hang. */
@@ -65,6 +84,9 @@ final class StageSlots {
   /** Each open task stage holds intermediate values on every node, and costs the leader polls. */
   private static final int MAX_TASK_STAGES = 4;
 
+  /** Also counts the stages with a scope, and those that are being planned. */
+  private static final int MAX_SMALL_STAGES = 32;
+
   private static final int MAX_INTERACTIVE_STAGES = 8;
   private static final int MAX_INTERACTIVE_STAGES_PER_USER = 4;
 
@@ -77,22 +99,28 @@ final class StageSlots {
   /** What a node's memory pool leaves to tasks beside any stage. */
   private static final double GUARANTEED_TASK_SHARE = 1.0 / MemoryPool.GUARANTEED_DIVISOR;
 
+  /** Stands for the nodes that run only the stages of all nodes. */
+  private static final int NO_NODE_ID = -1;
+
   private StageSlots() {}
 
-  static boolean hasFreeSlot(JobRequest request, boolean isTaskStage, List<Grant> running) {
+  static boolean hasFreeSlot(
+      JobRequest request, boolean isTaskStage, TaskDemand demand, List<Grant> running) {
     SlotClass slotClass = SlotClass.classifyStage(request, isTaskStage);
-    List<JobRequest> sameClass =
+    List<Grant> sameClass =
         running.stream()
             .filter(
                 grant ->
                     SlotClass.classifyStage(grant.request(), grant.isTaskStage()).equals(slotClass))
-            .map(Grant::request)
             .toList();
     if (!request.interactive()) {
-      return sameClass.size() < (isTaskStage ? MAX_TASK_STAGES : 1);
+      long wideCount = sameClass.stream().filter(grant -> grant.demand().isWide()).count();
+      return isTaskStage
+          ? sameClass.size() < MAX_SMALL_STAGES && (!demand.isWide() || wideCount < MAX_TASK_STAGES)
+          : sameClass.isEmpty();
     }
     return sameClass.size() < MAX_INTERACTIVE_STAGES
-        && sameClass.stream().filter(other -> other.user().equals(request.user())).count()
+        && sameClass.stream().filter(other -> other.request().user().equals(request.user())).count()
             < MAX_INTERACTIVE_STAGES_PER_USER;
   }
 
@@ -103,7 +131,7 @@ final class StageSlots {
    * @param minShare the least share with which the stage may succeed, at most 1
    */
   static Optional<Grant> grantMemory(JobRequest request, double minShare, List<Grant> running) {
-    double freeShare = computeFreeShare(running);
+    double freeShare = computeFreeShare(TaskDemand.NONE, running);
     double neededShare = Math.max(minShare, INTERACTIVE_SHARE);
     if (neededShare > freeShare) {
       return Optional.empty();
@@ -117,11 +145,11 @@ final class StageSlots {
   /** Returns a task stage's grant, unless it does not fit beside {@code running}. */
   static Optional<Grant> grantTaskMemory(
       JobRequest request, TaskDemand demand, List<Grant> running) {
-    if (fitsGuaranteedShare(demand.share(), running)) {
+    if (fitsGuaranteedShare(demand.share(), demand, running)) {
       return Optional.of(new Grant(request, true, 0, demand.share(), demand));
     }
     if (request.interactive()
-        && fitsGuaranteedShare(demand.ownShare(), running)
+        && fitsGuaranteedShare(demand.ownShare(), demand, running)
         && running.stream()
             .anyMatch(
                 other ->
@@ -132,25 +160,44 @@ final class StageSlots {
       return Optional.of(new Grant(request, true, 0, demand.ownShare(), demand));
     }
     Grant grant = new Grant(request, true, demand.share(), 0, demand);
-    return computeFreeShare(Stream.concat(running.stream(), Stream.of(grant)).toList()) >= 0
+    return computeFreeShare(demand, Stream.concat(running.stream(), Stream.of(grant)).toList()) >= 0
         ? Optional.of(grant)
         : Optional.empty();
   }
 
   /** Returns whether a task stage of {@code share} can start without delaying another stage. */
-  static boolean fitsGuaranteedShare(double share, List<Grant> running) {
-    return share + running.stream().mapToDouble(Grant::guaranteedShare).sum()
+  static boolean fitsGuaranteedShare(double share, TaskDemand demand, List<Grant> running) {
+    return share
+            + findMaxLoad(
+                demand,
+                running,
+                grants -> grants.stream().mapToDouble(Grant::guaranteedShare).sum())
         <= GUARANTEED_TASK_SHARE;
   }
 
-  private static double computeFreeShare(List<Grant> running) {
+  private static double computeFreeShare(TaskDemand demand, List<Grant> running) {
     return 1
-        - running.stream()
-            .collect(Collectors.groupingBy(grant -> grant.demand().inputIds()))
-            .values()
-            .stream()
-            .mapToDouble(StageSlots::computeHeldShare)
-            .sum();
+        - findMaxLoad(
+            demand,
+            running,
+            grants ->
+                grants.stream()
+                    .collect(Collectors.groupingBy(grant -> grant.demand().inputIds()))
+                    .values()
+                    .stream()
+                    .mapToDouble(StageSlots::computeHeldShare)
+                    .sum());
+  }
+
+  /** Returns the largest {@code load} of the stages on one of the nodes of {@code demand}. */
+  private static double findMaxLoad(
+      TaskDemand demand, List<Grant> running, ToDoubleFunction<List<Grant>> load) {
+    Stream<Integer> nodeIds = running.stream().flatMap(grant -> grant.demand().nodeIds().stream());
+    return Stream.concat(Stream.of(NO_NODE_ID), nodeIds.distinct().filter(demand::usesNode))
+        .map(id -> running.stream().filter(grant -> grant.demand().usesNode(id)).toList())
+        .mapToDouble(load)
+        .max()
+        .orElseThrow();
   }
 
   /** All of {@code grants} have the same inputs. */

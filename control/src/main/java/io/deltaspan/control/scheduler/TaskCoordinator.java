@@ -13,7 +13,6 @@ import io.deltaspan.control.protocol.TaskProtocol.Report;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +79,10 @@ final class TaskCoordinator {
     poller = new TaskPoller(context, services.membership(), artifactId, answers);
   }
 
+  Set<Integer> listNodeIds() {
+    return poller.listNodeIds();
+  }
+
   double getFraction() {
     return fraction;
   }
@@ -94,21 +97,20 @@ final class TaskCoordinator {
   }
 
   /** Starts a generation that computes the parts other than {@code finishedParts}. */
-  void startGeneration(StageAssignment assignment, BitSet finishedParts) {
+  void startGeneration(StageAssignment assignment, int[] finishedParts) {
     // Each generation needs a later epoch than the previous one.
-    services.fences().addAttempt(artifactId);
+    services.fences().addAttempt(artifactId, assignment.plan().listLayers().size());
     List<NodeProtocol.StageRequest> requests =
         context.assignments().createRequests(services.fences().getFence(), assignment, 0);
     Map<Integer, Member> members = services.membership().getMembers();
-    byte[] finished = finishedParts.toByteArray();
     for (int index = 0; index < requests.size(); index++) {
       Member member = members.get(assignment.participants().get(index).node().id());
       if (member != null) {
-        poller.addNode(member, new TaskProtocol.Start(requests.get(index), finished));
+        poller.addNode(member, new TaskProtocol.Start(requests.get(index), finishedParts));
       }
     }
     rewritesByPart.clear();
-    partCountAtStart = finishedParts.cardinality();
+    partCountAtStart = finishedParts.length;
     poller.sendPolls();
   }
 
@@ -230,8 +232,8 @@ final class TaskCoordinator {
   }
 
   private void restartStage(PartDurability ledger, List<JobRecord.Failure> failures) {
-    BitSet finishedParts = ledger.getExistingParts();
-    if (finishedParts.cardinality() <= partCountAtStart) {
+    int[] finishedParts = ledger.listExistingParts();
+    if (finishedParts.length <= partCountAtStart) {
       throw new StageAttempt.NodeFailure(
           failures.stream()
               .filter(failure -> failure.code() != ErrorCode.BUSY)
@@ -240,8 +242,7 @@ final class TaskCoordinator {
                   new JobRecord.Failure(
                       ErrorCode.UNAVAILABLE, "the nodes stopped without finishing a task")));
     }
-    LOG.info(
-        "stage {} starts a generation after {} parts", artifactId, finishedParts.cardinality());
+    LOG.info("stage {} starts a generation after {} parts", artifactId, finishedParts.length);
     progress = 0;
     startGeneration(reassigner.get(), finishedParts);
   }

@@ -10,6 +10,8 @@ import io.deltaspan.control.protocol.TaskProtocol;
 import io.deltaspan.control.protocol.TaskProtocol.Activity;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.storage.PlacementTable;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,7 +21,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ final class RunningTaskStage {
   private final ScheduledExecutorService eventThread;
   private final StagePeers node;
   private final TaskSet taskSet;
-  private final int partCount;
+  private final IntSet outputParts;
   private final StagePartWriter output;
   private final TaskRunner runner;
   private final TaskStealer stealer;
@@ -61,7 +62,7 @@ final class RunningTaskStage {
       ScheduledExecutorService eventThread,
       StageAssignment assignment,
       NodeProtocol.Epoch generation,
-      BitSet finishedParts,
+      IntSet finishedParts,
       TaskProgram program) {
     this.eventThread = eventThread;
     artifactId = assignment.artifactId();
@@ -76,7 +77,7 @@ final class RunningTaskStage {
             services.executor().createQueue(assignment.job().request().priority()));
     taskSet = program.createTasks(node);
     List<TaskSet.Task> tasks = taskSet.listTasks();
-    partCount = countParts(tasks);
+    outputParts = collectParts(tasks);
     output = new StagePartWriter(services, assignment, taskSet);
     Executor events = this::postEvent;
     runner = new TaskRunner(taskSet, tasks, node, output, events, this::finishTask);
@@ -86,7 +87,8 @@ final class RunningTaskStage {
     int[] unfinishedTasks =
         IntStream.range(0, tasks.size())
             .filter(
-                task -> !Arrays.stream(tasks.get(task).outputParts()).allMatch(finishedParts::get))
+                task ->
+                    !Arrays.stream(tasks.get(task).outputParts()).allMatch(finishedParts::contains))
             .toArray();
     int[] ownerIds =
         layout.assignOwners(Arrays.stream(unfinishedTasks).mapToObj(tasks::get).toList());
@@ -108,18 +110,19 @@ final class RunningTaskStage {
         services.executor().getPriorityGate().registerStage(assignment.job().request().priority());
   }
 
-  private static int countParts(List<TaskSet.Task> tasks) {
-    BitSet parts = new BitSet();
-    int partCount = 0;
+  private static IntSet collectParts(List<TaskSet.Task> tasks) {
+    IntSet parts = new IntOpenHashSet();
     for (TaskSet.Task task : tasks) {
-      Arrays.stream(task.outputParts()).forEach(parts::set);
-      partCount += task.outputParts().length;
+      for (int part : task.outputParts()) {
+        if (!parts.add(part)) {
+          throw new IllegalStateException("the tasks write part " + part + " twice");
+        }
+      }
     }
-    if (partCount == 0 || parts.nextClearBit(0) != partCount) {
-      throw new IllegalStateException(
-          "the tasks write %d parts, but not part %d".formatted(partCount, parts.nextClearBit(0)));
+    if (parts.isEmpty()) {
+      throw new IllegalStateException("the tasks write no part");
     }
-    return partCount;
+    return parts;
   }
 
   /** Completes once a report of another version than {@code seenVersion} is due. */
@@ -137,15 +140,15 @@ final class RunningTaskStage {
     return change;
   }
 
-  CompletableFuture<TaskProtocol.Report> createReport(Supplier<int[]> heldParts) {
+  CompletableFuture<TaskProtocol.Report> createReport() {
     return CompletableFuture.supplyAsync(
         () ->
             new TaskProtocol.Report(
                 version,
                 getActivity(),
-                partCount,
+                outputParts.size(),
                 output.listPlacements(),
-                heldParts.get(),
+                output.streamHeldParts().filter(outputParts::contains).toArray(),
                 failure == null ? null : JobRecord.Failure.fromThrowable(failure)),
         eventThread);
   }

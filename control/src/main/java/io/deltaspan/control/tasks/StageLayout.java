@@ -1,5 +1,6 @@
 package io.deltaspan.control.tasks;
 
+import io.deltaspan.common.PartId;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.TaskSet;
@@ -88,6 +89,7 @@ final class StageLayout {
 
   int[] listHomeIds(TaskSet.Task task) {
     return listReplicaNodeIds(
-        task.homePart() == TaskSet.Task.NO_HOME ? task.outputParts()[0] : task.homePart());
+        PartId.getIndex(
+            task.homePart() == TaskSet.Task.NO_HOME ? task.outputParts()[0] : task.homePart()));
   }
 }

@@ -2,6 +2,7 @@ package io.deltaspan.control.tasks;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PartId;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.TaskSet;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 
 /** The parts that one node writes in a stage, with their placements and totals. Thread-safe. */
 final class StagePartWriter {
@@ -36,8 +38,8 @@ final class StagePartWriter {
   }
 
   /** Blocks while too much content is not yet durable. */
-  CompletableFuture<?> writePart(int partIndex, byte[] content) {
-    return writePart(writers.getFirst(), partIndex, content);
+  CompletableFuture<?> writePart(int partId, byte[] content) {
+    return writePart(writers.getFirst(), partId, content);
   }
 
   /** Writes local copies again. Their totals and digests are those of the content. Blocks. */
@@ -55,6 +57,21 @@ final class StagePartWriter {
   boolean holdsParts(TaskSet.Task task) {
     return Arrays.stream(task.outputParts())
         .allMatch(part -> services.store().containsBlob(getBlobId(part)));
+  }
+
+  /**
+   * Streams the ids of the local copies from any writer, an earlier leader's manifests included.
+   */
+  IntStream streamHeldParts() {
+    long firstId = assignment.artifactId();
+    return services
+        .store()
+        .streamArtifacts(firstId)
+        .takeWhile(parts -> parts.artifactId() - firstId < assignment.plan().listLayers().size())
+        .flatMapToInt(
+            parts ->
+                Arrays.stream(parts.partIndexes())
+                    .map(index -> PartId.pack((int) (parts.artifactId() - firstId), index)));
   }
 
   List<PartPlacement> listPlacements() {
@@ -78,11 +95,11 @@ final class StagePartWriter {
     writers.forEach(writer -> writer.abort(cause));
   }
 
-  private CompletableFuture<?> writePart(ArtifactWriter writer, int partIndex, byte[] content) {
-    CompletableFuture<PartPlacement> write = writer.startWrite(partIndex, content);
-    byte[] totals = tasks.readTotals(partIndex, content);
+  private CompletableFuture<?> writePart(ArtifactWriter writer, int partId, byte[] content) {
+    CompletableFuture<PartPlacement> write = writer.startWrite(partId, content);
+    byte[] totals = tasks.readTotals(partId, content);
     return write.thenAccept(
-        placement -> writtenParts.put(partIndex, new WrittenPart(placement, totals)));
+        placement -> writtenParts.put(partId, new WrittenPart(placement, totals)));
   }
 
   private ArtifactWriter addWriter(Set<Integer> avoidedIds) {
@@ -102,7 +119,7 @@ final class StagePartWriter {
     return writer;
   }
 
-  private BlobId getBlobId(int partIndex) {
-    return new BlobId(assignment.artifactId(), partIndex);
+  private BlobId getBlobId(int partId) {
+    return BlobId.forPart(assignment.artifactId(), partId);
   }
 }

@@ -9,8 +9,7 @@ import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.TaskProtocol;
 import io.deltaspan.control.protocol.TaskProtocol.Activity;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.StoredParts;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -139,11 +138,11 @@ public final class TaskHost {
     if (generation == null || !generation.stage().isDone()) {
       Activity activity = generation == null ? Activity.ABSENT : Activity.BUSY;
       return CompletableFuture.completedFuture(
-          new TaskProtocol.Report(0, activity, 0, List.of(), listHeldParts(artifactId), null));
+          new TaskProtocol.Report(0, activity, 0, List.of(), new int[0], null));
     }
     return generation
         .stage()
-        .thenCompose(stage -> stage.createReport(() -> listHeldParts(artifactId)))
+        .thenCompose(RunningTaskStage::createReport)
         .exceptionally(
             failure ->
                 new TaskProtocol.Report(
@@ -151,18 +150,8 @@ public final class TaskHost {
                     Activity.FAILED,
                     0,
                     List.of(),
-                    listHeldParts(artifactId),
+                    new int[0],
                     JobRecord.Failure.fromThrowable(failure)));
-  }
-
-  private int[] listHeldParts(long artifactId) {
-    return services
-        .store()
-        .streamArtifacts(artifactId)
-        .findFirst()
-        .filter(parts -> parts.artifactId() == artifactId)
-        .map(StoredParts::partIndexes)
-        .orElse(new int[0]);
   }
 
   private void startGeneration(long artifactId, TaskProtocol.Start start) {
@@ -194,7 +183,7 @@ public final class TaskHost {
           eventThread,
           assignment,
           start.step().fence().epoch(),
-          BitSet.valueOf(start.finishedParts()),
+          new IntOpenHashSet(start.finishedParts()),
           driver.openTasks(assignment));
     } catch (RuntimeException | Error failure) {
       DeltaspanException cause = DeltaspanException.from(failure);
@@ -210,7 +199,7 @@ public final class TaskHost {
           "this process is " + incarnation + ", not " + request.incarnation());
     }
     for (int part : request.heldParts()) {
-      BlobId id = new BlobId(request.artifactId(), part);
+      BlobId id = BlobId.forPart(request.artifactId(), part);
       if (!services.store().containsBlob(id)) {
         throw new DeltaspanException(ErrorCode.DATA_LOST, "this node has no copy of " + id);
       }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
@@ -192,7 +193,7 @@ final class TaskRunner {
     /** Taken by the computation, or by the cancellation if that comes first. */
     private final AtomicBoolean claimed = new AtomicBoolean();
 
-    private final Map<Integer, CompletableFuture<?>> writes = new LinkedHashMap<>();
+    private final Map<Integer, CompletableFuture<?>> writes = new ConcurrentHashMap<>();
     private volatile boolean cancelled;
     volatile long startNanos;
     volatile boolean hasWritten;

@@ -3,14 +3,20 @@ package io.deltaspan.control.term;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Fence;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** The attempts that this leader lets run. */
 public final class AttemptFences {
   private final long term;
-  private final Set<Long> artifactIds = new TreeSet<>();
+
+  /** The number of layers of each attempt, by the id of its first. */
+  private final Map<Long, Integer> layerCounts = new TreeMap<>();
 
   /** The task stages of earlier leaders, which continue until an attempt adopts them. */
   private final Set<Long> inheritedIds = new TreeSet<>();
@@ -20,8 +26,12 @@ public final class AttemptFences {
   /** {@code jobs} are the unfinished jobs at the start of the term. */
   public AttemptFences(long term, List<JobEntry> jobs) {
     this.term = term;
-    jobs.stream().filter(JobEntry::hasOpenTasks).forEach(job -> inheritedIds.add(job.intentId()));
-    artifactIds.addAll(inheritedIds);
+    for (JobEntry job : jobs) {
+      if (job.stage() != null && job.hasOpenTasks()) {
+        inheritedIds.add(job.intentId());
+        layerCounts.put(job.intentId(), job.stage().plan().listLayers().size());
+      }
+    }
   }
 
   /** Returns whether an earlier leader opened this task stage; true only for the first caller. */
@@ -39,17 +49,19 @@ public final class AttemptFences {
     }
   }
 
-  public synchronized void addAttempt(long artifactId) {
-    artifactIds.add(artifactId);
+  public synchronized void addAttempt(long artifactId, int layerCount) {
+    layerCounts.put(artifactId, layerCount);
     sequence++;
   }
 
   public synchronized void removeAttempt(long artifactId) {
-    artifactIds.remove(artifactId);
+    layerCounts.remove(artifactId);
     sequence++;
   }
 
   public synchronized Fence getFence() {
-    return new Fence(new NodeProtocol.Epoch(term, sequence), List.copyOf(artifactIds));
+    List<Long> artifactIds = new ArrayList<>();
+    layerCounts.forEach((id, count) -> LongStream.range(id, id + count).forEach(artifactIds::add));
+    return new Fence(new NodeProtocol.Epoch(term, sequence), artifactIds);
   }
 }

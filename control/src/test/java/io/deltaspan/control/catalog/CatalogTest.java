@@ -526,8 +526,7 @@ class CatalogTest {
     ArtifactRecord result = catalog.getArtifact(artifactId);
     assertThat(table.countGroups()).isLessThan(parts.size());
     assertThat(parts)
-        .allMatch(
-            part -> Arrays.equals(part.nodeIds(), result.findReplicaNodeIds(part.partIndex())));
+        .allMatch(part -> Arrays.equals(part.nodeIds(), result.findReplicaNodeIds(part.partId())));
   }
 
   private void moveGroup(long tableId, long throughSequence, int... replicaNodeIds) {

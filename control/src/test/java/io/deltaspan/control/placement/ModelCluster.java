@@ -97,9 +97,9 @@ final class ModelCluster {
     step.parts()
         .replaceAll(
             part ->
-                changedParts.contains(part.partIndex())
+                changedParts.contains(part.partId())
                     ? part
-                    : PartPlacement.shareBlob(stored.resolveBlob(part.partIndex())));
+                    : PartPlacement.shareBlob(stored.resolveBlob(part.partId())));
     commitStep(step);
     return catalog.getSnapshot(name);
   }

@@ -54,6 +54,7 @@ public final class IndexProgram implements StageProgram {
   private BaseIndex openBaseIndex(Worker worker) {
     return context.listInputs().stream()
         .skip(1)
+        .limit(1)
         .filter(index -> index.partCount() > 0)
         .findFirst()
         .map(

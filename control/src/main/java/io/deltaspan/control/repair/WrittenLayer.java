@@ -1,0 +1,101 @@
+package io.deltaspan.control.repair;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.PartId;
+import io.deltaspan.control.catalog.ArtifactCommit;
+import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.LayerPlan;
+import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
+import io.deltaspan.storage.PlacementTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One layer of a stage's output, before its commit.
+ *
+ * @param base the layer that has the parts that were not written
+ * @param parts the written parts, in order
+ */
+record WrittenLayer(
+    int layer, ArtifactRecord.Layer base, int partCount, List<PartPlacement> parts) {
+  /** Fails unless the bases have all parts that are not among the ordered {@code parts}. */
+  static List<WrittenLayer> splitParts(StageAssignment assignment, List<PartPlacement> parts) {
+    List<WrittenLayer> layers = new ArrayList<>();
+    int end = 0;
+    for (LayerPlan plan : assignment.plan().listLayers()) {
+      int start = end;
+      int nextIndex = 0;
+      ArtifactRecord.Layer base = findBase(assignment, plan);
+      for (; end < parts.size(); end++) {
+        int partId = parts.get(end).partId();
+        if (PartId.getLayer(partId) != layers.size()) {
+          break;
+        }
+        checkGap(layers.size(), base, nextIndex, PartId.getIndex(partId));
+        nextIndex = PartId.getIndex(partId) + 1;
+      }
+      int partCount = Math.max(plan.partCount(), nextIndex);
+      checkGap(layers.size(), base, nextIndex, partCount);
+      layers.add(new WrittenLayer(layers.size(), base, partCount, parts.subList(start, end)));
+    }
+    if (end < parts.size()) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "the stage wrote layer %d, and its plan has %d layers"
+              .formatted(PartId.getLayer(parts.get(end).partId()), layers.size()));
+    }
+    return layers;
+  }
+
+  private static ArtifactRecord.Layer findBase(StageAssignment assignment, LayerPlan plan) {
+    return assignment.artifacts().stream()
+        .flatMap(input -> input.layers().stream())
+        .filter(layer -> layer.artifactId() == plan.baseArtifactId())
+        .findAny()
+        .orElse(ArtifactRecord.Layer.ABSENT);
+  }
+
+  /** Checks that the parts from {@code startIndex} to before {@code endIndex} can be shared. */
+  private static void checkGap(int layer, ArtifactRecord.Layer base, int startIndex, int endIndex) {
+    if (endIndex < startIndex) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "the stage wrote part %d of layer %d twice".formatted(endIndex, layer));
+    }
+    if (endIndex > Math.max(startIndex, base.partCount())) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "the stage did not write part %d of layer %d, whose base has %d parts"
+              .formatted(Math.max(startIndex, base.partCount()), layer, base.partCount()));
+    }
+  }
+
+  /** Returns whether the layer is a new artifact, rather than absent or its base as a whole. */
+  boolean isNew() {
+    return layer == 0 || !parts.isEmpty() || partCount != base.partCount();
+  }
+
+  /** Describes a new layer relative to {@code table}. */
+  ArtifactCommit describeCommit(PlacementTable table, @Nullable PartPlacement manifest) {
+    List<PartPlacement> blobs = new ArrayList<>(partCount + 1);
+    for (PartPlacement part : parts) {
+      addSharedParts(blobs, PartId.getIndex(part.partId()));
+      blobs.add(part);
+    }
+    addSharedParts(blobs, partCount);
+    if (manifest != null) {
+      blobs.add(manifest);
+    }
+    return ArtifactCommit.describeBlobs(table, blobs, manifest != null);
+  }
+
+  private void addSharedParts(List<PartPlacement> blobs, int endIndex) {
+    while (blobs.size() < endIndex) {
+      blobs.add(PartPlacement.shareBlob(new BlobId(base.artifactId(), blobs.size())));
+    }
+  }
+}
