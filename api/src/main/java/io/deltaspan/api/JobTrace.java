@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param intervals in order of time
  * @param workerGroups over the steps that had as many workers as the last one
+ * @param phases of the task stages, by step and then by their ends
  */
-public record JobTrace(List<Interval> intervals, List<WorkerGroup> workerGroups) {
+public record JobTrace(
+    List<Interval> intervals, List<WorkerGroup> workerGroups, List<Phase> phases) {
   /**
    * Sums over consecutive supersteps of one step. A {@code busiest} field adds up each superstep's
    * maximum over the workers; the others add up all workers.
@@ -31,6 +33,23 @@ public record JobTrace(List<Interval> intervals, List<WorkerGroup> workerGroups)
       long bytesSent,
       long frameCount,
       long busiestBytesReceived) {}
+
+  /**
+   * One kind of work, or of waiting, in a step. Times count from the step's start, by the clocks of
+   * its nodes. The step's critical path goes from each phase's {@code lastEndSeconds} to the next.
+   *
+   * @param count how often it occurred on all nodes
+   * @param totalSeconds the sum of those durations
+   * @param medianEndSeconds when half of the nodes that have the phase had ended it
+   */
+  public record Phase(
+      int stepIndex,
+      String name,
+      long count,
+      double totalSeconds,
+      double firstStartSeconds,
+      double medianEndSeconds,
+      double lastEndSeconds) {}
 
   /** The largest totals of any one worker among the ranks {@code firstRank} to {@code lastRank}. */
   public record WorkerGroup(int firstRank, int lastRank, long work, double busySeconds) {}

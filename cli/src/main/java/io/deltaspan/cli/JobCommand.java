@@ -2,6 +2,7 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,15 @@ final class JobCommand extends BaseCommand {
       footer = {"%nExample:", "  deltaspan job show job-3"})
   void showJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
     printJob(createClient().getJob(jobId));
+  }
+
+  @Command(
+      name = "trace",
+      description = "Show when the phases of a job's task stages ended.",
+      footer = {"%nExample:", "  deltaspan job trace job-3"})
+  void showTrace(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
+    JobTrace trace = createClient().getTrace(jobId);
+    getConsole().printResult(trace, TextFormats.formatPhases(trace.phases()));
   }
 
   @Command(

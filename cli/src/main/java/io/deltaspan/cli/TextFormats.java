@@ -2,6 +2,7 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.Json;
 import java.util.List;
@@ -69,6 +70,29 @@ final class TextFormats {
           job.jobId(), job.kind(), job.state(), job.snapshot(), job.user(), job.submittedAt());
     }
     return table.toString();
+  }
+
+  static String formatPhases(List<JobTrace.Phase> phases) {
+    TextTable table =
+        new TextTable()
+            .addRow(
+                "step", "phase", "count", "total_s", "first_start_s", "median_end_s", "last_end_s");
+    for (JobTrace.Phase phase : phases) {
+      table.addRow(
+          phase.stepIndex(),
+          phase.name(),
+          phase.count(),
+          formatMillis(phase.totalSeconds()),
+          formatMillis(phase.firstStartSeconds()),
+          formatMillis(phase.medianEndSeconds()),
+          formatMillis(phase.lastEndSeconds()));
+    }
+    return table.toString();
+  }
+
+  /** Returns {@code seconds} with three decimals. */
+  private static String formatMillis(double seconds) {
+    return String.format(Locale.ROOT, "%.3f", seconds);
   }
 
   static String formatSnapshots(List<Snapshot> snapshots) {

@@ -2,6 +2,7 @@ package io.deltaspan.control;
 
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.runtime.PhaseTime;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import java.util.List;
@@ -14,7 +15,12 @@ public interface TaskProgram {
    * @param busyNanos the time of all its threads in tasks and in their shared work
    */
   record NodeCounters(
-      int threadCount, long work, long busyNanos, long bytesSent, long messageCount) {}
+      int threadCount,
+      long work,
+      long busyNanos,
+      long bytesSent,
+      long messageCount,
+      List<PhaseTime> phases) {}
 
   /**
    * A stage whose parts are all durable.

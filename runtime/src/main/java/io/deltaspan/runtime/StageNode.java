@@ -26,6 +26,9 @@ public interface StageNode {
     return 1;
   }
 
+  /** Adds a step that ends now to the job's trace. {@code startNanos} is a system time. */
+  default void recordPhase(String name, long startNanos) {}
+
   /** Calls {@link TaskSet#handleRequest} on a node, after the stage has started there. */
   CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout);
 

@@ -12,6 +12,7 @@ import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
+import io.deltaspan.api.JobTrace;
 import io.deltaspan.api.LoadComparison;
 import io.deltaspan.api.LoadPreview;
 import io.deltaspan.api.LoadPreviewRequest;
@@ -253,6 +254,10 @@ public final class DeltaspanClient {
         after -> List.of(get(path + "&after=" + after + "&limit=" + PAGE_SIZE, Job[].class)),
         PAGE_SIZE,
         (_, page) -> page.getLast().jobId());
+  }
+
+  public JobTrace getTrace(String jobId) {
+    return get(getJobPath(jobId) + "/trace", JobTrace.class);
   }
 
   public Job getJob(String jobId) {

@@ -75,6 +75,7 @@ final class RunningTaskStage {
             selfId,
             layout,
             services.executor().createQueue(assignment.job().request().priority()));
+    long startNanos = System.nanoTime();
     taskSet = program.createTasks(node);
     List<TaskSet.Task> tasks = taskSet.listTasks();
     outputParts = collectParts(tasks);
@@ -101,6 +102,7 @@ final class RunningTaskStage {
       }
     }
     taskSet.startStage(ownTasks.stream().toArray());
+    node.recordPhase("start", startNanos);
     long periodNanos =
         TaskStealer.QUERY_INTERVAL.toNanos() / 2 * services.endpoint().getTimeoutScale();
     timer =

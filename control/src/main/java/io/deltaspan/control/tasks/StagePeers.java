@@ -5,13 +5,19 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.TaskProgram;
+import io.deltaspan.runtime.PhaseTime;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -48,6 +54,9 @@ final class StagePeers implements StageNode {
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder bytesSent = new LongAdder();
   private final LongAdder messageCount = new LongAdder();
+  private final Map<String, PhaseTime> phases = new ConcurrentHashMap<>();
+  private final long createdMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+  private final long createdNanos = System.nanoTime();
   private volatile boolean closed;
 
   StagePeers(
@@ -117,6 +126,16 @@ final class StagePeers implements StageNode {
         });
   }
 
+  @Override
+  public void recordPhase(String name, long startNanos) {
+    long startMicros = createdMicros + (startNanos - createdNanos) / 1000;
+    long endMicros = createdMicros + (System.nanoTime() - createdNanos) / 1000;
+    phases.merge(
+        name,
+        new PhaseTime(name, 1, endMicros - startMicros, startMicros, endMicros),
+        PhaseTime::merge);
+  }
+
   /** Fails the work that has not started, whose results would take the next attempt's memory. */
   void close() {
     closed = true;
@@ -161,7 +180,12 @@ final class StagePeers implements StageNode {
 
   TaskProgram.NodeCounters getCounters(long work) {
     return new TaskProgram.NodeCounters(
-        countThreads(), work, busyNanos.sum(), bytesSent.sum(), messageCount.sum());
+        countThreads(),
+        work,
+        busyNanos.sum(),
+        bytesSent.sum(),
+        messageCount.sum(),
+        List.copyOf(phases.values()));
   }
 
   private <T> T callTimed(Supplier<T> function) {

@@ -245,10 +245,12 @@ final class TaskRunner {
             "task %d wrote parts %s; expected %s".formatted(taskIndex, writes.keySet(), expected));
       }
       isComputed = true;
+      long computedNanos = System.nanoTime();
       continueAfter(
           CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new)),
           () -> {
             runs.remove(taskIndex);
+            node.recordPhase("replicate", computedNanos);
             finishedNanos += System.nanoTime() - startNanos;
             finishedCost += tasks.get(taskIndex).cost();
             finishListener.accept(taskIndex);

@@ -5,10 +5,13 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.PhaseTime;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -17,8 +20,18 @@ import java.util.stream.IntStream;
  *
  * @param rows indexed by {@link TraceField}
  * @param groupMaxima for each group of ranks, the largest work and the largest busy microseconds
+ * @param phases none in a collective stage
  */
-public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima) {
+public record StageTrace(
+    int workerCount, List<long[]> rows, long[] groupMaxima, List<Phase> phases) {
+  /** See {@link JobTrace.Phase}; the times are in microseconds. */
+  record Phase(
+      String name, long count, long total, long firstStart, long medianEnd, long lastEnd) {}
+
+  public StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima) {
+    this(workerCount, rows, groupMaxima, List.of());
+  }
+
   private static final int MAX_GROUP_COUNT = 64;
   private static final double MICROS_PER_SECOND = 1e6;
 
@@ -52,7 +65,28 @@ public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima)
         groupMaxima[index + 1] = Math.max(groupMaxima[index + 1], busyMicros);
       }
     }
-    return new StageTrace(workerCount, List.of(row), groupMaxima);
+    return new StageTrace(workerCount, List.of(row), groupMaxima, mergePhases(nodes));
+  }
+
+  private static List<Phase> mergePhases(List<TaskProgram.NodeCounters> nodes) {
+    List<PhaseTime> times = nodes.stream().flatMap(node -> node.phases().stream()).toList();
+    long originMicros = times.stream().mapToLong(PhaseTime::firstStartMicros).min().orElse(0);
+    return times.stream().collect(Collectors.groupingBy(PhaseTime::name)).values().stream()
+        .map(
+            nodeTimes -> {
+              PhaseTime sum = nodeTimes.stream().reduce(PhaseTime::merge).orElseThrow();
+              long[] ends =
+                  nodeTimes.stream().mapToLong(PhaseTime::lastEndMicros).sorted().toArray();
+              return new Phase(
+                  sum.name(),
+                  sum.count(),
+                  sum.busyMicros(),
+                  sum.firstStartMicros() - originMicros,
+                  ends[(ends.length - 1) / 2] - originMicros,
+                  sum.lastEndMicros() - originMicros);
+            })
+        .sorted(Comparator.comparingLong(Phase::lastEnd))
+        .toList();
   }
 
   /** Returns {@code counters} with this trace's traffic, which includes the final reductions. */
@@ -76,6 +110,13 @@ public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima)
     ByteWriter output = new ByteWriter().putVarLong(workerCount).putVarLong(rows.size());
     rows.forEach(row -> Arrays.stream(row).forEach(output::putVarLong));
     Arrays.stream(groupMaxima).forEach(output::putVarLong);
+    for (Phase phase : phases) {
+      output.putString(phase.name()).putVarLong(phase.count()).putVarLong(phase.total());
+      output
+          .putVarLong(phase.firstStart())
+          .putVarLong(phase.medianEnd())
+          .putVarLong(phase.lastEnd());
+    }
     return output.toByteArray();
   }
 
@@ -86,7 +127,14 @@ public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima)
     for (int remainingCount = input.getVarInt(); remainingCount > 0; remainingCount--) {
       rows.add(readValues(input, TraceField.ALL.size()));
     }
-    return new StageTrace(workerCount, rows, readValues(input, 2 * countGroups(workerCount)));
+    long[] groupMaxima = readValues(input, 2 * countGroups(workerCount));
+    List<Phase> phases = new ArrayList<>();
+    while (input.hasRemaining()) {
+      String name = input.getString();
+      long[] values = readValues(input, 5);
+      phases.add(new Phase(name, values[0], values[1], values[2], values[3], values[4]));
+    }
+    return new StageTrace(workerCount, rows, groupMaxima, phases);
   }
 
   private static long[] readValues(ByteReader input, int valueCount) {
@@ -99,13 +147,25 @@ public record StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima)
   public static JobTrace describeSteps(List<byte[]> encodedTraces) {
     List<StageTrace> steps = encodedTraces.stream().map(StageTrace::decode).toList();
     List<JobTrace.Interval> intervals = new ArrayList<>();
+    List<JobTrace.Phase> phases = new ArrayList<>();
     for (int stepIndex = 0; stepIndex < steps.size(); stepIndex++) {
       StageTrace step = steps.get(stepIndex);
       for (long[] row : step.rows) {
         intervals.add(describeRow(stepIndex, step.workerCount, row));
       }
+      for (Phase phase : step.phases) {
+        phases.add(
+            new JobTrace.Phase(
+                stepIndex,
+                phase.name(),
+                phase.count(),
+                (double) phase.total() / MICROS_PER_SECOND,
+                (double) phase.firstStart() / MICROS_PER_SECOND,
+                (double) phase.medianEnd() / MICROS_PER_SECOND,
+                (double) phase.lastEnd() / MICROS_PER_SECOND));
+      }
     }
-    return new JobTrace(intervals, steps.isEmpty() ? List.of() : describeGroups(steps));
+    return new JobTrace(intervals, steps.isEmpty() ? List.of() : describeGroups(steps), phases);
   }
 
   private static JobTrace.Interval describeRow(int stepIndex, int workerCount, long[] row) {

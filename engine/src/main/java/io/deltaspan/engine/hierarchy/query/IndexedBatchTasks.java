@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
@@ -24,7 +23,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class IndexedBatchTasks implements TaskSet {
   private final SnapshotLayout snapshot;
-  private final PartSource indexParts;
+
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
   private final CellTargets targets;
@@ -55,7 +54,7 @@ public final class IndexedBatchTasks implements TaskSet {
       IndexedBatchPlan plan,
       long[] targetAddresses) {
     this.snapshot = snapshot;
-    this.indexParts = indexParts;
+
     this.plan = plan;
     dataflow = new LevelDataflow(node, snapshot, indexParts, plan);
     targets = new CellTargets(targetAddresses, snapshot, plan);
@@ -153,17 +152,21 @@ public final class IndexedBatchTasks implements TaskSet {
   /** Holds the program only while the task runs, so an index may be larger than the caches. */
   private byte[] sweepCell(
       int cell, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
-    SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
+    SweepProgram program = dataflow.loadCell(cell);
     sweptArcCount.add((long) program.inArcs().getArcCount() * searches.size());
-    return BatchSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
-        .sweepCell(
-            program,
-            rows,
-            searches,
-            plan.storedLevel(),
-            targets.listVertices(cell),
-            plan.workerMemoryBytes(),
-            context::checkCancelled);
+    return dataflow.callTraced(
+        "sweep",
+        LevelDataflow.CELL_LEVEL,
+        () ->
+            BatchSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
+                .sweepCell(
+                    program,
+                    rows,
+                    searches,
+                    plan.storedLevel(),
+                    targets.listVertices(cell),
+                    plan.workerMemoryBytes(),
+                    context::checkCancelled));
   }
 
   @Override

@@ -206,6 +206,25 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenApply(outputs -> outputs.get(key.output()));
   }
 
+  /** Names a phase of the trace, in which the cells are level 0. */
+  private String namePhase(String cause, int level) {
+    return cause + (level == topLevel ? " top" : " level " + (level + 1));
+  }
+
+  <T> T callTraced(String cause, int level, Supplier<T> function) {
+    long startNanos = System.nanoTime();
+    T result = function.get();
+    node.recordPhase(namePhase(cause, level), startNanos);
+    return result;
+  }
+
+  /** Adds the arrival of {@code inputs} to the trace. */
+  private <T> CompletableFuture<T> traceArrival(
+      String cause, int level, CompletableFuture<T> inputs) {
+    return inputs.whenComplete(
+        (_, _) -> node.recordPhase(namePhase(cause, level), System.nanoTime()));
+  }
+
   private int findGroup(int level, int source) {
     int group = VertexAddress.getCellIndex(plan.sourceAddresses()[source]);
     for (int lower = 0; lower <= level; lower++) {
@@ -216,7 +235,10 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<List<byte[]>> fetchMemberRows(int level, int member, int from, int to) {
     int group = getGroups(level).findGroup(member);
-    return fetchBlocks(level, group, member - getGroups(level).firstMembers()[group], from, to);
+    return traceArrival(
+        "receive rows",
+        level - 1,
+        fetchBlocks(level, group, member - getGroups(level).firstMembers()[group], from, to));
   }
 
   private CompletableFuture<List<byte[]>> fetchBlocks(
@@ -242,7 +264,9 @@ final class LevelDataflow implements ValueFetcher.Values {
       return CompletableFuture.completedFuture(loaded);
     }
     CompletableFuture<GroupIndex> loading =
-        groups.getFuture(partIndex, _ -> loadPart(() -> readGroup(level, group)));
+        groups.getFuture(
+            partIndex,
+            _ -> loadPart(() -> callTraced("load", level, () -> readGroup(level, group))));
     // Once loaded, the group is referenced weakly, so that only its tasks and the node's cache
     // retain it.
     var _ =
@@ -289,7 +313,8 @@ final class LevelDataflow implements ValueFetcher.Values {
           .thenApply(searchesBySource -> searchesBySource.get(key.source()));
     }
     CompletableFuture<GroupIndex> group = loadGroup(key.level(), key.group());
-    CompletableFuture<long[]> exit = fetchExit(key.level() - 1, key.source());
+    CompletableFuture<long[]> exit =
+        traceArrival("receive exits", key.level(), fetchExit(key.level() - 1, key.source()));
     int member =
         findGroup(key.level() - 1, key.source())
             - getGroups(key.level()).firstMembers()[key.group()];
@@ -297,7 +322,14 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenCompose(
             _ ->
                 node.submitWork(
-                    0, () -> UpwardSearch.runSearch(layout, group.join(), member, exit.join())));
+                    0,
+                    () ->
+                        callTraced(
+                            "search",
+                            key.level(),
+                            () ->
+                                UpwardSearch.runSearch(
+                                    layout, group.join(), member, exit.join()))));
   }
 
   private IntStream streamSources(int cell) {
@@ -310,15 +342,21 @@ final class LevelDataflow implements ValueFetcher.Values {
     return node.submitWork(
         plan.computeCellReservation(snapshot, cell),
         () -> {
-          SweepProgram program = CellIndex.loadPart(indexParts, cell).program();
+          SweepProgram program = loadCell(cell);
+          long startNanos = System.nanoTime();
           Map<Integer, UpwardSearch> searchesBySource = new HashMap<>();
           sources.forEach(
               source -> {
                 int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[source]);
                 searchesBySource.put(source, UpwardSearch.runSearch(layout, program, localIndex));
               });
+          node.recordPhase(namePhase("search", CELL_LEVEL), startNanos);
           return searchesBySource;
         });
+  }
+
+  SweepProgram loadCell(int cell) {
+    return callTraced("load", CELL_LEVEL, () -> CellIndex.loadPart(indexParts, cell).program());
   }
 
   private CompletableFuture<List<byte[]>> computeBlock(Key key) {
@@ -337,7 +375,11 @@ final class LevelDataflow implements ValueFetcher.Values {
                 node.submitWork(
                     plan.computeReservation(
                         BatchSweeper.estimateGroupBytes(group.join().program())),
-                    () -> sweepGroup(level, group.join(), inputs.join(), seeds.join())));
+                    () ->
+                        callTraced(
+                            "sweep",
+                            level,
+                            () -> sweepGroup(level, group.join(), inputs.join(), seeds.join()))));
   }
 
   private List<byte[]> sweepGroup(
@@ -364,14 +406,22 @@ final class LevelDataflow implements ValueFetcher.Values {
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
     CompletableFuture<Supplier<MergedGraph>> graph =
-        topGraph.getFuture(0, _ -> loadPart(() -> summary.loadMergedGraph(indexParts)));
+        topGraph.getFuture(
+            0,
+            _ ->
+                loadPart(
+                    () -> callTraced("load", topLevel, () -> summary.loadMergedGraph(indexParts))));
     long wordCount = summary.levels.getLast().remainingVertexCount() * layout.getWordCount();
     return CompletableFuture.allOf(exits, graph)
         .thenCompose(
             _ ->
                 node.submitWork(
                     limitReservation(wordCount * (SEARCH_BYTES_PER_WORD + 8L * (to - from))),
-                    () -> searchTopGraph(graph.join().get(), from, exits.join())));
+                    () ->
+                        callTraced(
+                            "search",
+                            topLevel,
+                            () -> searchTopGraph(graph.join().get(), from, exits.join()))));
   }
 
   /** An estimate is an upper bound, so it must not exclude work that was admitted. */
