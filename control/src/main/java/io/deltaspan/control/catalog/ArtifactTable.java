@@ -284,6 +284,29 @@ final class ArtifactTable {
     applyMoves(movesByTable);
   }
 
+  /** Applies the moves of those blobs that have not moved since, or fails without a change. */
+  void moveBlobs(List<Command.BlobMove> moves, NodeTable nodes) {
+    Map<Long, Map<Integer, int[]>> exceptionsByArtifact = new TreeMap<>();
+    for (Command.BlobMove move : moves) {
+      int part = move.blobId().partIndex();
+      ArtifactEntry artifact = artifacts.get(move.blobId().artifactId());
+      if (artifact != null
+          && PlacementTable.hasSameNodes(
+              artifact.findReplicaNodeIds(getTable(artifact.tableId()), part), move.oldIds())) {
+        nodes.checkPlacement("part " + part, move.newIds(), move.oldIds());
+        exceptionsByArtifact
+            .computeIfAbsent(artifact.id(), _ -> new TreeMap<>(artifact.exceptions()))
+            .put(part, move.newIds());
+      }
+    }
+    exceptionsByArtifact.forEach(
+        (id, exceptions) -> {
+          ArtifactEntry artifact = artifacts.get(id.longValue());
+          putArtifact(artifact.replaceExceptions(getTable(artifact.tableId()), exceptions));
+          placementRevision++;
+        });
+  }
+
   /**
    * Changes the replica nodes of groups. The artifacts up to a move's sequence follow their group,
    * with their exceptions; the blobs of later ones stay where they are.

@@ -547,6 +547,7 @@ public final class Catalog implements ReplicatedState {
       case Command.RefuseRequest refuse ->
           idempotency.refuseRequest(refuse.requestId(), refuse.failure());
       case Command.MoveParts move -> move.moves().forEach(new PlacementsV1(artifacts)::moveParts);
+      case Command.MoveBlobs move -> artifacts.moveBlobs(move.moves(), nodes);
       case Command.MoveGroups move -> artifacts.moveGroups(move.moves(), nodes);
     }
     return value;

@@ -12,6 +12,7 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.storage.BlobId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.DeleteSnapshot.class, name = "delete_snapshot"),
   @JsonSubTypes.Type(value = Command.MoveParts.class, name = "move_parts"),
   @JsonSubTypes.Type(value = Command.MoveGroups.class, name = "move_groups"),
+  @JsonSubTypes.Type(value = Command.MoveBlobs.class, name = "move_blobs"),
   @JsonSubTypes.Type(value = Command.CreateToken.class, name = "create_token"),
   @JsonSubTypes.Type(value = Command.IssueToken.class, name = "issue_token"),
   @JsonSubTypes.Type(value = Command.RevokeToken.class, name = "revoke_token"),
@@ -243,6 +245,12 @@ public sealed interface Command {
       int group,
       @JsonProperty("holder_ids") int[] replicaNodeIds,
       long throughSequence) {}
+
+  /** Replaces the replica nodes of single blobs, which become exceptions to their groups. */
+  record MoveBlobs(List<BlobMove> moves) implements Command {}
+
+  /** States that {@code newIds} have the blob; ignored unless it is still on {@code oldIds}. */
+  record BlobMove(BlobId blobId, int[] oldIds, int[] newIds) {}
 
   /** Version 1: replaces the placements of some parts, in those artifacts that still exist. */
   record MoveParts(List<Move> moves) implements Command {}

@@ -25,6 +25,7 @@ import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.DetailMover;
 import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.control.repair.Reconciler;
+import io.deltaspan.control.repair.SharedCopies;
 import io.deltaspan.control.repair.UploadLeases;
 import io.deltaspan.control.repair.UploadPublisher;
 import io.deltaspan.control.scheduler.Admission;
@@ -94,6 +95,7 @@ final class Leader implements AutoCloseable {
                 membership,
                 reconciler,
                 publisher,
+                new SharedCopies(context, node.blobs(), membership, inventories, reconciler),
                 fences,
                 health,
                 planner,

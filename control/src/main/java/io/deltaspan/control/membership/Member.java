@@ -1,6 +1,7 @@
 package io.deltaspan.control.membership;
 
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.placement.RepairCapacity;
 import io.deltaspan.storage.BlobSpace;
 import java.time.Duration;
@@ -50,6 +51,14 @@ public record Member(
 
   public boolean isFaulty() {
     return exclusion != null;
+  }
+
+  /** Returns whether the node's copies may be unreadable, although it lists them. */
+  public boolean hasFailingDisk() {
+    return exclusion != null
+        && exclusion.fault().address().equals(getAddress())
+        && (exclusion.fault().kind() == NodeFault.Kind.FAILING_DISK
+            || exclusion.fault().kind() == NodeFault.Kind.HUNG_DISK);
   }
 
   /** Returns whether the machine's fault was confirmed more than {@code duration} ago. */

@@ -156,6 +156,42 @@ public final class Membership {
     return confirmed;
   }
 
+  /** Probes all nodes now, and returns the time for {@link #awaitProbes}. */
+  public synchronized long requestProbes() {
+    advanceClock();
+    peers.values().forEach(peer -> peer.nextProbeNanos = 0);
+    probeRequests.notifyChange();
+    return clockNanos;
+  }
+
+  /**
+   * Like {@link #getMembers}, but a node is live only if it has answered a probe that was sent at
+   * {@code sinceNanos} or later. Waits for that until {@code timeout} after {@code sinceNanos}.
+   */
+  public Map<Integer, Member> awaitProbes(long sinceNanos, Duration timeout) {
+    long remainingNanos;
+    synchronized (this) {
+      remainingNanos = sinceNanos + timeout.toNanos() - clockNanos;
+    }
+    probeAnswers.waitUntil(
+        () -> listUnanswered(sinceNanos).isEmpty(), Duration.ofNanos(Math.max(0, remainingNanos)));
+    synchronized (this) {
+      // An answer may have reported a lost copy since the latest tick.
+      publishMembers();
+      Map<Integer, Member> confirmed = new LinkedHashMap<>(members);
+      listUnanswered(sinceNanos)
+          .forEach(id -> confirmed.computeIfPresent(id, (_, member) -> member.markDown()));
+      return confirmed;
+    }
+  }
+
+  private synchronized List<Integer> listUnanswered(long sinceNanos) {
+    return peers.values().stream()
+        .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
+        .map(peer -> peer.entry.id())
+        .toList();
+  }
+
   private synchronized List<Peer> listUnconfirmed(long sinceNanos) {
     return peers.values().stream()
         .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
@@ -497,8 +533,9 @@ public final class Membership {
     if (repeats) {
       peer.nextProbeNanos = 0;
     }
-    if (repeats || wasLive != peer.detector.isLive()) {
+    if (peer.nextProbeNanos == 0 || wasLive != peer.detector.isLive()) {
       probeRequests.notifyChange();
+      probeAnswers.notifyChange();
     }
   }
 

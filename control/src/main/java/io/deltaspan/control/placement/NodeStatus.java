@@ -29,7 +29,7 @@ public record NodeStatus(
     return node.id();
   }
 
-  boolean isWritable() {
+  public boolean isWritable() {
     return inventory != null && active && !excluded && usableBytes > 0;
   }
 

@@ -98,7 +98,7 @@ public final class ReplicaView {
   }
 
   /** Returns whether those of {@code sourceIds} that have an inventory are on enough machines. */
-  boolean isReplicated(int[] sourceIds) {
+  public boolean isReplicated(int[] sourceIds) {
     int[] verifiedIds = selectNodes(sourceIds, node -> node.inventory() != null);
     return countDistinct(machineIndexes, verifiedIds) >= replicaCount;
   }
@@ -123,7 +123,7 @@ public final class ReplicaView {
   }
 
   /** Returns those of {@code nodeIds} that were not replaced and meet {@code condition}. */
-  int[] selectNodes(int[] nodeIds, Predicate<NodeStatus> condition) {
+  public int[] selectNodes(int[] nodeIds, Predicate<NodeStatus> condition) {
     int[] selected = new int[nodeIds.length];
     int count = 0;
     for (int nodeId : nodeIds) {

@@ -2,22 +2,18 @@ package io.deltaspan.control.repair;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
-import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.placement.Move;
 import io.deltaspan.control.placement.Transfer;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.term.LeaderContext;
-import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.PlacementTable;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,20 +27,13 @@ import org.slf4j.LoggerFactory;
 /** Has the targets of one move make its copies, a page at a time. */
 final class MoveExecution {
   private static final Logger LOG = LoggerFactory.getLogger(MoveExecution.class);
-  private static final int MAX_PAGE_COPIES = 128;
-  private static final long MAX_PAGE_BYTES = 32L << 20;
   private static final int PAUSE_FACTOR = 8;
   private static final Duration MAX_PAUSE = Duration.ofSeconds(5);
-  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final LeaderContext context;
   private final Move move;
   private final Transfer transfer;
-  private final NodeProtocol.Epoch epoch;
-
-  /** The nodes before the first copy. */
-  private final Map<Integer, Member> members;
-
+  private final CopyRequests requests;
   private final Set<Integer> targetIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> failedIds = ConcurrentHashMap.newKeySet();
   private volatile boolean cancelled;
@@ -61,8 +50,7 @@ final class MoveExecution {
     this.context = context;
     this.move = move;
     this.transfer = transfer;
-    this.epoch = epoch;
-    this.members = members;
+    requests = new CopyRequests(context, members, epoch, move.minFreeBytes());
   }
 
   void start(Signal finishes) {
@@ -104,7 +92,7 @@ final class MoveExecution {
 
   /** Returns the nodes that were to receive a copy so far, as they were before the first. */
   List<Member> listTargets() {
-    return targetIds.stream().map(this::getMember).toList();
+    return targetIds.stream().map(requests::getMember).toList();
   }
 
   Set<Integer> getFailedIds() {
@@ -124,28 +112,22 @@ final class MoveExecution {
                             && currentMembers.getOrDefault(target.getId(), target).isFaulty()))
         || Stream.of(transfer.getOldReplicaNodeIds(), move.replicaNodeIds())
             .flatMapToInt(Arrays::stream)
-            .anyMatch(nodeId -> isLive(members.get(nodeId)) && !isLive(currentMembers.get(nodeId)));
+            .anyMatch(
+                nodeId ->
+                    isLive(requests.members().get(nodeId)) && !isLive(currentMembers.get(nodeId)));
   }
 
   private void makeCopies() {
-    List<Transfer.Copy> page = new ArrayList<>();
-    long pageBytes = 0;
-    long maxPageBytes = yieldsToJobs() ? MAX_PAGE_BYTES / PAUSE_FACTOR : MAX_PAGE_BYTES;
-    Iterator<Transfer.Copy> copies = transfer.streamCopies().iterator();
-    while (copies.hasNext()) {
-      page.add(copies.next());
-      pageBytes += page.getLast().sizeBytes();
-      if (page.size() == MAX_PAGE_COPIES || pageBytes >= maxPageBytes || !copies.hasNext()) {
-        long startNanos = System.nanoTime();
-        if (cancelled || context.tasks().isClosed() || !copyPage(page)) {
-          return;
-        }
-        if (yieldsToJobs()) {
-          LockSupport.parkNanos(
-              Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));
-        }
-        page.clear();
-        pageBytes = 0;
+    long maxPageBytes = CopyRequests.MAX_PAGE_BYTES / (yieldsToJobs() ? PAUSE_FACTOR : 1);
+    for (Iterator<Transfer.Copy> copies = transfer.streamCopies().iterator(); copies.hasNext(); ) {
+      List<Transfer.Copy> page = CopyRequests.takePage(copies, maxPageBytes);
+      long startNanos = System.nanoTime();
+      if (cancelled || context.tasks().isClosed() || !copyPage(page)) {
+        return;
+      }
+      if (yieldsToJobs()) {
+        LockSupport.parkNanos(
+            Math.min(PAUSE_FACTOR * (System.nanoTime() - startNanos), MAX_PAUSE.toNanos()));
       }
     }
     complete = true;
@@ -161,7 +143,7 @@ final class MoveExecution {
   /** Returns whether every target has answered. */
   private boolean copyPage(List<Transfer.Copy> page) {
     page.stream().collect(Collectors.groupingBy(Transfer.Copy::targetId)).entrySet().stream()
-        .map(entry -> requestCopies(getMember(entry.getKey()), entry.getValue()))
+        .map(entry -> requestCopies(requests.getMember(entry.getKey()), entry.getValue()))
         .toList()
         .forEach(Futures::awaitResult);
     return failedIds.isEmpty();
@@ -169,22 +151,8 @@ final class MoveExecution {
 
   private CompletableFuture<?> requestCopies(Member target, List<Transfer.Copy> copies) {
     targetIds.add(target.getId());
-    NodeEntry.Registration node = target.entry().registration();
-    NodeProtocol.CopyRequest request =
-        new NodeProtocol.CopyRequest(
-            new NodeProtocol.RepairFence(node.incarnation(), epoch),
-            copies.stream()
-                .map(copy -> new NodeProtocol.BlobSources(copy.blobId(), copy.sourceIds()))
-                .toList(),
-            copies.stream()
-                .flatMapToInt(copy -> Arrays.stream(copy.sourceIds()))
-                .distinct()
-                .mapToObj(nodeId -> getMember(nodeId).entry().toStorageNode())
-                .toList(),
-            move.minFreeBytes() + BlobSpace.RESERVED_BYTES);
-    return context
-        .endpoint()
-        .call(node.address(), NodeProtocol.MAKE_COPIES, request, PAGE_TIMEOUT)
+    return requests
+        .requestCopies(copies)
         .handle(
             (lostIds, failure) -> {
               if (failure != null) {
@@ -200,10 +168,6 @@ final class MoveExecution {
               }
               return true;
             });
-  }
-
-  private Member getMember(int nodeId) {
-    return Objects.requireNonNull(members.get(nodeId));
   }
 
   private static boolean isLive(@Nullable Member member) {

@@ -32,8 +32,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -62,6 +66,11 @@ public final class Reconciler {
   private final MovePlanner planner = new MovePlanner();
   private final Signal finishes = new Signal();
   private final ReadWriteLock tableLock = new ReentrantReadWriteLock(true);
+  private final AtomicLong sequence = new AtomicLong();
+
+  /** Held while deletions are planned, and while copies are made outside a move. */
+  private final Lock deletionLock = new ReentrantLock(true);
+
   private final Map<Move.Group, MoveExecution> running = new ConcurrentHashMap<>();
   private final Map<Move.Group, Long> retryAtNanosByGroup = new HashMap<>();
   private final Set<Integer> deletingIds = ConcurrentHashMap.newKeySet();
@@ -79,7 +88,7 @@ public final class Reconciler {
   private List<?> plannedNodeStates = List.of();
   private List<?> plannedRevisions = List.of();
   private boolean deletionDue;
-  private long sequence;
+  private volatile boolean hasBlobMoveInDoubt;
 
   public Reconciler(
       LeaderContext context,
@@ -125,6 +134,26 @@ public final class Reconciler {
     }
   }
 
+  /**
+   * Runs {@code action}, one at a time, while no surplus copy is deleted. The copies that it
+   * requests with its epoch make nodes refuse the deletions that were planned before.
+   */
+  void runWithoutDeletions(Consumer<NodeProtocol.Epoch> action) {
+    deletionLock.lock();
+    try {
+      action.accept(new NodeProtocol.Epoch(context.term(), sequence.incrementAndGet()));
+    } finally {
+      deletionLock.unlock();
+    }
+  }
+
+  /** Call it within {@link #runWithoutDeletions}. */
+  void commitBlobMoves(List<Command.BlobMove> moves) {
+    hasBlobMoveInDoubt = true;
+    context.commitCommand(new Command.MoveBlobs(moves));
+    hasBlobMoveInDoubt = false;
+  }
+
   public ReplicaHealth countParts(Map<Integer, Member> members) {
     return callWithFixedTables(
         () -> {
@@ -160,7 +189,13 @@ public final class Reconciler {
       startMoves();
     }
     if (queue.isEmpty()) {
-      deleteSurplus();
+      if (deletionLock.tryLock()) {
+        try {
+          deleteSurplus();
+        } finally {
+          deletionLock.unlock();
+        }
+      }
       finishDrains(isInUse);
     }
   }
@@ -222,7 +257,7 @@ public final class Reconciler {
     Placements placements = context.catalog().getPlacements();
     Map<Integer, Member> members = membership.getMembers();
     ReplicaView view = inventories.getView(members);
-    NodeProtocol.Epoch epoch = new NodeProtocol.Epoch(context.term(), ++sequence);
+    NodeProtocol.Epoch epoch = new NodeProtocol.Epoch(context.term(), sequence.incrementAndGet());
     for (Move move :
         queue.takeMoves(running.values().stream().map(MoveExecution::getMove).toList())) {
       if (placements.tables().containsKey(move.group().tableId())) {
@@ -303,6 +338,10 @@ public final class Reconciler {
   }
 
   private void deleteSurplus() {
+    if (hasBlobMoveInDoubt) {
+      commitBlobMoves(List.of());
+      changedIds.addAll(membership.getMembers().keySet());
+    }
     outdatedAttemptIds.retainAll(fences.getFence().artifactIds());
     if (context.catalog().getSettings().suspendsCollection()
         || !deletionDue
@@ -314,7 +353,7 @@ public final class Reconciler {
     Placements placements = context.catalog().getPlacements();
     ReplicaView view = inventories.getFreshView();
     Set<Move.Group> movingGroups = Set.copyOf(running.keySet());
-    NodeProtocol.Epoch epoch = new NodeProtocol.Epoch(context.term(), ++sequence);
+    NodeProtocol.Epoch epoch = new NodeProtocol.Epoch(context.term(), sequence.incrementAndGet());
     for (NodeStatus node : view.listNodesWith(Inventory::surplus)) {
       Member member = membership.getMembers().get(node.node().id());
       if (member != null) {

@@ -29,7 +29,7 @@ record WrittenLayer(
     for (LayerPlan plan : assignment.plan().listLayers()) {
       int start = end;
       int nextIndex = 0;
-      ArtifactRecord.Layer base = findBase(assignment, plan);
+      ArtifactRecord.Layer base = findLayer(assignment.artifacts(), plan.baseArtifactId());
       for (; end < parts.size(); end++) {
         int partId = parts.get(end).partId();
         if (PartId.getLayer(partId) != layers.size()) {
@@ -51,10 +51,10 @@ record WrittenLayer(
     return layers;
   }
 
-  private static ArtifactRecord.Layer findBase(StageAssignment assignment, LayerPlan plan) {
-    return assignment.artifacts().stream()
+  static ArtifactRecord.Layer findLayer(List<ArtifactRecord> inputs, long layerId) {
+    return inputs.stream()
         .flatMap(input -> input.layers().stream())
-        .filter(layer -> layer.artifactId() == plan.baseArtifactId())
+        .filter(layer -> layer.artifactId() == layerId)
         .findAny()
         .orElse(ArtifactRecord.Layer.ABSENT);
   }

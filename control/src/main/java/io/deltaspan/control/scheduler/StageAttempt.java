@@ -23,6 +23,7 @@ import io.deltaspan.control.model.StageResult;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.Reconciler;
+import io.deltaspan.control.repair.SharedCopies;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PartPlacement;
@@ -49,6 +50,7 @@ public final class StageAttempt {
       Membership membership,
       Reconciler reconciler,
       ArtifactPublisher publisher,
+      SharedCopies sharedCopies,
       AttemptFences fences,
       HealthMonitor health,
       StagePlanner planner,
@@ -99,6 +101,9 @@ public final class StageAttempt {
 
   /** The committed stage whose workers run the open one, or 0. */
   private long continuedId;
+
+  /** When all nodes were asked whether they still have the parts that the output may share. */
+  private long probeNanos;
 
   private double collectiveShare;
   private boolean needsCollective;
@@ -178,6 +183,7 @@ public final class StageAttempt {
   Optional<JobRecord.Failure> run() {
     try {
       commitBackoff();
+      probeNanos = request.kind().isBuild() ? services.membership().requestProbes() : 0;
       if (!resumeTasks()) {
         while (runNewStage()) {
           continuedId = artifactId;
@@ -422,6 +428,10 @@ public final class StageAttempt {
     if (diskShortage != null) {
       throw diskShortage;
     }
+    List<PartPlacement> parts =
+        assignment.plan().output() == StagePlan.Output.RESULT
+            ? services.sharedCopies().confirmCopies(assignment, result.writtenParts(), probeNanos)
+            : result.writtenParts();
     long durationMillis = getElapsedMillis();
     CommittedStage step = new CommittedStage(artifactId, durationMillis, result.output());
     services
@@ -429,7 +439,7 @@ public final class StageAttempt {
         .publishStep(
             assignment,
             replicaNodes,
-            result.writtenParts(),
+            parts,
             layers -> new Command.CommitLayeredStage(jobId, step, result.lastStep(), layers));
     if (assignment.plan().output() != StagePlan.Output.RESULT) {
       LOG.info("committed a checkpoint of {} after {} ms", jobId, durationMillis);
