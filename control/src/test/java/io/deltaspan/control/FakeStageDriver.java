@@ -3,6 +3,7 @@ package io.deltaspan.control;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PackedJson;
+import io.deltaspan.common.PartId;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs steps that read every input part and write {@link #PART_COUNT} parts. A job's spec is its
@@ -43,6 +46,16 @@ public final class FakeStageDriver implements StageDriver {
 
     /** Runs on the leader before it opens the stage. It may throw. */
     default void interceptPlanning() {}
+
+    /** Returns the plan of a stage, or null for the usual one. */
+    default @Nullable StagePlan planStage(StageAssignment draft) {
+      return null;
+    }
+
+    /** Returns the ids of the parts that a collective stage writes. */
+    default int[] listWrittenParts(StageAssignment assignment) {
+      return IntStream.range(0, PART_COUNT).toArray();
+    }
 
     /** Returns whether the further output of a job with a committed step exceeds the disks. */
     default boolean exceedsDisks(JobRecord job) {
@@ -102,6 +115,10 @@ public final class FakeStageDriver implements StageDriver {
   @Override
   public StagePlan planStage(StageAssignment draft) {
     hook.get().interceptPlanning();
+    StagePlan planned = hook.get().planStage(draft);
+    if (planned != null) {
+      return planned;
+    }
     StagePlan step = draft.plan();
     return draft.job().request().user().equals(FakeTasks.USER)
         ? new StagePlan(
@@ -138,16 +155,19 @@ public final class FakeStageDriver implements StageDriver {
             blobClient,
             assignment.artifactId(),
             part -> assignment.selectReplicaNodes(part, nodes.get(rank).id()),
-            nodes,
+            assignment.writableNodes(),
             1 << 20);
     CompletableFuture<StageResult> result = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
             hook.get().interceptStage(assignment, rank, result::isDone);
-            for (int part = rank; part < PART_COUNT; part += nodes.size()) {
-              readPart(assignment, part);
-              writer.writePart(part, createContent(new BlobId(assignment.artifactId(), part)));
+            for (int part : hook.get().listWrittenParts(assignment)) {
+              if (PartId.getIndex(part) % nodes.size() == rank) {
+                readPart(assignment, PartId.getIndex(part));
+                writer.writePart(
+                    part, createContent(BlobId.forPart(assignment.artifactId(), part)));
+              }
             }
             int stepCount = assignment.job().steps().size() + 1;
             boolean lastStep = stepCount == assignment.job().request().spec().unpack(Integer.class);
@@ -197,7 +217,10 @@ public final class FakeStageDriver implements StageDriver {
 
   private void readPart(StageAssignment assignment, int part) {
     for (ArtifactRecord artifact : assignment.artifacts()) {
-      BlobId id = new BlobId(artifact.artifactId(), part);
+      if (part >= artifact.partCount()) {
+        continue;
+      }
+      BlobId id = artifact.resolveBlob(part);
       int[] replicaNodeIds = artifact.findReplicaNodeIds(part);
       List<StorageNode> replicaNodes =
           assignment.readableNodes().stream()

@@ -23,6 +23,10 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
     void interceptTask(StageAssignment assignment, int nodeIndex, int task, TaskContext context);
 
     default void interceptClose(StageNode node) {}
+
+    default int getOutputPart(int task) {
+      return task;
+    }
   }
 
   static final String USER = "tasks";
@@ -44,7 +48,9 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
     return new TaskSet() {
       @Override
       public List<Task> listTasks() {
-        return IntStream.range(0, TASK_COUNT).mapToObj(part -> Task.forPart(part, 1)).toList();
+        return IntStream.range(0, TASK_COUNT)
+            .mapToObj(task -> Task.forPart(hook.get().getOutputPart(task), 1))
+            .toList();
       }
 
       @Override
@@ -55,7 +61,7 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       @Override
       public void runTask(int taskIndex, TaskContext context) {
         hook.get().interceptTask(assignment, ControlCluster.getIndex(address), taskIndex, context);
-        context.writePart(taskIndex, encodeNumber(1L << taskIndex));
+        context.writePart(hook.get().getOutputPart(taskIndex), encodeNumber(1L << taskIndex));
       }
 
       @Override

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
@@ -8,8 +9,14 @@ import io.deltaspan.testing.TestGraph;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,19 +46,48 @@ class SharedPartCopiesTest {
     cluster.close();
   }
 
-  /** The last block of a copy is damaged, and no read of the derivation needs it. */
+  /**
+   * The last block of each copy on one node is damaged, and no read of the derivation needs it. The
+   * scrubber must find all of them, so that both snapshots survive two further losses.
+   */
   @Test
-  void derivesFromABaseWithDamagedCopies() throws IOException {
+  void scrubsTheDamagedCopiesOfABaseForBothSnapshots() throws IOException {
     List<LocalNode> replicaNodes = listReplicaNodesOfACell();
+    Map<String, byte[]> intactFiles = new HashMap<>();
     for (File blob : listBlobs(replicaNodes.getFirst())) {
+      byte[] content = Files.readAllBytes(blob.toPath());
+      intactFiles.put(blob.getName(), content);
       try (RandomAccessFile file = new RandomAccessFile(blob, "rw")) {
-        file.seek(file.length() - 1);
-        int lastByte = file.read();
-        file.seek(file.length() - 1);
-        file.write(~lastByte);
+        file.seek(content.length - 1);
+        file.write(~content[content.length - 1]);
       }
     }
-    assertDerivationSurvivesLossOf(replicaNodes.subList(1, 3));
+    String name = deriveSnapshot();
+    intactFiles.forEach(
+        (fileName, content) ->
+            waitUntil(fileName + " is repaired or deleted", () -> isRepaired(fileName, content)));
+    waitUntil("all copies are listed", () -> cluster.getStatus().underReplicatedCount() == 0);
+    loseNodes(replicaNodes.subList(1, 3));
+    assertResults(name);
+    graph.edges().weights()[0]--;
+    assertResults(base);
+  }
+
+  private boolean isRepaired(String fileName, byte[] content) {
+    int intactCount = 0;
+    int fileCount = 0;
+    for (LocalNode node : cluster.getLauncher().getNodes()) {
+      try {
+        byte[] stored = Files.readAllBytes(new File(getBlobDirectory(node), fileName).toPath());
+        fileCount++;
+        intactCount += Arrays.equals(stored, content) ? 1 : 0;
+      } catch (NoSuchFileException _) {
+        // The node has no copy.
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
+    }
+    return fileCount == 0 || intactCount >= 3;
   }
 
   /** The other nodes cannot restore the base's copies, since directories have the files' names. */
@@ -66,10 +102,12 @@ class SharedPartCopiesTest {
           .forEach(node -> new File(getBlobDirectory(node), blob.getName() + "/entry").mkdirs());
     }
     destroyBlobs(List.of(lost));
-    assertDerivationSurvivesLossOf(replicaNodes.subList(1, 3));
+    String name = deriveSnapshot();
+    loseNodes(replicaNodes.subList(1, 3));
+    assertResults(name);
   }
 
-  private void assertDerivationSurvivesLossOf(List<LocalNode> nodes) {
+  private String deriveSnapshot() {
     String name = ProcessCluster.createName();
     graph.edges().weights()[0]++;
     Path update = cluster.writeFile("edge_id,weight\n0," + graph.edges().weights()[0] + "\n");
@@ -84,8 +122,15 @@ class SharedPartCopiesTest {
             update,
             "--wait-for-index")
         .requireSuccess();
+    return name;
+  }
+
+  private void loseNodes(List<LocalNode> nodes) {
     destroyBlobs(nodes);
     cluster.startNodes();
+  }
+
+  private void assertResults(String name) {
     String source = Long.toString(graph.edges().sources()[0]);
     Job search = cluster.runJob("sssp", name, "--sources-file", cluster.writeFile(source));
     assertThat(search.indexed()).isTrue();
