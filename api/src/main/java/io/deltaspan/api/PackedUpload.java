@@ -4,73 +4,18 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.Optional;
 
 /**
  * An upload in half of its size, for text of at most 16 distinct bytes, as rows of numbers are. The
  * body is a table of those 16 bytes, then two indexes into it per byte, the first in the high half.
- * Compression gains as much on such text, but is slower than a fast link.
+ * Clients of earlier releases send it; see {@link EncodedUpload}.
  */
 public final class PackedUpload {
   private static final int TABLE_LENGTH = 16;
   private static final int BLOCK_BYTES = 64 << 10;
 
   private PackedUpload() {}
-
-  /** Packs what is written to it, until it meets a 17th distinct byte. */
-  public static final class Packer extends OutputStream {
-    private final byte[] body;
-    private final int[] indexOfByte = new int[256];
-    private int tableSize;
-    private int position = 2 * TABLE_LENGTH;
-
-    public Packer(int sizeBytes) {
-      body = new byte[TABLE_LENGTH + Math.ceilDiv(sizeBytes, 2)];
-      Arrays.fill(indexOfByte, -1);
-    }
-
-    /** Returns the body, unless the text has too many distinct bytes. */
-    public Optional<byte[]> getBody() {
-      return tableSize <= TABLE_LENGTH ? Optional.of(body) : Optional.empty();
-    }
-
-    @Override
-    public void write(int value) {
-      if (indexOfByte[value & 0xff] < 0 && ++tableSize <= TABLE_LENGTH) {
-        indexOfByte[value & 0xff] = tableSize - 1;
-        body[tableSize - 1] = (byte) value;
-      }
-      body[position / 2] |= (byte) (indexOfByte[value & 0xff] << (position % 2 == 0 ? 4 : 0));
-      position++;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) {
-      for (int start = offset, end = offset + length; start < end && tableSize <= TABLE_LENGTH; ) {
-        start = position % 2 == 0 ? packPairs(bytes, start, end) : start;
-        if (start < end) {
-          write(bytes[start++]);
-        }
-      }
-    }
-
-    /** Returns the offset of the first pair with a byte that the table lacks. */
-    private int packPairs(byte[] bytes, int start, int end) {
-      int offset = start;
-      for (int target = position / 2; offset < end - 1; offset += 2) {
-        int pair = indexOfByte[bytes[offset] & 0xff] << 4 | indexOfByte[bytes[offset + 1] & 0xff];
-        if (pair < 0) {
-          break;
-        }
-        body[target++] = (byte) pair;
-      }
-      position += offset - start;
-      return offset;
-    }
-  }
 
   /** Returns the {@code sizeBytes} of text in {@code body}. Reading fails if its size differs. */
   public static InputStream openText(InputStream body, int sizeBytes) {

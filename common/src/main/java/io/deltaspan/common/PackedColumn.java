@@ -67,7 +67,7 @@ public final class PackedColumn {
   public long getMemoryBytes() {
     long byteCount = 13L * minima.length;
     for (int bitWidth : bitWidths) {
-      byteCount += BLOCK_LENGTH / Byte.SIZE * bitWidth;
+      byteCount += (long) BLOCK_LENGTH / Byte.SIZE * bitWidth;
     }
     return byteCount;
   }

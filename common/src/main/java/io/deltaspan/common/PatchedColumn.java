@@ -4,6 +4,7 @@ import static io.deltaspan.common.ByteWriter.BLOCK_LENGTH;
 import static io.deltaspan.common.ByteWriter.countPackedBytes;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -94,11 +95,22 @@ public final class PatchedColumn {
 
   public static long[] readLongs(ByteReader input) {
     long[] values = new long[input.getVarInt()];
-    PatchedColumn codec = new PatchedColumn(values.length);
-    for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
-      codec.readBlock(input, values, start, Math.min(BLOCK_LENGTH, values.length - start));
-    }
+    readBlocks(input, values, values.length);
     return values;
+  }
+
+  /** Reads a column to the beginning of {@code output}, which must hold it; returns its length. */
+  public static int readLongs(ByteReader input, long[] output) {
+    int count = Objects.checkIndex(input.getVarInt(), output.length + 1);
+    readBlocks(input, output, count);
+    return count;
+  }
+
+  private static void readBlocks(ByteReader input, long[] output, int count) {
+    PatchedColumn codec = new PatchedColumn(count);
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      codec.readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
+    }
   }
 
   public static int[] readInts(ByteReader input) {

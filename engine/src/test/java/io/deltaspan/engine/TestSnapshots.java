@@ -107,7 +107,7 @@ public final class TestSnapshots {
             .mapToObj(cell -> builder.buildCell(cell, ownedIds.get(cell)))
             .toList();
     MemoryArtifact parts = new MemoryArtifact();
-    cells.forEach(new SnapshotWriter(parts::writePart)::writeCell);
+    cells.forEach(new SnapshotWriter(parts)::writeCell);
     long edgeCount = graph.edges().getEdgeCount();
     SnapshotLayout layout =
         new SnapshotLayout(

@@ -1,17 +1,17 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.EncodedUpload;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
-import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts input files into chunks, and spreads them evenly over the nodes. Until {@link #keepChunks},
@@ -35,7 +36,7 @@ final class ChunkUploader {
   private static final int INITIAL_WINDOW_BYTES = 32 << 20;
 
   private static final Duration TARGET_CHUNK_TIME = Duration.ofMinutes(1);
-  private static final int SAMPLE_BYTES = 4096;
+  private static final int READ_BYTES = 8 * EncodedUpload.BLOCK_BYTES;
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
 
   private final FailoverTransport transport;
@@ -195,34 +196,45 @@ final class ChunkUploader {
     }
   }
 
-  private static HttpCall<UploadedChunk> createUploadCall(InputSource input, long start, long end)
-      throws IOException {
-    // The sample spares most other files a second reading.
-    byte[] packed =
-        packRange(input, start, Math.min(end, start + SAMPLE_BYTES)).isEmpty()
-            ? null
-            : packRange(input, start, end).orElse(null);
+  private static HttpCall<UploadedChunk> createUploadCall(InputSource input, long start, long end) {
+    ByteWriter encoded = encodeRange(input, start, end);
     HttpCall.Body body =
         new HttpCall.Body(
             "application/octet-stream",
-            packed == null ? end - start : packed.length,
+            encoded == null ? end - start : encoded.getSize(),
             true,
-            packed == null
+            encoded == null
                 ? output -> input.copyRange(start, end, output)
-                : output -> output.write(packed));
+                : output -> output.write(encoded.getArray(), 0, encoded.getSize()));
     return new HttpCall<>(
         "POST",
-        packed == null ? "/v1/uploads" : "/v1/uploads?unpacked_bytes=" + (end - start),
+        encoded == null ? "/v1/uploads" : "/v1/uploads?decoded_bytes=" + (end - start),
         body,
         null,
         HttpCall.DATA_TIMEOUT,
         HttpCall.ResponseReader.decodeJson(UploadedChunk.class));
   }
 
-  private static Optional<byte[]> packRange(InputSource input, long start, long end)
-      throws IOException {
-    PackedUpload.Packer packer = new PackedUpload.Packer((int) (end - start));
-    input.copyRange(start, end, packer);
-    return packer.getBody();
+  /** Returns null unless the range has rows of numbers; the node compresses other text. */
+  private static @Nullable ByteWriter encodeRange(InputSource input, long start, long end) {
+    if (end - start < 2 * EncodedUpload.BLOCK_BYTES) {
+      return null;
+    }
+    EncodedUpload.Encoder encoder = new EncodedUpload.Encoder(block -> block);
+    ByteWriter output = new ByteWriter();
+    byte[] buffer = new byte[(int) Math.min(end - start, READ_BYTES)];
+    for (long offset = start; offset < end; ) {
+      // The first block is a sample, which spares other files a second reading.
+      int length =
+          (int) Math.min(end - offset, offset == start ? EncodedUpload.BLOCK_BYTES : buffer.length);
+      input.readFully(offset, ByteBuffer.wrap(buffer, 0, length));
+      encoder.encodeBlocks(buffer, length, output);
+      offset += length;
+      if (4L * output.getSize() > 3 * (offset - start)) {
+        return null;
+      }
+    }
+    encoder.finishChunk(output);
+    return output;
   }
 }

@@ -4,7 +4,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.FileVersion;
 import io.deltaspan.tables.PartFiles;
-import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -121,13 +121,19 @@ final class InputSource implements FileContent, AutoCloseable {
 
   @Override
   public void readFully(long offset, ByteBuffer target) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream(target.remaining());
-    try {
-      copyRange(offset, offset + target.remaining(), bytes);
+    try (FileChannel channel = openUnchangedFile()) {
+      for (long position = offset; target.hasRemaining(); ) {
+        int count = channel.read(target, position);
+        if (count < 0) {
+          requireUnchanged();
+          throw new EOFException("the file ends at byte " + position);
+        }
+        position += count;
+      }
     } catch (IOException failure) {
       throw LocalFiles.describeFailure("cannot read " + name, failure);
     }
-    target.put(bytes.toByteArray());
+    requireUnchanged();
   }
 
   /** Copies a byte range; only a failure of {@code output} is an {@link IOException}. */

@@ -4,17 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.api.EncodedUpload;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.api.PackedUpload;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,7 +26,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,12 +69,8 @@ class LoadFilesTest {
       case "/v1/uploads" -> {
         String chunkId = UUID.randomUUID().toString();
         String[] query =
-            String.valueOf(exchange.getRequestURI().getQuery()).split("&?unpacked_bytes=", -1);
-        byte[] text =
-            query.length == 1
-                ? body
-                : PackedUpload.openText(new ByteArrayInputStream(body), Integer.parseInt(query[1]))
-                    .readAllBytes();
+            String.valueOf(exchange.getRequestURI().getQuery()).split("&?decoded_bytes=", -1);
+        byte[] text = query.length == 1 ? body : decodeChunk(body, Integer.parseInt(query[1]));
         chunksById.put(chunkId, text);
         uploadQueries.add(query[0]);
         sentByteCount.addAndGet(body.length);
@@ -89,6 +85,18 @@ class LoadFilesTest {
               ? StubNode.createJob("failed", ErrorCode.INPUT_LOST)
               : StubNode.createJob("complete", null);
     };
+  }
+
+  private static byte[] decodeChunk(byte[] body, int sizeBytes) {
+    ByteBuffer text = ByteBuffer.allocate(sizeBytes);
+    new EncodedUpload.Decoder((frame, _) -> frame)
+        .readFully(
+            (offset, length) -> Arrays.copyOfRange(body, offset, offset + length),
+            body.length,
+            sizeBytes,
+            0,
+            text);
+    return text.array();
   }
 
   private List<LoadRequest.InputFile> loadFiles(Path path) {
@@ -122,23 +130,17 @@ class LoadFilesTest {
     assertThat(file.chunks()).extracting(chunk -> chunk.nodeIds().getFirst()).contains(0, 1, 2);
   }
 
-  /** The first chunk has a late 17th distinct byte, and the last has an odd size. */
+  /** The first chunk turns from numbers to other text. */
   @Test
-  void sendsRowsOfNumbersInHalfOfTheirSize() throws IOException {
-    String rows = "1,2,3\n".repeat(2000) + "abcdefghijkl,1,1\n" + createRows();
-    String text = rows + (rows.length() % 2 == 0 ? "\n" : "");
+  void sendsRowsOfNumbersInUnderHalfOfTheirSize() throws IOException {
+    String numbers = createRows();
+    String text = "1,2,3\n".repeat(8000) + "abc,def,1\n".repeat(100_000) + numbers;
     assertThat(
             joinChunks(
                 loadFiles(Files.writeString(directory.resolve("edges.csv"), text)).getFirst()))
         .isEqualTo(text);
-    assertThat(sentByteCount.get()).isCloseTo((text.length() + (1 << 20)) / 2, Offset.offset(100L));
-    for (int sizeBytes : new int[] {2, 5}) {
-      assertThatThrownBy(
-              () ->
-                  PackedUpload.openText(new ByteArrayInputStream(new byte[18]), sizeBytes)
-                      .readAllBytes())
-          .hasMessageContaining("the body must have");
-    }
+    assertThat(sentByteCount.get() - (1 << 20))
+        .isBetween(numbers.length() / 4L, numbers.length() * 2L / 5);
   }
 
   @Test

@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * An uploaded chunk: an artifact without a manifest, in parts of {@link #PART_BYTES}.
  *
- * @param artifactId 0 if no upload has returned {@code chunkId} with {@code sizeBytes}
+ * @param artifactId 0 if no upload has returned {@code chunkId} with the size that the client names
+ * @param sizeBytes as it is stored
  * @param nodeIds the nodes that received its parts, according to the client
  */
 public record Upload(String chunkId, long artifactId, int sizeBytes, List<Integer> nodeIds) {
@@ -27,7 +28,6 @@ public record Upload(String chunkId, long artifactId, int sizeBytes, List<Intege
   public DeltaspanException createLostError() {
     return new DeltaspanException(
         ErrorCode.INPUT_LOST,
-        "no live node has the uploaded chunk %s of %d bytes; upload the file again"
-            .formatted(chunkId, sizeBytes));
+        "no live node has the uploaded chunk %s; upload the file again".formatted(chunkId));
   }
 }

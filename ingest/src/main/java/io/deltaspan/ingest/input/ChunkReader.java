@@ -1,7 +1,6 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.InputPlan.Chunk;
-import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.schema.FileLayout;
@@ -46,21 +45,24 @@ final class ChunkReader implements AutoCloseable {
     }
     long offset = chunk.offset();
     byte[] bytes;
+    int start = 0;
+    int end;
     if (inspection.blocks() != null) {
       bytes = inspector.readBlock(chunk.fileIndex(), chunk.indexInFile());
+      end = bytes.length;
     } else {
-      FileContent file = plan.getFile(chunk.fileIndex());
-      offset = alignToLine(file, chunk.offset());
-      bytes =
-          file.readRange(
-              offset, (int) (alignToLine(file, chunk.offset() + chunk.sizeBytes()) - offset));
+      offset = Math.max(0, offset - 1);
+      end = (int) (chunk.offset() + chunk.sizeBytes() - offset);
+      bytes = plan.getFile(chunk.fileIndex()).readRange(offset, end - 1 + LINE_SEARCH_BYTES);
+      start = alignToLine(bytes, (int) (chunk.offset() - offset));
+      end = alignToLine(bytes, end);
     }
-    int start = Math.clamp(layout.dataOffset() - offset, 0, bytes.length);
-    if (start > 0 || prefix.length > 0) {
+    start = Math.clamp(layout.dataOffset() - offset, start, end);
+    if (start > 0 || end < bytes.length || prefix.length > 0) {
       bytes =
-          ByteBuffer.allocate(prefix.length + bytes.length - start)
+          ByteBuffer.allocate(prefix.length + end - start)
               .put(prefix)
-              .put(bytes, start, bytes.length - start)
+              .put(bytes, start, end - start)
               .array();
     }
     return new ChunkParser(bytes, plan.isLastOfFile(chunk), layout, options).parseChunk();
@@ -76,18 +78,15 @@ final class ChunkReader implements AutoCloseable {
   }
 
   /** Moves a cut to the next start of a line, if one is near, so that the chunk is parsed once. */
-  private static long alignToLine(FileContent file, long offset) {
-    if (offset == 0) {
-      return 0;
-    }
-    byte[] window = file.readRange(offset - 1, LINE_SEARCH_BYTES);
-    for (int i = 0; i < window.length; i++) {
-      if (window[i] == '\n'
-          || (window[i] == '\r' && i + 1 < window.length && window[i + 1] != '\n')) {
-        return offset + i;
+  private static int alignToLine(byte[] bytes, int cut) {
+    int end = Math.min(bytes.length, cut - 1 + LINE_SEARCH_BYTES);
+    for (int offset = cut - 1; cut > 0 && offset < end; offset++) {
+      if (bytes[offset] == '\n'
+          || (bytes[offset] == '\r' && offset + 1 < end && bytes[offset + 1] != '\n')) {
+        return offset + 1;
       }
     }
-    return offset;
+    return cut;
   }
 
   @Override

@@ -107,7 +107,7 @@ public final class LoadRequestValidator {
 
   public static void validateChunkId(@Nullable String chunkId) {
     requireInput(
-        chunkId != null && chunkId.matches("[0-9a-f]{32}"),
+        chunkId != null && chunkId.matches("[0-9a-f]{32,40}"),
         "chunk_id is not an id that an upload returned");
   }
 }

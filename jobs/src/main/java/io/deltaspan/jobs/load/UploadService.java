@@ -1,6 +1,6 @@
 package io.deltaspan.jobs.load;
 
-import io.deltaspan.api.BodyLimit;
+import io.deltaspan.api.EncodedUpload;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -15,6 +15,7 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.storage.StorageNode;
+import io.deltaspan.tables.compression.ZstdBlocks;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -24,8 +25,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -70,6 +73,16 @@ public final class UploadService {
    * UNAVAILABLE if loads leave this node out, and BUSY if the chunk would take the room for repair.
    */
   public UploadedChunk acceptUpload(InputStream content, int maxCopyCount, int nodeId) {
+    return storeChunk(new ChunkEncoder(content), maxCopyCount, nodeId);
+  }
+
+  /** Like {@link #acceptUpload}, for the {@link EncodedUpload} of {@code decodedBytes}. */
+  public UploadedChunk acceptEncodedUpload(
+      InputStream content, int decodedBytes, int maxCopyCount, int nodeId) {
+    return storeChunk(ChunkEncoder.wrapEncoded(content, decodedBytes), maxCopyCount, nodeId);
+  }
+
+  private UploadedChunk storeChunk(ChunkEncoder content, int maxCopyCount, int nodeId) {
     Upload.Grant grant = control.get().openUpload(nodeId);
     if (grant.replicaNodes().isEmpty()) {
       throw new DeltaspanException(
@@ -78,13 +91,14 @@ public final class UploadService {
     }
     try {
       List<WrittenPart> parts = writeParts(content, grant, Math.max(1, maxCopyCount));
-      int sizeBytes = parts.stream().mapToInt(WrittenPart::sizeBytes).sum();
+      int storedBytes = parts.stream().mapToInt(WrittenPart::sizeBytes).sum();
       // The limit on leases bounds the chunks of one disk block to 200 MB.
-      if (sizeBytes > BlobSpace.BLOCK_BYTES) {
-        control.get().admitUpload(grant.artifactId(), sizeBytes);
+      if (storedBytes > BlobSpace.BLOCK_BYTES) {
+        control.get().admitUpload(grant.artifactId(), storedBytes);
       }
+      int sizeBytes = content.getSizeBytes();
       return new UploadedChunk(
-          chunkIds.createId(grant.artifactId(), sizeBytes),
+          chunkIds.createId(grant.artifactId(), sizeBytes, content.isEncoded() ? storedBytes : 0),
           parts.stream()
               .flatMapToInt(part -> Arrays.stream(part.nodeIds()))
               .distinct()
@@ -118,7 +132,7 @@ public final class UploadService {
       int length =
           head.length + content.readNBytes(buffer, head.length, buffer.length - head.length);
       for (; length > 0; length = content.readNBytes(buffer, 0, buffer.length)) {
-        BodyLimit.CHUNK.checkSize((long) writes.size() * buffer.length + length);
+
         writes.stream().filter(CompletableFuture::isDone).forEach(Futures::awaitResult);
         byte[] part = length == buffer.length ? buffer : Arrays.copyOf(buffer, length);
         // A small chunk does not wait for the window.
@@ -168,8 +182,35 @@ public final class UploadService {
     return chunks.stream().map(chunkIds::identifyUpload).toList();
   }
 
-  /** Returns a reader that asks the catalog for a chunk's replica nodes if the named ones fail. */
+  /** Returns a thread-safe reader of the chunks' content. */
   UploadedFile.UploadReader createReader(Map<Integer, StorageNode> readableNodes) {
+    UploadedFile.UploadReader stored = createStoredReader(readableNodes);
+    Queue<EncodedUpload.Decoder> idleDecoders = new ConcurrentLinkedQueue<>();
+    return (chunk, offset, target) -> {
+      int encodedBytes = ChunkIds.parseEncodedBytes(chunk.chunkId());
+      if (encodedBytes == 0) {
+        stored.readFully(chunk, offset, target);
+        return;
+      }
+      EncodedUpload.Decoder decoder =
+          Objects.requireNonNullElseGet(
+              idleDecoders.poll(), () -> new EncodedUpload.Decoder(ZstdBlocks::decompressBlock));
+      decoder.readFully(
+          (start, length) -> {
+            byte[] bytes = new byte[length];
+            stored.readFully(chunk, start, ByteBuffer.wrap(bytes));
+            return bytes;
+          },
+          encodedBytes,
+          chunk.sizeBytes(),
+          offset,
+          target.duplicate());
+      idleDecoders.add(decoder);
+    };
+  }
+
+  /** Returns a reader that asks the catalog for a chunk's replica nodes if the named ones fail. */
+  private UploadedFile.UploadReader createStoredReader(Map<Integer, StorageNode> readableNodes) {
     Map<Long, List<StorageNode>> currentReplicaNodes = new ConcurrentHashMap<>();
     return (chunk, offset, target) -> {
       long artifactId = ChunkIds.parseArtifactId(chunk.chunkId());

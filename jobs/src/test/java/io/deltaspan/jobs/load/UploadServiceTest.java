@@ -4,7 +4,9 @@ import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.deltaspan.api.EncodedUpload;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
@@ -15,13 +17,16 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
+import io.deltaspan.tables.compression.ZstdBlocks;
 import io.deltaspan.testing.MemoryNetwork;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -128,6 +133,50 @@ class UploadServiceTest {
         .isEqualTo(Arrays.copyOfRange(content, sizeBytes / 3, sizeBytes));
   }
 
+  /** Rows of numbers, other text and random bytes take their own kinds of blocks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesTextInFewerBytes(boolean isEncodedByClient) {
+    byte[] text =
+        ("123456,1234,1\n".repeat(100_000) + "from,to,weight\n".repeat(100_000))
+            .getBytes(StandardCharsets.US_ASCII);
+    System.arraycopy(text, 0, content, 0, text.length);
+    ByteWriter encoded = new ByteWriter();
+    EncodedUpload.Encoder encoder = new EncodedUpload.Encoder(ZstdBlocks::compressBlock);
+    encoder.encodeBlocks(content, content.length, encoded);
+    encoder.finishChunk(encoded);
+    UploadedChunk chunk =
+        isEncodedByClient
+            ? services
+                .getFirst()
+                .acceptEncodedUpload(
+                    new ByteArrayInputStream(encoded.toByteArray()), content.length, 3, 0)
+            : uploadContent(3);
+
+    assertThat(chunk.sizeBytes()).isEqualTo(content.length);
+    assertThat(services.get(1).identifyUploads(List.of(chunk)).getFirst().sizeBytes())
+        .isEqualTo(encoded.getSize())
+        .isLessThan(content.length - text.length + text.length / 50);
+    assertThat(directory.resolve("3").toFile().list()).hasSize(2);
+    assertThat(readFrom(chunk, 70_001, 3))
+        .isEqualTo(Arrays.copyOfRange(content, 70_001, content.length));
+  }
+
+  @Test
+  void refusesAnEncodedChunkOfAnImpossibleSize() {
+    for (int decodedBytes : new int[] {0, 100}) {
+      assertFailsWith(
+          ErrorCode.INVALID_INPUT,
+          () ->
+              services
+                  .getFirst()
+                  .acceptEncodedUpload(new ByteArrayInputStream(content), decodedBytes, 3, 0));
+    }
+    assertFailsWith(
+        ErrorCode.INVALID_INPUT,
+        () -> services.getFirst().acceptEncodedUpload(InputStream.nullInputStream(), 100, 3, 0));
+  }
+
   @Test
   void readsTheLastIntactCopy() throws IOException {
     UploadedChunk chunk = uploadContent(Integer.MAX_VALUE);
@@ -183,7 +232,7 @@ class UploadServiceTest {
   @Test
   void identifiesNoChunkByAGuessedIdOrAnotherSize() {
     UploadedChunk chunk = uploadContent(1);
-    String guessedId = new ChunkIds("guess").createId(ARTIFACT_ID, chunk.sizeBytes());
+    String guessedId = new ChunkIds("guess").createId(ARTIFACT_ID, chunk.sizeBytes(), 0);
     List<UploadedChunk> chunks =
         List.of(
             chunk,

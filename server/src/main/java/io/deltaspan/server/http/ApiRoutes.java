@@ -38,6 +38,7 @@ import io.deltaspan.server.job.CatalogViews;
 import io.deltaspan.server.job.JobDescriber;
 import io.deltaspan.server.job.JobViews;
 import io.deltaspan.server.job.PrunePlanner;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -81,9 +82,9 @@ public record ApiRoutes(
                                     ApiRequest.parseCount("node id", request.getPathParameter())))),
             declare(
                     ANALYST,
-                    "POST /v1/uploads?[copies]&[unpacked_bytes]",
+                    "POST /v1/uploads?[copies]&[decoded_bytes]&[unpacked_bytes]",
                     "uploadChunk",
-                    "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower. With unpacked_bytes, the body has four bits per byte.")
+                    "Stores a piece of an input file for a load, on as many machines as a snapshot unless copies is lower. With decoded_bytes, the body is encoded as nodes store it; with unpacked_bytes, it has four bits per byte.")
                 .withResponse(UploadedChunk.class)
                 .serveBytes(BodyLimit.CHUNK, this::storeUpload),
             declare(
@@ -330,11 +331,14 @@ public record ApiRoutes(
 
   private UploadedChunk storeUpload(ApiRequest request) {
     int unpackedBytes = request.getCount("unpacked_bytes", -1);
-    return uploads.acceptUpload(
+    int decodedBytes = request.getCount("decoded_bytes", -1);
+    int copyCount = request.getCount("copies", Integer.MAX_VALUE);
+    InputStream body =
         unpackedBytes < 0
             ? request.getBody()
-            : PackedUpload.openText(request.getBody(), unpackedBytes),
-        request.getCount("copies", Integer.MAX_VALUE),
-        node.getNodeId());
+            : PackedUpload.openText(request.getBody(), unpackedBytes);
+    return decodedBytes < 0
+        ? uploads.acceptUpload(body, copyCount, node.getNodeId())
+        : uploads.acceptEncodedUpload(body, decodedBytes, copyCount, node.getNodeId());
   }
 }
