@@ -26,6 +26,8 @@ public interface StageNode {
     return 1;
   }
 
+  ResponseDelays getResponseDelays();
+
   /** Adds a step that ends now to the job's trace. {@code startNanos} is a system time. */
   default void recordPhase(String name, long startNanos) {}
 

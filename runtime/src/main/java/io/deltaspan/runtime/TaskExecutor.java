@@ -59,6 +59,7 @@ public final class TaskExecutor implements AutoCloseable {
   private final MemoryPool memory;
   private final LongSupplier nanoClock;
   private final PriorityGate priorityGate = new PriorityGate();
+  private final ResponseDelays responseDelays = new ResponseDelays();
 
   /** The queues with waiting tasks. The executor's monitor guards the state of all queues. */
   private final Set<Queue> backloggedQueues = new LinkedHashSet<>();
@@ -86,6 +87,11 @@ public final class TaskExecutor implements AutoCloseable {
   /** Returns the gate at which collective workers yield to this node's other stages. */
   public PriorityGate getPriorityGate() {
     return priorityGate;
+  }
+
+  /** Returns the measurements that this node's stages share. */
+  public ResponseDelays getResponseDelays() {
+    return responseDelays;
   }
 
   public int countThreads() {

@@ -5,52 +5,53 @@ import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Fetches the intermediate values of a task stage from the nodes that compute them. Values are
  * deterministic and may depend on other values, so they form a dataflow graph without barriers, in
  * which a lost value is computed again from its lineage (journal/depot-dataflow.md).
  *
- * <p>An owner answers every request within {@link #POLL_MILLIS}, with "pending" if necessary. That
- * separates a slow node from one that waits for its own inputs. If an answer is late, the next
- * owner is asked too. If all owners fail, this node computes the value.
+ * <p>An owner answers a request once it has the value. One heartbeat per owner separates a slow
+ * node from one that waits for its own inputs (journal/heartbeats.md). If an owner is late, the
+ * next one is asked too. If all owners fail, this node computes the value.
  */
 public final class ValueFetcher {
-  private static final long POLL_MILLIS = 150;
+  private static final Duration TICK = Duration.ofMillis(50);
 
-  /** An owner is late if it answers no call for this long. */
-  private static final long SILENCE_MILLIS = POLL_MILLIS + 300;
+  /** An owner that has not answered for this long gets a heartbeat. */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
-  /** It is also late if one call takes this long, as on a slow link. */
-  private static final long SLOW_CALL_MILLIS = 1500;
+  /** It is late if it then answers no call for this long, plus the node's allowance. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);
 
-  /**
-   * Both limits grow by this multiple of the usual delay of an answer. In a cold or overloaded
-   * cluster all nodes are slow, and hedging would double their work.
-   */
-  private static final int DELAY_FACTOR = 6;
+  /** It is also late if a chunk of a computed value takes this long, as on a slow link. */
+  private static final Duration CHUNK_TIMEOUT = Duration.ofMillis(1200);
 
-  /** The usual delay is a moving average over about this many answers. */
-  private static final int AVERAGED_ANSWER_COUNT = 8;
-
-  private static final long INITIAL_DELAY_MILLIS = 200;
-  private static final Executor CHECK_TIMER =
-      CompletableFuture.delayedExecutor(
-          POLL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A request that is held for this long is answered with "pending", and repeated. */
+  private static final Duration MAX_HOLD_TIME = CALL_TIMEOUT.dividedBy(3);
 
   /** Each waiting response is a copy, and from 512 KiB it takes whole regions of a small heap. */
   private static final int CHUNK_BYTES = 1 << 18;
 
+  /** The chunks of a value that are requested at once. Each takes two round trips. */
+  private static final int WINDOW_CHUNK_COUNT = 8;
+
+  /** In the position of a request's offset: asks only whether the value has been computed. */
+  private static final int HEARTBEAT = -1;
+
   private static final byte[] PENDING = new byte[0];
+  private static final byte[] COMPUTED = new byte[1];
 
   /** The values of a stage. */
   public interface Values {
@@ -64,8 +65,18 @@ public final class ValueFetcher {
   private final StageNode node;
   private final Values values;
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, Long> lastAnswerMillis = new ConcurrentHashMap<>();
-  private final AtomicLong typicalDelayMillis = new AtomicLong(INITIAL_DELAY_MILLIS);
+  private final Map<Integer, Owner> owners = new ConcurrentHashMap<>();
+
+  /** The responses that wait for their values, with the time of each request. */
+  private final Map<CompletableFuture<byte[]>, Long> heldResponses = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean hasTimer = new AtomicBoolean();
+
+  /**
+   * A clock that stops while this process is paused, so that the pause is not its peers' silence.
+   */
+  private volatile long clockNanos;
+
   private volatile boolean closed;
 
   public ValueFetcher(StageNode node, Values values) {
@@ -80,7 +91,7 @@ public final class ValueFetcher {
     return fetch.result;
   }
 
-  /** Answers another node's request with the value's length and one chunk, or with "pending". */
+  /** Answers another node's heartbeat, or its request with the value's length and one chunk. */
   public CompletableFuture<byte[]> handleRequest(byte[] request) {
     ByteReader input = new ByteReader(request);
     long key = input.getLong();
@@ -89,44 +100,68 @@ public final class ValueFetcher {
     while (input.hasRemaining()) {
       lateNodeIds.add(input.getInt());
     }
-    return values
-        .computeValue(key)
-        .thenApply(
-            value -> {
-              int length = Math.min(CHUNK_BYTES, value.length - offset);
-              return new ByteWriter(Integer.BYTES + length)
-                  .putInt(value.length)
-                  .putBytes(value, offset, length)
-                  .getArray();
-            })
-        .completeOnTimeout(PENDING, POLL_MILLIS * node.getTimeoutScale(), TimeUnit.MILLISECONDS);
+    CompletableFuture<byte[]> value = values.computeValue(key);
+    if (offset == HEARTBEAT) {
+      return value.isDone()
+          ? value.thenApply(_ -> COMPUTED)
+          : CompletableFuture.completedFuture(PENDING);
+    }
+    CompletableFuture<byte[]> response = value.thenApply(content -> encodeChunk(content, offset));
+    if (!response.isDone()) {
+      heldResponses.put(response, clockNanos);
+      var _ = response.whenComplete((_, _) -> heldResponses.remove(response));
+      startTimer();
+    }
+    return response;
   }
 
-  /** Stops all requests. Unfinished fetches are cancelled when their calls return. */
+  private static byte[] encodeChunk(byte[] value, int offset) {
+    int length = Math.min(CHUNK_BYTES, value.length - offset);
+    return new ByteWriter(Integer.BYTES + length)
+        .putInt(value.length)
+        .putBytes(value, offset, length)
+        .getArray();
+  }
+
+  /** Allocates nothing. The timer then cancels the fetches, and ends the other nodes' requests. */
   public void close() {
     closed = true;
   }
 
-  /** Returns the time in scaled milliseconds, like all limits here. */
-  private long getMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) / node.getTimeoutScale();
+  private long scaleDuration(Duration duration) {
+    return duration.toNanos() * node.getTimeoutScale();
   }
 
-  private void recordAnswer(int ownerId, long startMillis) {
-    long nowMillis = getMillis();
-    long delayMillis = Math.max(0, nowMillis - startMillis - POLL_MILLIS);
-    lastAnswerMillis.put(ownerId, nowMillis);
-    // A late node's answers would hide that it is late.
-    if (!lateNodeIds.remove(ownerId)) {
-      typicalDelayMillis.updateAndGet(
-          mean -> mean + Math.floorDiv(delayMillis - mean, AVERAGED_ANSWER_COUNT));
+  private void startTimer() {
+    if (hasTimer.compareAndSet(false, true)) {
+      long dueNanos = System.nanoTime() + scaleDuration(TICK);
+      Executor timer =
+          CompletableFuture.delayedExecutor(
+              scaleDuration(TICK), TimeUnit.NANOSECONDS, Thread::startVirtualThread);
+      timer.execute(() -> runTimer(dueNanos));
     }
   }
 
-  private boolean isLate(int ownerId, long startMillis) {
-    long nowMillis = getMillis() - DELAY_FACTOR * typicalDelayMillis.get();
-    long silenceStart = Math.max(startMillis, lastAnswerMillis.getOrDefault(ownerId, startMillis));
-    return nowMillis - silenceStart > SILENCE_MILLIS || nowMillis - startMillis > SLOW_CALL_MILLIS;
+  private void runTimer(long dueNanos) {
+    try {
+      long delayNanos = Math.max(0, System.nanoTime() - dueNanos);
+      node.getResponseDelays().recordLocalDelay(delayNanos);
+      long nowNanos = clockNanos + scaleDuration(TICK) + Math.min(delayNanos, scaleDuration(TICK));
+      clockNanos = nowNanos;
+      heldResponses.forEach(
+          (response, startNanos) -> {
+            if (closed || nowNanos - startNanos > MAX_HOLD_TIME.toNanos()) {
+              response.complete(PENDING);
+            }
+          });
+      owners.values().forEach(Owner::checkTransfers);
+    } finally {
+      hasTimer.set(false);
+      if (!heldResponses.isEmpty()
+          || owners.values().stream().anyMatch(owner -> !owner.transfers.isEmpty())) {
+        startTimer();
+      }
+    }
   }
 
   private final class Fetch {
@@ -137,8 +172,8 @@ public final class ValueFetcher {
     private final int[] ownerIds;
 
     private final int preferredId;
-    private int requestedCount;
-    private int failedCount;
+    private final AtomicInteger requestedCount = new AtomicInteger();
+    private final AtomicInteger failedCount = new AtomicInteger();
 
     Fetch(long key) {
       this.key = key;
@@ -146,31 +181,26 @@ public final class ValueFetcher {
       preferredId = ids[0];
       Set<Integer> lateIds = Set.copyOf(lateNodeIds);
       ownerIds =
-          Arrays.stream(ids)
-              .boxed()
-              .sorted(Comparator.comparing(id -> id != node.getNodeId() && lateIds.contains(id)))
-              .mapToInt(id -> id)
-              .toArray();
+          lateIds.isEmpty()
+              ? ids
+              : Arrays.stream(ids)
+                  .boxed()
+                  .sorted(
+                      Comparator.comparing(id -> id != node.getNodeId() && lateIds.contains(id)))
+                  .mapToInt(id -> id)
+                  .toArray();
     }
 
     void requestFromNextOwner() {
-      int index = takeOwnerIndex();
+      int index = requestedCount.getAndIncrement();
       if (index >= ownerIds.length) {
         return;
       }
       if (ownerIds[index] == node.getNodeId()) {
         computeLocally();
       } else {
-        new Transfer(this, ownerIds[index]).requestChunk();
+        new Transfer(this, owners.computeIfAbsent(ownerIds[index], Owner::new)).start();
       }
-    }
-
-    private synchronized int takeOwnerIndex() {
-      return requestedCount++;
-    }
-
-    synchronized boolean recordFailure() {
-      return ++failedCount == ownerIds.length;
     }
 
     void computeLocally() {
@@ -188,84 +218,176 @@ public final class ValueFetcher {
     }
   }
 
-  /** The requests of one fetch to one owner, one after another. */
-  private final class Transfer {
-    private final Fetch fetch;
-    private final int ownerId;
-    private final CompletableFuture<Boolean> hedge = new CompletableFuture<>();
-    private byte[] value = PENDING;
-    private int offset;
+  /** A node from which values are being fetched. Only the timer calls its methods. */
+  private final class Owner {
+    final int id;
+    final Set<Transfer> transfers = ConcurrentHashMap.newKeySet();
 
-    Transfer(Fetch fetch, int ownerId) {
-      this.fetch = fetch;
-      this.ownerId = ownerId;
-      var _ = hedge.thenRun(fetch::requestFromNextOwner);
+    /** Of the last answer, or of a later heartbeat or first request. */
+    volatile long contactNanos;
+
+    private volatile boolean awaitsHeartbeat;
+    private long heartbeatNanos;
+
+    Owner(int id) {
+      this.id = id;
     }
 
-    void requestChunk() {
+    void checkTransfers() {
+      List<Transfer> open = List.copyOf(transfers);
       if (closed) {
-        fetch.result.cancel(false);
+        open.forEach(transfer -> transfer.fetch.result.cancel(false));
+      } else if (!open.isEmpty()) {
+        long silenceNanos = clockNanos - contactNanos;
+        long allowanceNanos = node.getResponseDelays().getAllowanceNanos();
+        boolean isSilent =
+            awaitsHeartbeat && silenceNanos > scaleDuration(SILENCE_TIMEOUT) + allowanceNanos;
+        for (Transfer transfer : open) {
+          if (isSilent || transfer.isStalled(scaleDuration(CHUNK_TIMEOUT) + allowanceNanos)) {
+            transfer.bypassOwner();
+          }
+        }
+        if (awaitsHeartbeat) {
+          node.getResponseDelays().recordPeerDelay(id, System.nanoTime() - heartbeatNanos);
+        } else if (silenceNanos >= scaleDuration(HEARTBEAT_INTERVAL)) {
+          sendHeartbeat(open);
+        }
       }
-      if (fetch.result.isDone()) {
-        return;
-      }
-      ByteWriter request = new ByteWriter().putLong(fetch.key).putInt(offset);
-      if (ownerId != fetch.preferredId) {
-        request.putInt(fetch.preferredId);
-      }
-      long startMillis = getMillis();
-      CompletableFuture<byte[]> reply = node.callNode(ownerId, request.toByteArray(), CALL_TIMEOUT);
-      CHECK_TIMER.execute(() -> checkReply(reply, startMillis));
+    }
+
+    /** Asks about the transfer that has waited longest since the last such question. */
+    private void sendHeartbeat(List<Transfer> open) {
+      Transfer probed =
+          open.stream().min(Comparator.comparingLong(each -> each.probedNanos)).orElseThrow();
+      probed.probedNanos = clockNanos;
+      contactNanos = clockNanos;
+      awaitsHeartbeat = true;
+      long startNanos = System.nanoTime();
+      heartbeatNanos = startNanos;
       var _ =
-          reply
-              .thenAcceptAsync(
-                  chunk -> {
-                    recordAnswer(ownerId, startMillis);
-                    acceptChunk(chunk);
-                  },
-                  Thread::startVirtualThread)
-              .exceptionallyAsync(_ -> handleFailure(), Thread::startVirtualThread);
+          node.callNode(id, probed.encodeRequest(HEARTBEAT), CALL_TIMEOUT)
+              .whenComplete(
+                  (answer, failure) -> {
+                    contactNanos = clockNanos;
+                    awaitsHeartbeat = false;
+                    if (failure != null) {
+                      transfers.forEach(Transfer::handleFailure);
+                      return;
+                    }
+                    node.getResponseDelays().recordPeerDelay(id, System.nanoTime() - startNanos);
+                    if (answer.length > 0 && !probed.isComputed) {
+                      probed.recordProgress();
+                    }
+                  });
+    }
+  }
+
+  /** The requests of one fetch to one owner. */
+  private final class Transfer {
+    final Fetch fetch;
+    private final Owner owner;
+    private final AtomicBoolean isBypassed = new AtomicBoolean();
+    private final AtomicBoolean hasFailed = new AtomicBoolean();
+    private final AtomicInteger nextOffset = new AtomicInteger(CHUNK_BYTES);
+    private final AtomicInteger receivedBytes = new AtomicInteger();
+    private volatile byte[] value = PENDING;
+
+    /** Whether the owner is known to have the value. */
+    volatile boolean isComputed;
+
+    private volatile long progressNanos;
+    long probedNanos = clockNanos;
+
+    Transfer(Fetch fetch, Owner owner) {
+      this.fetch = fetch;
+      this.owner = owner;
     }
 
-    private void checkReply(CompletableFuture<byte[]> reply, long startMillis) {
-      if (reply.isDone() || fetch.result.isDone() || closed) {
-        return;
+    void start() {
+      if (owner.transfers.isEmpty()) {
+        owner.contactNanos = clockNanos;
       }
-      if (isLate(ownerId, startMillis)) {
-        bypassOwner();
-      } else {
-        CHECK_TIMER.execute(() -> checkReply(reply, startMillis));
-      }
+      owner.transfers.add(this);
+      var _ = fetch.result.whenComplete((_, _) -> owner.transfers.remove(this));
+      startTimer();
+      requestChunk(0);
     }
 
-    private void bypassOwner() {
-      lateNodeIds.add(ownerId);
-      hedge.complete(true);
+    byte[] encodeRequest(int offset) {
+      ByteWriter request = new ByteWriter(16).putLong(fetch.key).putInt(offset);
+      return (owner.id == fetch.preferredId ? request : request.putInt(fetch.preferredId))
+          .toByteArray();
     }
 
-    private @Nullable Void handleFailure() {
+    private void requestChunk(int offset) {
       if (closed) {
         fetch.result.cancel(false);
-      } else if (fetch.recordFailure()) {
-        fetch.computeLocally();
-      } else {
-        bypassOwner();
       }
-      return null;
+      if (!fetch.result.isDone()) {
+        var _ =
+            node.callNode(owner.id, encodeRequest(offset), CALL_TIMEOUT)
+                .thenAccept(chunk -> acceptChunk(offset, chunk))
+                .exceptionally(
+                    _ -> {
+                      handleFailure();
+                      return null;
+                    });
+      }
     }
 
-    private void acceptChunk(byte[] chunk) {
-      if (chunk.length > 0) {
-        if (offset == 0) {
-          value = new byte[new ByteReader(chunk).getInt()];
-        }
-        System.arraycopy(chunk, Integer.BYTES, value, offset, chunk.length - Integer.BYTES);
-        offset += chunk.length - Integer.BYTES;
-        if (offset == value.length) {
-          fetch.result.complete(value);
+    void recordProgress() {
+      progressNanos = clockNanos;
+      isComputed = true;
+    }
+
+    boolean isStalled(long timeoutNanos) {
+      return isComputed && clockNanos - progressNanos > timeoutNanos;
+    }
+
+    void bypassOwner() {
+      if (isBypassed.compareAndSet(false, true)) {
+        lateNodeIds.add(owner.id);
+        fetch.requestFromNextOwner();
+      }
+    }
+
+    void handleFailure() {
+      owner.transfers.remove(this);
+      if (closed) {
+        fetch.result.cancel(false);
+      } else if (hasFailed.compareAndSet(false, true)) {
+        if (fetch.failedCount.incrementAndGet() == fetch.ownerIds.length) {
+          fetch.computeLocally();
+        } else {
+          bypassOwner();
         }
       }
-      requestChunk();
+    }
+
+    private void acceptChunk(int offset, byte[] chunk) {
+      owner.contactNanos = clockNanos;
+      if (chunk.length == 0) {
+        requestChunk(offset);
+        return;
+      }
+      recordProgress();
+      if (!isBypassed.get()) {
+        lateNodeIds.remove(owner.id);
+      }
+      if (offset == 0) {
+        value = new byte[new ByteReader(chunk).getInt()];
+      }
+      int length = chunk.length - Integer.BYTES;
+      System.arraycopy(chunk, Integer.BYTES, value, offset, length);
+      if (receivedBytes.addAndGet(length) == value.length) {
+        fetch.result.complete(value);
+      }
+      for (int count = offset == 0 ? WINDOW_CHUNK_COUNT : 1; count > 0; count--) {
+        int next = nextOffset.getAndAdd(CHUNK_BYTES);
+        if (next < value.length) {
+          requestChunk(next);
+        }
+      }
     }
   }
 }

@@ -3,14 +3,17 @@ package io.deltaspan.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,13 +24,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ValueFetcherTest {
   private final Map<Integer, CompletableFuture<byte[]>> fixedReplies = new ConcurrentHashMap<>();
   private final Set<Integer> computingIds = ConcurrentHashMap.newKeySet();
-  private final CountDownLatch remainingCalls = new CountDownLatch(6);
+  private final CountDownLatch remainingHeartbeats = new CountDownLatch(3);
+  private final AtomicInteger valueCallCount = new AtomicInteger();
+  private volatile int slowLinkId = -1;
   private final List<ValueFetcher> fetchers =
       IntStream.range(0, 4).mapToObj(Node::new).map(node -> new ValueFetcher(node, node)).toList();
   private CompletableFuture<Boolean> gate = CompletableFuture.completedFuture(true);
 
   private final class Node implements StageNode, ValueFetcher.Values {
     private final int id;
+    private final ResponseDelays delays = new ResponseDelays();
 
     Node(int id) {
       this.id = id;
@@ -36,6 +42,11 @@ class ValueFetcherTest {
     @Override
     public int getNodeId() {
       return id;
+    }
+
+    @Override
+    public ResponseDelays getResponseDelays() {
+      return delays;
     }
 
     @Override
@@ -55,7 +66,14 @@ class ValueFetcherTest {
 
     @Override
     public CompletableFuture<byte[]> callNode(int nodeId, byte[] request, Duration timeout) {
-      remainingCalls.countDown();
+      if (ByteBuffer.wrap(request).getInt(Long.BYTES) == -1) {
+        remainingHeartbeats.countDown();
+      } else {
+        valueCallCount.incrementAndGet();
+        if (nodeId == slowLinkId) {
+          return new CompletableFuture<>();
+        }
+      }
       CompletableFuture<byte[]> reply = fixedReplies.get(nodeId);
       return reply != null ? reply : fetchers.get(nodeId).handleRequest(request);
     }
@@ -83,20 +101,40 @@ class ValueFetcherTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 1 << 20, (2 << 20) + 1})
+  @ValueSource(ints = {0, 1, 1 << 20, (2 << 20) + 1, 5 << 20})
   void transfersValueInChunks(int length) {
     verifyFetch(length);
     assertThat(computingIds).contains(0).doesNotContain(3);
   }
 
   @Test
-  void pollsOwnerUntilValueIsComputed() throws InterruptedException {
+  void requestsEachValueOnceWhileItsOwnerAnswersHeartbeats() throws InterruptedException {
+    gate = new CompletableFuture<>();
+    List<CompletableFuture<byte[]>> values =
+        IntStream.range(0, 100).mapToObj(fetchers.getLast()::fetchValue).toList();
+    remainingHeartbeats.await();
+
+    assertThat(values).noneMatch(CompletableFuture::isDone);
+    gate.complete(true);
+    for (int length = 0; length < values.size(); length++) {
+      assertThat(values.get(length).join()).isEqualTo(createValue(length));
+    }
+    assertThat(valueCallCount).hasValue(values.size());
+  }
+
+  @Test
+  void bypassesOwnerThatAnswersOnlyHeartbeats() {
+    slowLinkId = 0;
+    verifyFetch(5);
+    assertThat(computingIds).containsExactly(0, 1);
+  }
+
+  @Test
+  void cancelsWaitingFetchesWhenClosed() {
     gate = new CompletableFuture<>();
     CompletableFuture<byte[]> value = fetchers.getLast().fetchValue(5);
-    remainingCalls.await();
-    assertThat(value).isNotDone();
-    gate.complete(true);
-    assertThat(value.join()).isEqualTo(createValue(5));
+    fetchers.getLast().close();
+    assertThatThrownBy(value::join).isInstanceOf(CancellationException.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.deltaspan.testing;
 
+import io.deltaspan.runtime.ResponseDelays;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
@@ -25,7 +26,13 @@ public final class TestTasks {
   private TestTasks() {}
 
   /** One of {@code taskSets}. It has no threads: work runs in the common pool. */
-  private record LocalNode(int nodeId, int nodeCount, List<TaskSet> taskSets) implements StageNode {
+  private record LocalNode(int nodeId, int nodeCount, List<TaskSet> taskSets, ResponseDelays delays)
+      implements StageNode {
+    @Override
+    public ResponseDelays getResponseDelays() {
+      return delays;
+    }
+
     @Override
     public int getNodeId() {
       return nodeId;
@@ -63,7 +70,7 @@ public final class TestTasks {
       int nodeCount, long seed, MemoryArtifact output, Function<StageNode, TaskSet> factory) {
     List<TaskSet> nodes = new ArrayList<>();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      nodes.add(factory.apply(new LocalNode(nodeId, nodeCount, nodes)));
+      nodes.add(factory.apply(new LocalNode(nodeId, nodeCount, nodes, new ResponseDelays())));
     }
     try {
       return runTasks(nodes, new Random(seed), output);

@@ -6,6 +6,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.runtime.PhaseTime;
+import io.deltaspan.runtime.ResponseDelays;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.runtime.TaskSet;
@@ -124,6 +125,11 @@ final class StagePeers implements StageNode {
           }
           return callTimed(function);
         });
+  }
+
+  @Override
+  public ResponseDelays getResponseDelays() {
+    return services.executor().getResponseDelays();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.deltaspan.control.tasks;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.runtime.ResponseDelays;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
@@ -70,6 +71,7 @@ final class TaskStealer {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final RpcEndpoint endpoint;
+  private final ResponseDelays delays;
   private final long artifactId;
   private final NodeProtocol.Epoch generation;
   private final int selfId;
@@ -118,14 +120,15 @@ final class TaskStealer {
   }
 
   TaskStealer(
-      RpcEndpoint endpoint,
+      NodeServices services,
       long artifactId,
       NodeProtocol.Epoch generation,
       int selfId,
       StageLayout layout,
       TaskRunner runner,
       Executor events) {
-    this.endpoint = endpoint;
+    endpoint = services.endpoint();
+    delays = services.executor().getResponseDelays();
     this.artifactId = artifactId;
     this.generation = generation;
     this.selfId = selfId;
@@ -157,10 +160,12 @@ final class TaskStealer {
   void sendQueries(Predicate<TaskSet.Task> isWritten) {
     long systemNanos = System.nanoTime();
     nowNanos += Math.min(systemNanos - advancedAtNanos, scaleDuration(QUERY_INTERVAL));
+    delays.recordLocalDelay(systemNanos - advancedAtNanos - scaleDuration(QUERY_INTERVAL) / 2);
     advancedAtNanos = systemNanos;
-    long timeoutNanos = scaleDuration(answeredIds.isEmpty() ? INITIAL_TIMEOUT : TIMEOUT);
+    long timeoutNanos = scaleTimeout(answeredIds.isEmpty() ? INITIAL_TIMEOUT : TIMEOUT);
     sentNanosById.forEach(
         (peerId, sentNanos) -> {
+          delays.recordPeerDelay(peerId, nowNanos - sentNanos);
           if (nowNanos - sentNanos > timeoutNanos) {
             suspectNode(peerId, "it has not answered for " + timeoutNanos / 1_000_000 + " ms");
           }
@@ -198,7 +203,7 @@ final class TaskStealer {
         // A peer that may be paused would delay the offers to the others.
         && answeredIds.contains(peerId)) {
       double nanosPerCost = runner.getNanosPerCost();
-      long waitNanos = scaleDuration(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
+      long waitNanos = scaleTimeout(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
       offer = new Offer(nowNanos - freeSinceNanos > waitNanos, nanosPerCost);
       offeredId = peerId;
       nextOfferNanosById.put(peerId, nextNanos);
@@ -300,7 +305,7 @@ final class TaskStealer {
       setRunner(taskIndex, query.callerId());
     } else if (offer.isOverdue()) {
       Duration minimum = offer.nanosPerCost() == 0 ? INITIAL_TIMEOUT.multipliedBy(2) : TIMEOUT;
-      taskIndex = runner.selectOverdueTask(isOffered, offer.nanosPerCost(), scaleDuration(minimum));
+      taskIndex = runner.selectOverdueTask(isOffered, offer.nanosPerCost(), scaleTimeout(minimum));
       hasGivenDuplicate |= taskIndex != null;
     }
     return taskIndex;
@@ -311,6 +316,11 @@ final class TaskStealer {
     if (runnerId == selfId) {
       runner.addTask(taskIndex);
     }
+  }
+
+  /** Adds the allowance for a cold or overloaded cluster. */
+  private long scaleTimeout(Duration timeout) {
+    return scaleDuration(timeout) + delays.getAllowanceNanos();
   }
 
   private long scaleDuration(Duration duration) {

@@ -1,0 +1,50 @@
+package io.deltaspan.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ResponseDelaysTest {
+  private long nowNanos;
+  private final ResponseDelays delays = new ResponseDelays(() -> nowNanos);
+
+  private long getAllowanceMillis() {
+    return Duration.ofNanos(delays.getAllowanceNanos()).toMillis();
+  }
+
+  /** Waits for earlier delays to decay, and then records one for each peer. */
+  private void recordDelays(long... delaysMillis) {
+    var _ = getAllowanceMillis();
+    nowNanos += Duration.ofMinutes(1).toNanos();
+    for (int peerId = 0; peerId < delaysMillis.length; peerId++) {
+      delays.recordPeerDelay(peerId, Duration.ofMillis(delaysMillis[peerId]).toNanos());
+    }
+  }
+
+  @Test
+  void ignoresTwoFailedPeers() {
+    recordDelays(5000, 1, 5000, 2);
+    assertThat(getAllowanceMillis()).isEqualTo(8);
+    recordDelays(5000, 5000);
+    assertThat(getAllowanceMillis()).isZero();
+  }
+
+  @Test
+  void growsUpToALimitIfManyPeersAreLate() {
+    recordDelays(300, 1, 400, 500, 2);
+    assertThat(getAllowanceMillis()).isEqualTo(1200);
+    recordDelays(5000, 5000, 5000);
+    assertThat(getAllowanceMillis()).isEqualTo(3000);
+  }
+
+  @Test
+  void decaysAfterAColdStartAndAfterALocalDelay() {
+    assertThat(getAllowanceMillis()).isEqualTo(800);
+    recordDelays();
+    delays.recordLocalDelay(Duration.ofMillis(100).toNanos());
+    assertThat(getAllowanceMillis()).isEqualTo(400);
+    nowNanos += Duration.ofSeconds(2).toNanos();
+    assertThat(getAllowanceMillis()).isEqualTo(100);
+  }
+}
