@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -89,6 +90,14 @@ public final class TestSnapshots {
   private TestSnapshots(EdgeBatch edges, int cellCount) {
     this.edges = edges;
     this.cellCount = cellCount;
+    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
+      neighbors
+          .computeIfAbsent(edges.sources()[edge], _ -> new ArrayList<>())
+          .add(edges.targets()[edge]);
+      neighbors
+          .computeIfAbsent(edges.targets()[edge], _ -> new ArrayList<>())
+          .add(edges.sources()[edge]);
+    }
   }
 
   /**
@@ -100,12 +109,48 @@ public final class TestSnapshots {
       TestGraph graph, int cellCount, int hubDegree, long seed) {
     TestSnapshots builder = new TestSnapshots(graph.edges(), cellCount);
     builder.assignOwners(hubDegree, seed);
+    return builder.buildSnapshot(graph, Set.of());
+  }
+
+  /**
+   * Returns a snapshot of {@code graph} with the cells and hubs of {@code base}, which has all its
+   * vertices, and with {@code newHubIds}. The rows with {@code closedIds} are stored as closed.
+   */
+  public static TestSnapshot deriveSnapshot(
+      TestGraph graph, TestSnapshot base, List<Long> newHubIds, Set<Long> closedIds) {
+    int cellCount = base.layout().countCells();
+    TestSnapshots builder = new TestSnapshots(graph.edges(), cellCount);
+    new TreeMap<>(base.addresses())
+        .forEach(
+            (vertex, address) -> {
+              int cell = VertexAddress.getCellIndex(address);
+              int hub = VertexAddress.getLocalIndex(address) - base.layout().findFirstHub(cell);
+              builder.owners.put(vertex, cell);
+              if (hub >= 0) {
+                builder.hubIndexes.put(vertex, cell + hub * cellCount);
+              }
+            });
+    for (long vertex : newHubIds) {
+      if (builder.hubIndexes.putIfAbsent(vertex, builder.hubIndexes.size()) == null) {
+        builder.owners.put(vertex, builder.hubIndexes.get(vertex) % cellCount);
+      }
+    }
+    return builder.buildSnapshot(graph, closedIds);
+  }
+
+  private TestSnapshot buildSnapshot(TestGraph graph, Set<Long> closedIds) {
     List<List<Long>> ownedIds =
-        IntStream.range(0, cellCount).mapToObj(builder::numberVertices).toList();
+        IntStream.range(0, cellCount).mapToObj(this::numberVertices).toList();
     List<CellRows> cells =
         IntStream.range(0, cellCount)
-            .mapToObj(cell -> builder.buildCell(cell, ownedIds.get(cell)))
+            .mapToObj(cell -> buildCell(cell, ownedIds.get(cell)))
             .toList();
+    for (CellRows cell : cells) {
+      long[] edgeIds = cell.topology().edgeIds();
+      for (int row = 0; row < edgeIds.length; row++) {
+        cell.weights().closed().set(row, closedIds.contains(edgeIds[row]));
+      }
+    }
     MemoryArtifact parts = new MemoryArtifact();
     cells.forEach(new SnapshotWriter(parts)::writeCell);
     long edgeCount = graph.edges().getEdgeCount();
@@ -113,15 +158,15 @@ public final class TestSnapshots {
         new SnapshotLayout(
             graph.directed(),
             graph.weightFormat(),
-            builder.owners.size(),
+            owners.size(),
             edgeCount,
-            builder.hubIndexes.size(),
+            hubIndexes.size(),
             cells.stream().mapToLong(cell -> cell.topology().layout().boundaryCount()).sum(),
             cells.stream().mapToLong(cell -> cell.topology().getRowCount()).sum() - edgeCount,
             0,
             ownedIds.stream().mapToInt(List::size).toArray(),
             cells.stream().mapToInt(cell -> cell.topology().getRowCount()).toArray());
-    return new TestSnapshot(layout, parts, builder.addresses);
+    return new TestSnapshot(layout, parts, addresses);
   }
 
   /** Returns the seeds of a property test; {@code -Ddeltaspan.seedCount} sets their number. */
@@ -130,14 +175,6 @@ public final class TestSnapshots {
   }
 
   private void assignOwners(int hubDegree, long seed) {
-    for (int edge = 0; edge < edges.getEdgeCount(); edge++) {
-      neighbors
-          .computeIfAbsent(edges.sources()[edge], _ -> new ArrayList<>())
-          .add(edges.targets()[edge]);
-      neighbors
-          .computeIfAbsent(edges.targets()[edge], _ -> new ArrayList<>())
-          .add(edges.sources()[edge]);
-    }
     for (long vertex : neighbors.keySet()) {
       if (neighbors.get(vertex).size() >= hubDegree) {
         owners.put(vertex, hubIndexes.size() % cellCount);
@@ -177,7 +214,9 @@ public final class TestSnapshots {
         owners.keySet().stream()
             .filter(vertex -> owners.get(vertex) == cell)
             .sorted(
-                Comparator.comparingInt(vertex -> isHub(vertex) ? 2 : isBoundary(vertex) ? 0 : 1))
+                Comparator.comparingInt(
+                    vertex ->
+                        isHub(vertex) ? 2 + hubIndexes.get(vertex) : isBoundary(vertex) ? 0 : 1))
             .toList();
     for (int index = 0; index < owned.size(); index++) {
       addresses.put(owned.get(index), VertexAddress.pack(cell, index));

@@ -109,9 +109,11 @@ class NodeStageDriverTest {
     IndexLevel top =
         new IndexLevel(
             new CellGroups(new int[] {0, 2}), 3, new long[] {1000}, 100, 1000, MEMORY_BYTES / 9);
-    store.writeBlob(new BlobId(INDEX_ID, LAYOUT.countCells()), IndexSummary.encode(List.of(top)));
+    IndexSummary.Update update = new IndexSummary.Update(1, false, "", List.of());
+    store.writeBlob(
+        new BlobId(INDEX_ID, LAYOUT.countCells()), IndexSummary.encode(List.of(top), update));
     MemoryArtifact index = new MemoryArtifact();
-    index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top)));
+    index.writePart(LAYOUT.countCells(), IndexSummary.encode(List.of(top), update));
     SearchProblem problem =
         new SearchProblem(LAYOUT, 1, SearchProblem.IndexAvailability.READY, 0, null);
     IndexedBatchPlan batch =

@@ -7,6 +7,7 @@ import io.deltaspan.format.index.IndexCache;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -42,6 +43,10 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
   /** Returns the calls of {@link #getDecoded}, each of which a node may have to decode. */
   public long countDecodedReads(int partId) {
     return decodedReadCounts.getOrDefault(partId, 0L);
+  }
+
+  public Set<Integer> listPartIds() {
+    return Set.copyOf(parts.keySet());
   }
 
   public int getPartCount() {

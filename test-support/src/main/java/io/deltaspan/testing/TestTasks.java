@@ -11,8 +11,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -117,8 +117,6 @@ public final class TestTasks {
             totalsByNode.get(node).add(other.readTotals(part, content));
           });
     }
-    // Fails unless the indexes of the parts are consecutive.
-    IntStream.range(0, output.getPartCount()).forEach(output::readPart);
     return nodes
         .getFirst()
         .addTotals(
@@ -129,7 +127,7 @@ public final class TestTasks {
   }
 
   private static Map<Integer, byte[]> runTask(TaskSet taskSet, int taskIndex, TaskSet.Task task) {
-    Map<Integer, byte[]> parts = new TreeMap<>();
+    Map<Integer, byte[]> parts = new ConcurrentSkipListMap<>();
     taskSet.prepareTask(taskIndex).join();
     taskSet.runTask(
         taskIndex,

@@ -80,6 +80,30 @@ public final class SearchGraph {
     chunkStarts = starts.toIntArray();
   }
 
+  private SearchGraph(SearchGraph graph, CellLayout layout) {
+    this.layout = layout;
+    rowStarts = graph.rowStarts;
+    wordCount = graph.wordCount;
+    maxKey = graph.maxKey;
+    weights = graph.weights;
+    targets = graph.targets;
+    chunkVertices = graph.chunkVertices;
+    chunkStarts = graph.chunkStarts;
+  }
+
+  /** Returns the same arcs with other addresses for the ghosts. */
+  public SearchGraph replaceGhosts(long[] ghostAddresses) {
+    return new SearchGraph(
+        this,
+        new CellLayout(
+            layout.cellIndex(),
+            layout.boundaryCount(),
+            layout.firstHub(),
+            layout.ownedCount(),
+            layout.hubIndexes(),
+            ghostAddresses));
+  }
+
   /** Returns the search graph of a snapshot's cell, from the node's cache when it is there. */
   public static SearchGraph load(AssignedSnapshot snapshot, int cellIndex) {
     return load(snapshot.parts(), snapshot.layout(), cellIndex, Direction.FORWARD);

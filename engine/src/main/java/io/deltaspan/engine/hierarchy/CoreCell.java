@@ -35,7 +35,7 @@ public record CoreCell(
         arithmetic.getWordCount());
   }
 
-  static CoreCell extract(CellLayout layout, ContractedCell contracted) {
+  public static CoreCell extract(CellLayout layout, ContractedCell contracted) {
     int[] coreIndexes = new int[layout.getLocalCount()];
     for (int vertex : contracted.order()) {
       coreIndexes[vertex] = -1;
@@ -109,21 +109,6 @@ public record CoreCell(
     ByteReader input = Part.readSection(indexParts, partIndex, GRAPH).orElseThrow();
     var _ = input.getByte();
     return read(input, wordCount);
-  }
-
-  public CoreCell replaceGhosts(long[] ghostAddresses) {
-    return new CoreCell(
-        new CellLayout(
-            layout.cellIndex(),
-            layout.boundaryCount(),
-            layout.firstHub(),
-            layout.ownedCount(),
-            layout.hubIndexes(),
-            ghostAddresses),
-        sources,
-        targets,
-        weights,
-        wordCount);
   }
 
   static SearchGraph readGraph(IndexSections sections) {

@@ -19,13 +19,9 @@ public final class GroupAssigner {
    *
    * @param groupArcCounts per group; empty if unknown
    */
-  public static int[] assignGroups(
-      int level, int groupCount, long[] groupArcCounts, int workerCount) {
-    // Adding the level keeps one rank from holding a group of every level.
+  public static int[] assignGroups(int groupCount, long[] groupArcCounts, int workerCount) {
     int[] evenRanks = new int[groupCount];
-    Arrays.setAll(
-        evenRanks,
-        group -> (int) (((long) group * workerCount / groupCount + level) % workerCount));
+    Arrays.setAll(evenRanks, group -> (int) ((long) group * workerCount / groupCount));
     if (groupArcCounts.length <= workerCount) {
       return evenRanks;
     }

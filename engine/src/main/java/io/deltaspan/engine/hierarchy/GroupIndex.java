@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.FormatVersion;
-import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
@@ -29,8 +29,8 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   public static final PartSource.Decoder<GroupIndex> DECODER =
       new PartSource.Decoder<>(GroupIndex::decode, GroupIndex::getMemoryBytes);
 
-  public static final PartSource.Decoder<SearchGraph> REMAINING_GRAPH =
-      new PartSource.Decoder<>(GroupIndex::decodeRemainingGraph, SearchGraph::getMemoryBytes);
+  static final PartSource.Decoder<StoredGraph> REMAINING_GRAPH =
+      new PartSource.Decoder<>(GroupIndex::decodeRemainingGraph, StoredGraph::getMemoryBytes);
 
   long getMemoryBytes() {
     return program.getMemoryBytes()
@@ -54,11 +54,13 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
     return part.encode();
   }
 
-  private static SearchGraph decodeRemainingGraph(byte[] content) {
+  private static StoredGraph decodeRemainingGraph(byte[] content) {
     return content[0] == 1
-        ? CoreCell.readGraph(
-            new ByteReader(content, VERSION_1_HEADER_BYTES, readGraphLength(content)), 1)
-        : CoreCell.readGraph(IndexSections.open(content, FORMAT_NAME));
+        ? new StoredGraph(
+            CoreCell.readGraph(
+                new ByteReader(content, VERSION_1_HEADER_BYTES, readGraphLength(content)), 1),
+            null)
+        : StoredGraph.read(IndexSections.open(content, FORMAT_NAME));
   }
 
   private static GroupIndex decode(byte[] content) {

@@ -2,8 +2,13 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.runtime.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * One level of groups in an index.
@@ -21,17 +26,45 @@ public record IndexLevel(
     long remainingVertexCount,
     long remainingArcCount,
     long remainingBytes) {
+  /** Returns the level whose {@code groups} have {@code sizes}. */
+  public static IndexLevel fromSizes(CellGroups groups, List<PartSize> sizes) {
+    return new IndexLevel(
+        groups,
+        sizes.getFirst().partIndex(),
+        sizes.stream().mapToLong(PartSize::inputArcCount).toArray(),
+        sizes.stream().mapToLong(PartSize::vertexCount).sum(),
+        sizes.stream().mapToLong(PartSize::arcCount).sum(),
+        sizes.stream().mapToLong(PartSize::memoryBytes).sum());
+  }
+
+  public long countInputArcs() {
+    return Arrays.stream(groupArcCounts).sum();
+  }
+
   public int getEndPart() {
     return firstPart + groups.countGroups();
   }
 
   /** Returns the worker of each group, for a collective stage. */
   public int[] assignGroups(int workerCount) {
-    return GroupAssigner.assignGroups(0, groups.countGroups(), groupArcCounts, workerCount);
+    return GroupAssigner.assignGroups(groups.countGroups(), groupArcCounts, workerCount);
   }
 
   public GroupIndex loadGroup(PartSource indexParts, int group) {
     return indexParts.getDecoded(firstPart + group, GroupIndex.DECODER);
+  }
+
+  /** Collective: returns the cores of this worker's groups of the first level, in their order. */
+  public List<SearchGraph> loadRemainingGraphs(
+      Exchange exchange, PartSource indexParts, int[] rankOfGroup) {
+    List<BoundaryAddresses.StoredGraph> graphs = new ArrayList<>();
+    for (int group = 0; group < rankOfGroup.length; group++) {
+      if (rankOfGroup[group] == exchange.getRank()) {
+        exchange.checkAborted();
+        graphs.add(indexParts.getDecoded(firstPart + group, GroupIndex.REMAINING_GRAPH));
+      }
+    }
+    return BoundaryAddresses.resolveGhosts(exchange, groups, rankOfGroup, graphs);
   }
 
   void write(ByteWriter output) {

@@ -1,12 +1,16 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
+import io.deltaspan.common.Json;
 import io.deltaspan.engine.deltastepping.single.MergedGraph;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,47 +20,100 @@ public final class IndexSummary {
   private static final String FORMAT_NAME = "index summary";
   private static final String LEVELS = "levels";
 
+  /** Also a feature, since earlier releases compute the stripe count. */
+  private static final String UPDATE = "update";
+
+  /**
+   * What the build of a derived snapshot needs of this index.
+   *
+   * @param stripeCount the parts of the top graph, per group
+   * @param weightFormat see {@link #describeFormat}
+   * @param groupSizes of all levels, in the order of their parts
+   */
+  public record Update(
+      int stripeCount, boolean isPruned, String weightFormat, List<PartSize> groupSizes) {}
+
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
-          IndexSummary::new, summary -> 16L * summary.levels.getFirst().groups().countGroups());
+          IndexSummary::new, summary -> 96L * summary.levels.getFirst().groups().countGroups());
 
   /** A cache entry that reserves memory for the merged graph; its first user fills it. */
   private static final class MergedEntry {
-    final IndexLevel level;
+    final TopGraphStripes stripes;
     private @Nullable MergedGraph graph;
 
     MergedEntry(byte[] content) {
-      level = new IndexSummary(content).levels.getLast();
+      stripes = new IndexSummary(content).locateStripes();
     }
 
     synchronized MergedGraph getGraph(PartSource indexParts) {
       if (graph == null) {
-        graph = new TopGraphStripes(level).readGraph(indexParts);
+        graph = stripes.readGraph(indexParts);
       }
       return graph;
     }
   }
 
   private static final PartSource.Decoder<MergedEntry> MERGED =
-      new PartSource.Decoder<>(MergedEntry::new, entry -> entry.level.remainingBytes());
+      new PartSource.Decoder<>(MergedEntry::new, entry -> entry.stripes.top().remainingBytes());
 
   /** At least one level, the lowest first. */
   public final List<IndexLevel> levels = new ArrayList<>();
 
-  private IndexSummary(byte[] content) {
+  /** Null in an index of a release before 0.3.0, whose parts no build can share. */
+  public final @Nullable Update update;
+
+  public IndexSummary(byte[] content) {
+    Part part = content[0] == 1 ? null : new Part(content, FORMAT_NAME, Set.of(UPDATE));
     ByteReader input =
-        content[0] == 1
-            ? FormatVersion.openPart(content, FORMAT_NAME, 1)
-            : new Part(content, FORMAT_NAME, Set.of()).openSection(LEVELS);
+        part == null ? FormatVersion.openPart(content, FORMAT_NAME, 1) : part.openSection(LEVELS);
     while (input.hasRemaining()) {
       levels.add(IndexLevel.read(input, content[0]));
     }
+    ByteReader section = part != null && part.hasSection(UPDATE) ? part.openSection(UPDATE) : null;
+    update =
+        section == null
+            ? null
+            : new Update(
+                section.getVarInt(),
+                section.getByte() != 0,
+                section.getString(),
+                PartSize.readAll(section));
   }
 
-  public static byte[] encode(List<IndexLevel> levels) {
+  public static byte[] encode(List<IndexLevel> levels, Update update) {
     Part.Writer part = new Part.Writer();
     levels.forEach(level -> level.write(part.openSection(LEVELS)));
+    part.requireFeature(UPDATE);
+    ByteWriter output = part.openSection(UPDATE);
+    output
+        .putVarLong(update.stripeCount())
+        .putByte(update.isPruned() ? 1 : 0)
+        .putString(update.weightFormat());
+    update.groupSizes().forEach(size -> size.write(output));
     return part.encode();
+  }
+
+  /** Parts can be shared only between indexes for which this is equal. */
+  public static String describeFormat(SnapshotLayout layout) {
+    return Json.toTree(layout.weightFormat()).toString();
+  }
+
+  public Update getUpdate() {
+    return Objects.requireNonNull(update);
+  }
+
+  public int countCells() {
+    return levels.getFirst().groups().countMembers();
+  }
+
+  private TopGraphStripes locateStripes() {
+    IndexLevel top = levels.getLast();
+    return new TopGraphStripes(
+        top,
+        update != null
+            ? update.stripeCount()
+            : TopGraphStripes.countStripes(top.remainingBytes(), top.groups().countGroups()));
   }
 
   public static IndexSummary load(PartSource indexParts, int cellCount) {
@@ -71,7 +128,7 @@ public final class IndexSummary {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {
-      entry = indexParts.getDecoded(levels.getFirst().groups().countMembers(), MERGED);
+      entry = indexParts.getDecoded(countCells(), MERGED);
     }
     var _ = entry.getGraph(indexParts);
     return () -> entry.getGraph(indexParts);

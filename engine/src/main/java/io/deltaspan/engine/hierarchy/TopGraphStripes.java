@@ -3,10 +3,10 @@ package io.deltaspan.engine.hierarchy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.deltastepping.single.MergedGraph;
-import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
+import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
-import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -18,38 +18,38 @@ import java.util.stream.IntStream;
  * stripes, whose parts lie on different machines (journal/index-levels.md).
  *
  * @param top the last level, after whose parts the stripes follow
+ * @param stripeCount per group
  */
-public record TopGraphStripes(IndexLevel top) {
-  /** These two are part of the stored format. */
+public record TopGraphStripes(IndexLevel top, int stripeCount) {
+  /** These two are part of the format of releases before 0.3.0. */
   private static final int MEMORY_BYTES_PER_STRIPE = 512 << 10;
 
   private static final int MAX_STRIPE_COUNT = 32;
 
-  private int countStripesPerGroup() {
-    long stripeCount = Math.min(MAX_STRIPE_COUNT, top.remainingBytes() / MEMORY_BYTES_PER_STRIPE);
-    return (int) Math.max(1, stripeCount / top.groups().countGroups());
+  /** Returns the stripes per group of a top graph of {@code memoryBytes}. */
+  public static int countStripes(long memoryBytes, int groupCount) {
+    long stripeCount = Math.min(MAX_STRIPE_COUNT, memoryBytes / MEMORY_BYTES_PER_STRIPE);
+    return (int) Math.max(1, stripeCount / groupCount);
   }
 
-  public void writeGroup(Worker worker, CoreCell remaining, boolean directed) {
-    byte[] content = remaining.writeGraph(directed).encode();
-    int stripeCount = countStripesPerGroup();
-    int firstPart = top.getEndPart() + remaining.layout().cellIndex() * stripeCount;
+  /** Cuts a group's encoded core into the parts from {@code firstPart}. */
+  public static void writeGroup(PartSink sink, int firstPart, int stripeCount, byte[] content) {
     long size = content.length;
     for (int stripe = 0; stripe < stripeCount; stripe++) {
       int from = (int) (size * stripe / stripeCount);
       int to = (int) (size * (stripe + 1) / stripeCount);
-      worker.writePart(firstPart + stripe, Arrays.copyOfRange(content, from, to));
+      sink.writePart(firstPart + stripe, Arrays.copyOfRange(content, from, to));
     }
   }
 
   /** Reads many stripes at once, since each may need a new connection, and decodes in parallel. */
   MergedGraph readGraph(PartSource indexParts) {
     return new MergedGraph(
-        mapConcurrently(top.groups().countGroups(), group -> readGroup(indexParts, group)));
+        BoundaryAddresses.resolveGhosts(
+            mapConcurrently(top.groups().countGroups(), group -> readGroup(indexParts, group))));
   }
 
-  private SearchGraph readGroup(PartSource indexParts, int group) {
-    int stripeCount = countStripesPerGroup();
+  private StoredGraph readGroup(PartSource indexParts, int group) {
     int firstPart = top.getEndPart() + group * stripeCount;
     ByteWriter content = new ByteWriter();
     for (byte[] stripe :
@@ -67,9 +67,9 @@ public record TopGraphStripes(IndexLevel top) {
   }
 
   /** Version 1 is the bare graph, whose first byte is 0 or 1. */
-  private static SearchGraph decodeGraph(byte[] content) {
+  private static StoredGraph decodeGraph(byte[] content) {
     return content[0] <= 1
-        ? CoreCell.readGraph(new ByteReader(content), 1)
-        : CoreCell.readGraph(IndexSections.open(content, "top graph"));
+        ? new StoredGraph(CoreCell.readGraph(new ByteReader(content), 1), null)
+        : StoredGraph.read(IndexSections.open(content, "top graph"));
   }
 }

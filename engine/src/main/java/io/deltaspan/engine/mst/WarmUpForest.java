@@ -1,6 +1,7 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.DiscardingWorker;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
@@ -36,19 +37,20 @@ public final class WarmUpForest {
 
   private WarmUpForest() {}
 
-  /** Collective: does nothing on a small snapshot, or on one whose cells are not contracted. */
-  public static void runIfWorthwhile(Worker worker, AssignedSnapshot snapshot) {
-    int workerCount = worker.getExchange().getWorkerCount();
-    if (snapshot.layout().edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
-        && !ForestOptions.createDefault(Set.of()).prefersFilter(snapshot.layout())) {
-      // The workers of a node share the JIT's invocation counters, so with many of them each runs
-      // less.
-      boolean isShared =
-          Reductions.minValue(worker.getExchange(), worker.countNodeWorkers())
-              >= MIN_SHARING_WORKER_COUNT;
-      for (int run = 0; run < (isShared ? SHARED_RUN_COUNT : RUN_COUNT); run++) {
-        var _ = runSample(worker, snapshot, isShared ? 1 : CELLS_PER_WORKER);
-      }
+  /** Returns false for a small snapshot, or one whose cells are not contracted. */
+  public static boolean isWorthwhile(SnapshotLayout layout, int workerCount) {
+    return layout.edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
+        && !ForestOptions.createDefault(Set.of()).prefersFilter(layout);
+  }
+
+  /** Collective. */
+  public static void runForests(Worker worker, AssignedSnapshot snapshot) {
+    // The workers of a node share the JIT's invocation counters, so with many each runs less.
+    boolean isShared =
+        Reductions.minValue(worker.getExchange(), worker.countNodeWorkers())
+            >= MIN_SHARING_WORKER_COUNT;
+    for (int run = 0; run < (isShared ? SHARED_RUN_COUNT : RUN_COUNT); run++) {
+      var _ = runSample(worker, snapshot, isShared ? 1 : CELLS_PER_WORKER);
     }
   }
 

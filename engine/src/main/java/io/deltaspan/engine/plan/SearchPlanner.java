@@ -4,10 +4,10 @@ import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.deltastepping.landmark.LandmarkStrategy;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceStrategy;
 import io.deltaspan.engine.deltastepping.single.SingleSourceStrategy;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.query.CoreSearchStrategy;
 import io.deltaspan.engine.hierarchy.query.IndexStrategy;
 import io.deltaspan.engine.hierarchy.query.ReplicatedTopStrategy;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.engine.strategy.SearchPlan.Reason;
@@ -92,7 +92,7 @@ public final class SearchPlanner {
       case IndexAvailability _
           when !problem.layout().weightFormat().toDistanceLayout().isAssociative() ->
           Reason.ROUNDED_SUMS;
-      case IndexAvailability _ when !IndexBuilder.isWorthBuilding(problem.layout()) ->
+      case IndexAvailability _ when !CellPreparer.isWorthBuilding(problem.layout()) ->
           Reason.NO_LOCALITY;
       case IndexAvailability index ->
           index == IndexAvailability.UNUSED ? Reason.POOR_CONTRACTION : Reason.NO_INDEX_YET;

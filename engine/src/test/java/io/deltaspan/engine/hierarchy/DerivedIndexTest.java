@@ -1,54 +1,111 @@
 package io.deltaspan.engine.hierarchy;
 
+import static io.deltaspan.engine.hierarchy.IndexedJobs.LARGE_BUDGET_BYTES;
+import static io.deltaspan.engine.hierarchy.IndexedJobs.SMALL_BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.deltaspan.api.Change;
-import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.RadixSort;
-import io.deltaspan.common.SpillStore;
-import io.deltaspan.engine.TestSnapshots.SortedCell;
+import io.deltaspan.common.PartId;
+import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
-import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.ingest.derive.SnapshotDeriver;
-import io.deltaspan.ingest.input.BaseSnapshot;
-import io.deltaspan.ingest.input.ImportDirectories;
-import io.deltaspan.ingest.input.InputReader;
-import io.deltaspan.ingest.input.InputSchema;
-import io.deltaspan.ingest.input.SpillDirectory;
-import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.format.Part;
 import io.deltaspan.ingest.partition.PartitionOptions;
-import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
-import io.deltaspan.testing.TestWorkers;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Closes the shortest roads of one cell, which are the witnesses of pruned edges in others too. */
+/** Updates indexes along chains of changes, and compares their distances with Dijkstra's. */
 class DerivedIndexTest {
   private static final int WORKER_COUNT = 3;
   private static final long BUDGET_BYTES = 4 << 20;
 
-  @TempDir Path directory;
+  /** A graph and its current index. */
+  private static final class Chain {
+    final ChangingGraph graph;
+    private final long budgetBytes;
+    IndexedJobs jobs;
+
+    Chain(TestGraph original, TestSnapshot loaded, long budgetBytes) {
+      this.budgetBytes = budgetBytes;
+      graph = new ChangingGraph(original, loaded);
+      jobs = IndexedJobs.buildIndex(original, graph.deriveSnapshot(), WORKER_COUNT, budgetBytes);
+    }
+
+    int countCells() {
+      return jobs.snapshot().layout().countCells();
+    }
+
+    TestBuild deriveAndVerify(SplittableRandom random) {
+      TestBuild build = new TestBuild(graph.deriveSnapshot(), WORKER_COUNT, budgetBytes);
+      jobs = build.deriveIndex(graph.buildOpenGraph(), jobs);
+      jobs.verifyBatch(jobs.graph().drawVertexIds(5, random), 2, 1, random.nextBoolean());
+      return build;
+    }
+
+    Set<Long> listPrunedIds() {
+      Set<Long> edgeIds = new HashSet<>();
+      for (int cell = 0; cell < countCells(); cell++) {
+        long[] ids = jobs.snapshot().assignCells(1).openReader().readEdgeIds(cell);
+        Part.readSection(jobs.index(), cell, PrunedCell.SECTION).stream()
+            .flatMapToInt(section -> PrunedCell.read(section).prunedArcs().stream())
+            .forEach(arc -> edgeIds.add(ids[arc / 2]));
+      }
+      return edgeIds;
+    }
+  }
+
+  static LongStream listSeeds() {
+    return TestSnapshots.listSeeds();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesDijkstraAlongRandomChain(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    TestGraph mixed = RandomGraphs.createMixedGraph(seed, 300);
+    TestGraph graph =
+        mixed.weightFormat().toDistanceLayout().isAssociative() ? mixed : mixed.withExactSums();
+    int hubDegree = random.nextBoolean() ? TestSnapshots.NO_HUBS : random.nextInt(5, 12);
+    Chain chain =
+        new Chain(
+            graph,
+            TestSnapshots.createSnapshot(graph, random.nextInt(1, 25), hubDegree, seed),
+            random.nextBoolean() ? LARGE_BUDGET_BYTES : SMALL_BUDGET_BYTES / 4);
+    for (int step = 0; step < 4; step++) {
+      for (int count = random.nextInt(1 << random.nextInt(4)); count >= 0; count--) {
+        changeRandomRow(chain.graph, random);
+      }
+      var _ = chain.deriveAndVerify(random);
+    }
+  }
+
+  private static void changeRandomRow(ChangingGraph graph, SplittableRandom random) {
+    EdgeBatch edges = graph.getEdges();
+    int row = random.nextInt(edges.getEdgeCount());
+    int other = random.nextInt(edges.getEdgeCount());
+    switch (random.nextInt(10)) {
+      case 0 -> graph.promoteHub(edges.sources()[row]);
+      case 1, 2 ->
+          graph.addRow(edges.sources()[row], edges.targets()[other], other, random.nextInt(2000));
+      case 3, 4, 5 -> graph.closeRow(row);
+      default -> graph.copyWeights(other, row);
+    }
+  }
 
   static Stream<Arguments> listCases() {
     return Stream.of(
@@ -72,154 +129,71 @@ class DerivedIndexTest {
                     .map(variant -> Arguments.of(model, variant)));
   }
 
+  /** Closes the shortest roads of one cell, which are witnesses of pruned edges in others too. */
   @ParameterizedTest
   @MethodSource("listCases")
-  void restoresPrunedEdgesAndSharesTheRest(String model, Variant variant) throws IOException {
+  void restoresPrunedEdgesAndSharesTheRest(String model, Variant variant) {
     SplittableRandom random = new SplittableRandom((model + variant).hashCode());
     boolean isRoadLike = model.matches("transport|raster|layers");
     TestGraph graph =
         PrunedShapesTest.generateGraph(model, model.matches("random|kronecker") ? 12 : 13, variant);
-    TestSnapshot snapshot =
-        TestJobs.partitionGraph(
-            graph,
-            new PartitionOptions(model.equals("terminals") ? 9 : 0, isRoadLike ? 400 : 2000));
-    IndexedJobs jobs = IndexedJobs.buildIndex(graph, snapshot, WORKER_COUNT, BUDGET_BYTES);
-    Set<Long> prunedIds = listPrunedIds(snapshot);
-    Set<Integer> sharedParts = new ConcurrentSkipListSet<>();
+    PartitionOptions options =
+        new PartitionOptions(model.equals("terminals") ? 9 : 0, isRoadLike ? 400 : 2000);
+    Chain chain = new Chain(graph, TestJobs.partitionGraph(graph, options), BUDGET_BYTES);
+    Set<Long> prunedIds = chain.listPrunedIds();
     for (int round = 0; round < 2; round++) {
-      SortedCell cell = snapshot.getCell(random.nextInt(snapshot.layout().countCells()));
-      Set<Long> closedIds = selectEdges(graph, cell, random);
-      int[] keptRows = listRowsWithout(graph.edges(), closedIds);
-      snapshot = removeEdges(snapshot, closedIds);
-      graph =
-          new TestGraph(
-              graph.edges().mapColumns(column -> RadixSort.permute(column, keptRows)),
-              graph.directed(),
-              graph.weightFormat());
-      jobs = jobs.deriveIndex(graph, snapshot, WORKER_COUNT, BUDGET_BYTES, sharedParts);
-      jobs.verifyBatch(graph.drawVertexIds(5, random), 2, 1, random.nextBoolean());
-      prunedIds.removeAll(closedIds);
+      EdgeBatch edges = chain.graph.getEdges();
+      int[] rows = chain.graph.listRows(random.nextInt(chain.countCells()));
+      Arrays.stream(rows)
+          .boxed()
+          .sorted(Comparator.comparingLong(row -> edges.weights()[row]))
+          .limit(rows.length / 2)
+          .filter(row -> random.nextInt(4) > 0 && !prunedIds.contains(edges.edgeIds()[row]))
+          .forEach(chain.graph::closeRow);
+      TestBuild build = chain.deriveAndVerify(random);
+      if (isRoadLike) {
+        assertThat(build.writtenParts.stream().filter(part -> part < chain.countCells()))
+            .hasSizeLessThan(chain.countCells() / 2);
+      }
     }
     if (model.matches("express|skips") && variant != Variant.ONE_WAY) {
-      prunedIds.removeAll(listPrunedIds(snapshot));
+      prunedIds.removeAll(chain.listPrunedIds());
       assertThat(prunedIds).as("restored edges").isNotEmpty();
-    } else if (isRoadLike) {
-      assertThat(sharedParts).hasSizeGreaterThan(snapshot.layout().countCells() / 2);
     }
   }
 
   @Test
-  void sharesTheGroupsWhoseMembersAreUnchanged() throws IOException {
+  void touchesOnlyTheChangedCellAndTheGroupsAboveIt() {
     TestGraph graph = PrunedShapesTest.generateGraph("transport", 14, Variant.UNDIRECTED);
-    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 300));
-    IndexedJobs jobs =
-        IndexedJobs.buildIndex(graph, snapshot, WORKER_COUNT, IndexedJobs.LARGE_BUDGET_BYTES);
-    SortedCell cell = snapshot.getCell(0);
-    int inner =
-        IntStream.range(0, cell.getEdgeCount())
-            .filter(
-                edge ->
-                    Math.max(cell.edgeSources()[edge], cell.edgeTargets()[edge])
-                        < cell.layout().firstHub())
-            .findFirst()
-            .orElseThrow();
-    Set<Integer> sharedParts = new ConcurrentSkipListSet<>();
-    jobs.deriveIndex(
-        graph,
-        removeEdges(snapshot, Set.of(cell.edgeIds()[inner])),
-        WORKER_COUNT,
-        IndexedJobs.LARGE_BUDGET_BYTES,
-        sharedParts);
-    List<IndexLevel> levels =
-        IndexSummary.load(jobs.index(), snapshot.layout().countCells()).levels;
+    Chain chain =
+        new Chain(
+            graph,
+            TestJobs.partitionGraph(graph, new PartitionOptions(0, 150)),
+            LARGE_BUDGET_BYTES);
+    int cellCount = chain.countCells();
+    Arrays.stream(chain.graph.listRows(0))
+        .filter(row -> chain.graph.findCell(graph.edges().targets()[row]) == 0)
+        .limit(40)
+        .forEach(chain.graph::closeRow);
+
+    TestBuild build = chain.deriveAndVerify(new SplittableRandom(1));
+
+    List<IndexLevel> levels = IndexSummary.load(chain.jobs.index(), cellCount).levels;
     assertThat(levels).hasSizeGreaterThan(1);
-    // The cell, one group per level and the summary are written again.
-    assertThat(sharedParts)
-        .doesNotContain(0)
-        .hasSizeGreaterThanOrEqualTo(levels.getLast().getEndPart() - 2 - levels.size());
-  }
-
-  /** Returns most of the cell's lighter half of edges, but no vertex's last one. */
-  private static Set<Long> selectEdges(TestGraph graph, SortedCell cell, SplittableRandom random) {
-    Map<Long, Integer> degrees = new HashMap<>();
-    LongStream.concat(
-            Arrays.stream(graph.edges().sources()), Arrays.stream(graph.edges().targets()))
-        .forEach(id -> degrees.merge(id, 1, Integer::sum));
-    Set<Long> edgeIds = new HashSet<>();
-    for (int edge = 0; edge < cell.getEdgeCount() / 2; edge++) {
-      int sourceDegree =
-          degrees.merge(cell.vertexIds()[cell.edgeSources()[edge]], -1, Integer::sum);
-      int targetDegree =
-          degrees.merge(cell.vertexIds()[cell.edgeTargets()[edge]], -1, Integer::sum);
-      if (Math.min(sourceDegree, targetDegree) > 0 && random.nextInt(4) > 0) {
-        edgeIds.add(cell.edgeIds()[edge]);
-      }
+    assertThat(build.stages).hasSize(1);
+    assertThat(build.readSnapshotParts.stream().map(PartId::getIndex)).containsOnly(0);
+    Set<Integer> expectedWrites = new HashSet<>(Set.of(0, cellCount));
+    Set<Integer> expectedReads = new HashSet<>(Set.of(cellCount));
+    int firstMember = 0;
+    for (IndexLevel level : levels) {
+      IntStream.range(firstMember, firstMember + level.groups().firstMembers()[1])
+          .forEach(expectedReads::add);
+      firstMember = level.firstPart();
+      expectedWrites.add(level.firstPart());
     }
-    return edgeIds;
-  }
-
-  private static int[] listRowsWithout(EdgeBatch edges, Set<Long> edgeIds) {
-    return IntStream.range(0, edges.getEdgeCount())
-        .filter(row -> !edgeIds.contains(edges.edgeIds()[row]))
-        .toArray();
-  }
-
-  private static Set<Long> listPrunedIds(TestSnapshot snapshot) {
-    Set<Long> edgeIds = new HashSet<>();
-    for (EdgePruner.Result result : PrunedShapesTest.pruneSnapshot(snapshot)) {
-      result
-          .cells()
-          .forEach(
-              (cell, pruned) -> {
-                long[] ids = snapshot.getArcs(cell).edgeIds();
-                pruned.prunedEdges().stream().forEach(edge -> edgeIds.add(ids[edge]));
-              });
-    }
-    return edgeIds;
-  }
-
-  private TestSnapshot removeEdges(TestSnapshot snapshot, Set<Long> edgeIds) throws IOException {
-    Path file =
-        Files.write(
-            directory.resolve("closed.txt"),
-            Stream.concat(Stream.of("edge_id"), edgeIds.stream().map(String::valueOf)).toList());
-    LoadRequest request =
-        LoadRequest.create("name")
-            .withField(
-                "files",
-                List.of(
-                    new LoadRequest.InputFile(file.toString(), null, null, Change.REMOVE_EDGES)));
-    InputReader.NodeContext context =
-        new InputReader.NodeContext(
-            new SpillDirectory(directory),
-            (_, _, _) -> {
-              throw new AssertionError("the files are imported");
-            },
-            new ImportDirectories(List.of(directory)),
-            new int[WORKER_COUNT]);
-    BaseSnapshot base =
-        new BaseSnapshot(
-            snapshot.layout(),
-            null,
-            InputSchema.GENERATED,
-            snapshot.parts(),
-            snapshot.parts().getPartCount(),
-            snapshot.assignCells(WORKER_COUNT).rankOfCell());
-    MemoryArtifact parts = new MemoryArtifact();
-    SnapshotDeriver.Result result =
-        TestWorkers.runWorkers(
-                WORKER_COUNT,
-                0,
-                parts,
-                worker -> {
-                  try (SpillStore store = new SpillStore(directory)) {
-                    return SnapshotDeriver.deriveSnapshot(
-                        worker, LoadMemory.collectBudgets(worker, store), base, request, context);
-                  }
-                })
-            .getFirst();
-    result.sharedParts().stream()
-        .forEach(part -> parts.writePart(part, snapshot.parts().readPart(part)));
-    return new TestSnapshot(result.layout(), parts, snapshot.addresses());
+    expectedReads.add(firstMember);
+    expectedWrites.add(levels.getLast().getEndPart());
+    assertThat(build.writtenParts).isEqualTo(expectedWrites);
+    assertThat(build.readIndexParts).isSubsetOf(expectedReads).doesNotContain(cellCount - 1);
   }
 }

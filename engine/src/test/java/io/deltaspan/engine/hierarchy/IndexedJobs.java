@@ -13,8 +13,6 @@ import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.hierarchy.build.BaseIndex;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.query.CoreBatch;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
@@ -38,7 +36,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,49 +48,25 @@ public record IndexedJobs(
   /** A small budget makes groups small, and therefore levels many. */
   public static final long SMALL_BUDGET_BYTES = 100_000;
 
+  /** Builds an index even if it is not worth building. */
   public static IndexedJobs buildIndex(
       TestGraph graph, TestSnapshot snapshot, int workerCount, long budgetBytes) {
-    return buildIndex(
-        graph, snapshot, workerCount, budgetBytes, new MemoryArtifact(), BaseIndex.NONE);
+    return new TestBuild(snapshot, workerCount, budgetBytes).buildIndex(graph);
   }
 
-  /**
-   * Builds the index of a changed graph with this one as its base, and adds to {@code sharedParts}.
-   */
-  public IndexedJobs deriveIndex(
-      TestGraph newGraph,
-      TestSnapshot newSnapshot,
-      int workerCount,
-      long budgetBytes,
-      Set<Integer> sharedParts) {
-    MemoryArtifact derived = new MemoryArtifact();
-    BaseIndex base =
-        new BaseIndex(
-            index,
-            part -> {
-              sharedParts.add(part);
-              derived.writePart(part, index.readPart(part));
-            });
-    return buildIndex(newGraph, newSnapshot, workerCount, budgetBytes, derived, base);
-  }
-
-  private static IndexedJobs buildIndex(
-      TestGraph graph,
-      TestSnapshot snapshot,
-      int workerCount,
-      long budgetBytes,
-      MemoryArtifact index,
-      BaseIndex base) {
-    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
-    List<IndexOutput> outputs =
-        TestWorkers.runWorkers(
-            workerCount,
-            0,
-            budgetBytes,
-            index,
-            worker -> IndexBuilder.buildIndex(worker, assigned, base, index));
-    assertThat(outputs).containsOnly(outputs.getFirst());
-    return new IndexedJobs(graph, snapshot, index, outputs.getFirst());
+  /** Returns the arcs that the sweeps of all cells and groups relax for one source. */
+  public long countSweepArcs() {
+    int cellCount = snapshot.layout().countCells();
+    long count = 0;
+    for (int cell = 0; cell < cellCount; cell++) {
+      count += CellIndex.loadPart(index, cell).program().inArcs().getArcCount();
+    }
+    for (IndexLevel level : IndexSummary.load(index, cellCount).levels) {
+      for (int group = 0; group < level.groups().countGroups(); group++) {
+        count += level.loadGroup(index, group).program().inArcs().getArcCount();
+      }
+    }
+    return count;
   }
 
   public int countLevels() {

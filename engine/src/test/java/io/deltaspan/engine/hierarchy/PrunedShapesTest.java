@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.hierarchy.build.BaseIndex;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
-import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.partition.PartitionOptions;
@@ -21,7 +19,6 @@ import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -107,7 +104,7 @@ class PrunedShapesTest {
     int prunedCount =
         pruneSnapshot(snapshot).stream()
             .flatMap(result -> result.cells().values().stream())
-            .mapToInt(cell -> cell.prunedEdges().cardinality())
+            .mapToInt(cell -> cell.prunedArcs().cardinality())
             .sum();
     assertThat(prunedCount).isGreaterThan(4000);
     verifyIndex(graph, snapshot);
@@ -132,37 +129,31 @@ class PrunedShapesTest {
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 12_000));
     long boundaryVertexCount = pruneSnapshot(snapshot).getFirst().boundaryVertexCount();
     assertThat(EdgePruner.hasWideBorders(snapshot.layout(), boundaryVertexCount)).isTrue();
-    assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isTrue();
-    MemoryArtifact index = new MemoryArtifact();
-    IndexOutput output = buildIfWorthwhile(snapshot, index).orElseThrow();
-    new IndexedJobs(graph, snapshot, index, output)
+    assertThat(CellPreparer.isWorthBuilding(snapshot.layout())).isTrue();
+    assertThat(isContractible(snapshot)).isTrue();
+    IndexedJobs.buildIndex(graph, snapshot, 8, LARGE_BUDGET_BYTES)
         .verifyBatch(graph.drawVertexIds(3, new SplittableRandom(1)), 2, 1, false);
   }
 
   /** Some of the eight workers have no cell. */
-  private static Optional<IndexOutput> buildIfWorthwhile(
-      TestSnapshot snapshot, MemoryArtifact index) {
-    List<Optional<IndexOutput>> outputs =
+  private static boolean isContractible(TestSnapshot snapshot) {
+    List<Boolean> outputs =
         TestWorkers.runWorkers(
             8,
             0,
-            index,
-            worker ->
-                IndexBuilder.buildIndexIfWorthwhile(
-                    worker, snapshot.assignCells(8), BaseIndex.NONE, index));
+            new MemoryArtifact(),
+            worker -> CellPreparer.prepareCells(worker, snapshot.assignCells(8)));
     assertThat(outputs).containsOnly(outputs.getFirst());
     return outputs.getFirst();
   }
 
   /** Two regions of a random graph cut less than half of its edges, and few are detours. */
   @Test
-  void writesNoIndexIfBordersStayWide() {
+  void rejectsIndexIfBordersStayWide() {
     TestGraph graph = generateGraph("random", 13, Variant.UNDIRECTED);
     Arrays.fill(graph.edges().weights(), 1);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 0);
-    assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isTrue();
-    MemoryArtifact index = new MemoryArtifact();
-    assertThat(buildIfWorthwhile(snapshot, index)).isEmpty();
-    assertThat(index.getPartCount()).isZero();
+    assertThat(CellPreparer.isWorthBuilding(snapshot.layout())).isTrue();
+    assertThat(isContractible(snapshot)).isFalse();
   }
 }

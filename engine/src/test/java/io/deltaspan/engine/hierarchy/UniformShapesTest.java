@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
-import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -71,21 +70,21 @@ class UniformShapesTest {
     TestGraph graph = unit.convertWeights(generateShape("layers", 16, 1));
     TestSnapshot snapshot =
         TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 9000));
-    IndexOutput output = buildIndex(graph, snapshot, 2, LARGE_BUDGET_BYTES).output();
-    assertThat(output.coreArcCount()).isZero();
-    assertThat(output.sweepArcCount()).isLessThan(9L << 16);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 2, LARGE_BUDGET_BYTES);
+    assertThat(jobs.output().coreArcCount()).isZero();
+    assertThat(jobs.countSweepArcs()).isLessThan(9L << 16);
   }
 
   @Test
   void spreadsConsecutiveLargeGroupsOverWorkers() {
     long[] arcCounts =
         IntStream.range(0, 16).mapToLong(group -> group / 4 == 1 ? 1000 : 10 + group).toArray();
-    int[] skewed = GroupAssigner.assignGroups(0, 16, arcCounts, 4);
+    int[] skewed = GroupAssigner.assignGroups(16, arcCounts, 4);
     assertThat(IntStream.range(4, 8).map(group -> skewed[group]))
         .containsExactlyInAnyOrder(0, 1, 2, 3);
 
     Arrays.setAll(arcCounts, group -> 100 + group);
-    int[] even = GroupAssigner.assignGroups(0, 16, arcCounts, 4);
+    int[] even = GroupAssigner.assignGroups(16, arcCounts, 4);
     assertThat(IntStream.range(0, 16).filter(group -> even[group] == 1))
         .containsExactly(4, 5, 6, 7);
   }

@@ -11,8 +11,11 @@ public record IndexSections(Part part, int wordCount) {
   /** Both a section and a feature flag; absent if a weight is one word. */
   private static final String WORD_COUNT = "word_count";
 
+  /** A section and a feature. Releases before 0.3.0 address ghosts by group, and have none. */
+  public static final String BOUNDARY = "boundary";
+
   public static IndexSections open(byte[] content, String formatName) {
-    Part part = new Part(content, formatName, Set.of(WORD_COUNT));
+    Part part = new Part(content, formatName, Set.of(WORD_COUNT, BOUNDARY));
     return new IndexSections(
         part, part.hasSection(WORD_COUNT) ? part.openSection(WORD_COUNT).getVarInt() : 1);
   }

@@ -10,8 +10,8 @@ import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.graph.GraphShape;
-import io.deltaspan.engine.hierarchy.build.CellContractionTasks;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.stage.BuildTasks;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.jobs.JobType;
@@ -153,22 +153,22 @@ public final class IndexJob implements JobType<ReindexRequest> {
 
   @Override
   public StagePlan planStage(StageContext draft) {
-    return IndexProgram.planStage(draft.getAssignment());
+    return IndexStages.planStage(draft);
   }
 
   @Override
   public boolean mayPlanTasks(JobRecord job) {
-    return IndexProgram.hasCellsToContract(job);
+    return true;
   }
 
   @Override
   public StageProgram createProgram(StageContext context) {
-    return new IndexProgram(context, warmUps);
+    return new PreparationProgram(context, warmUps);
   }
 
   @Override
   public TaskProgram createTaskProgram(StageContext context) {
-    return new CellContractionProgram(context);
+    return new BuildProgram(context, warmUps);
   }
 
   /** For the build that follows a load, which sizes its cells by the workers' memory. */
@@ -180,8 +180,8 @@ public final class IndexJob implements JobType<ReindexRequest> {
   public static ResourceEstimate estimateResources(SnapshotLayout layout) {
     ResourceEstimate total = estimateResources(layout.edgeCount());
     long cellBytes =
-        IndexBuilder.isWorthBuilding(layout)
-            ? CellContractionTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())
+        CellPreparer.isWorthBuilding(layout)
+            ? BuildTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())
             : 0;
     // The estimate for further words includes the margin, since only the weights grow with them.
     long oneWordBytes = cellBytes / GraphShape.countWords(layout);

@@ -5,152 +5,208 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Merges the cores of one group's cells into a single {@link CoreCell}, whose cell index is the
+ * Merges the cores of one group's members into a single {@link CoreCell}, whose cell index is the
  * group's. An edge between two members becomes an ordinary edge, so most boundary vertices become
  * interior.
  */
-final class GroupMerger {
-  final int group;
-  private final int firstCell;
-  private final List<CoreCell> members;
+public final class GroupMerger {
+  final CellLayout layout;
+
+  /** The snapshot's addresses of the group's boundary, ascending. */
+  final long[] boundary;
+
+  private final List<BuiltPart> members;
+  private final int[] firstCells;
 
   /** Per member and core index, ghosts included: the local index in the merged cell. */
   private final List<int[]> localIndexes = new ArrayList<>();
 
-  private final IntArrayList hubIndexes = new IntArrayList();
-  private final int boundaryCount;
-  private final int firstHub;
-  private final int ownedCount;
-
-  /** Numbers the owned vertices and mirrors; {@code members} is in the order of cell indexes. */
-  GroupMerger(int group, List<CoreCell> members) {
-    this.group = group;
+  /**
+   * Numbers the vertices.
+   *
+   * @param firstCells the first cell of each of {@code members}, and then the end of the last one
+   */
+  public GroupMerger(int group, List<BuiltPart> members, int[] firstCells) {
     this.members = members;
-    firstCell = members.getFirst().layout().cellIndex();
-    List<BitSet> boundaries = members.stream().map(this::findBoundary).toList();
-    boundaryCount = boundaries.stream().mapToInt(BitSet::cardinality).sum();
+    this.firstCells = firstCells;
+    LongOpenHashSet ghosts = new LongOpenHashSet();
+    List<BitSet> boundaries =
+        members.stream().map(member -> findBoundary(member.core(), ghosts)).toList();
+    boundary = new long[boundaries.stream().mapToInt(BitSet::cardinality).sum()];
     int nextBoundary = 0;
-    int nextInterior = boundaryCount;
+    int nextInterior = boundary.length;
     for (int member = 0; member < members.size(); member++) {
-      CellLayout layout = members.get(member).layout();
-      int[] indexes = new int[layout.getLocalCount()];
-      for (int vertex = 0; vertex < layout.firstHub(); vertex++) {
-        indexes[vertex] = boundaries.get(member).get(vertex) ? nextBoundary++ : nextInterior++;
+      int[] indexes = new int[getLayout(member).getLocalCount()];
+      for (int vertex = 0; vertex < getLayout(member).firstHub(); vertex++) {
+        if (boundaries.get(member).get(vertex)) {
+          boundary[nextBoundary] = members.get(member).boundary()[vertex];
+          indexes[vertex] = nextBoundary++;
+        } else {
+          indexes[vertex] = nextInterior++;
+        }
       }
       localIndexes.add(indexes);
     }
-    firstHub = nextInterior;
-    ownedCount = firstHub + numberHubs();
+    IntArrayList hubIndexes = new IntArrayList();
+    int ownedCount = nextInterior + numberHubs(nextInterior, hubIndexes);
+    long[] ghostAddresses = ghosts.toLongArray();
+    Arrays.sort(ghostAddresses);
+    layout =
+        new CellLayout(
+            group,
+            boundary.length,
+            nextInterior,
+            ownedCount,
+            hubIndexes.toIntArray(),
+            ghostAddresses);
+    numberGhosts();
   }
 
   /** Returns, per member, the merged local index of each owned vertex and mirror. */
   List<int[]> listMemberIndexes() {
     return IntStream.range(0, members.size())
         .mapToObj(
-            member ->
-                Arrays.copyOf(
-                    localIndexes.get(member), members.get(member).layout().getFirstGhost()))
+            member -> Arrays.copyOf(localIndexes.get(member), getLayout(member).getFirstGhost()))
         .toList();
+  }
+
+  long countMemberArcs(boolean directed) {
+    return members.stream().mapToLong(member -> member.countArcs(directed)).sum();
   }
 
   /** Returns the merged indexes of the vertices that were already interior in their member. */
   BitSet findBlockedVertices() {
     BitSet blocked = new BitSet();
     for (int member = 0; member < members.size(); member++) {
-      CellLayout layout = members.get(member).layout();
-      Arrays.stream(localIndexes.get(member), layout.boundaryCount(), layout.firstHub())
+      CellLayout own = getLayout(member);
+      Arrays.stream(localIndexes.get(member), own.boundaryCount(), own.firstHub())
           .forEach(blocked::set);
     }
     return blocked;
   }
 
-  /** Adds, for each member, an array with the merged {@link VertexAddress} of its own vertices. */
-  void putAddresses(Map<Integer, long[]> addressesByCell) {
+  /**
+   * Returns the pieces of the {@link ParallelContractor}. They share the vertices that have left
+   * the boundary, ordered by the two cells of a cut edge, since consecutive cells are neighbors.
+   */
+  int[] divideSeams(int pieceCount) {
+    long[] keys = new long[layout.firstHub()];
+    Arrays.fill(keys, Long.MAX_VALUE);
     for (int member = 0; member < members.size(); member++) {
-      addressesByCell.put(
-          firstCell + member,
-          Arrays.stream(localIndexes.get(member))
-              .mapToLong(index -> VertexAddress.pack(group, index))
-              .toArray());
-    }
-  }
-
-  /** Returns the merged cell, once {@code addressesByCell} also has the ghosts' addresses. */
-  CoreCell mergeCells(Map<Integer, long[]> addressesByCell, boolean directed) {
-    long[] ghostAddresses = numberGhosts(addressesByCell);
-    IntArrayList sources = new IntArrayList();
-    IntArrayList targets = new IntArrayList();
-    LongArrayList weights = new LongArrayList();
-    int wordCount = members.getFirst().wordCount();
-    for (int member = 0; member < members.size(); member++) {
-      CoreCell core = members.get(member);
+      CoreCell core = members.get(member).core();
       for (int edge = 0; edge < core.sources().length; edge++) {
-        if (!isSecondCopy(core, edge, directed)) {
-          sources.add(localIndexes.get(member)[core.sources()[edge]]);
-          targets.add(localIndexes.get(member)[core.targets()[edge]]);
-          weights.addElements(weights.size(), core.weights(), edge * wordCount, wordCount);
+        long ghost = findGhost(core, edge);
+        if (isInside(ghost)) {
+          int vertex = Math.min(core.sources()[edge], core.targets()[edge]);
+          long own = members.get(member).boundary()[vertex];
+          keys[localIndexes.get(member)[vertex]] =
+              VertexAddress.pack(
+                  VertexAddress.getCellIndex(Math.min(own, ghost)),
+                  VertexAddress.getCellIndex(Math.max(own, ghost)));
         }
       }
     }
-    CellLayout layout =
-        new CellLayout(
-            group, boundaryCount, firstHub, ownedCount, hubIndexes.toIntArray(), ghostAddresses);
-    return new CoreCell(
-            layout, sources.toIntArray(), targets.toIntArray(), weights.toLongArray(), wordCount)
-        .sortEdges();
+    long[] sorted =
+        Arrays.stream(keys, boundary.length, keys.length)
+            .filter(key -> key != Long.MAX_VALUE)
+            .sorted()
+            .toArray();
+    int[] pieces = new int[layout.getLocalCount()];
+    Arrays.fill(pieces, ParallelContractor.NO_PIECE);
+    Long2IntOpenHashMap pieceOfKey = new Long2IntOpenHashMap();
+    pieceOfKey.defaultReturnValue(ParallelContractor.NO_PIECE);
+    for (int start = 0, end = 0; start < sorted.length; start = end) {
+      while (end < sorted.length && sorted[end] == sorted[start]) {
+        end++;
+      }
+      pieceOfKey.put(sorted[start], (int) ((start + end) / 2L * pieceCount / sorted.length));
+    }
+    for (int vertex = boundary.length; vertex < keys.length; vertex++) {
+      pieces[vertex] = pieceOfKey.get(keys[vertex]);
+    }
+    return pieces;
   }
 
-  private boolean isMember(int cellIndex) {
-    return cellIndex >= firstCell && cellIndex < firstCell + members.size();
-  }
-
-  /** Returns the cell of the edge's ghost, or the core's own cell if it has none. */
-  private static int findOtherCell(CoreCell core, int edge) {
-    CellLayout layout = core.layout();
-    int ghost = Math.max(core.sources()[edge], core.targets()[edge]) - layout.getFirstGhost();
-    return ghost < 0
-        ? layout.cellIndex()
-        : VertexAddress.getCellIndex(layout.ghostAddresses()[ghost]);
-  }
-
-  private BitSet findBoundary(CoreCell core) {
-    BitSet boundary = new BitSet();
-    for (int edge = 0; edge < core.sources().length; edge++) {
-      if (!isMember(findOtherCell(core, edge))) {
-        boundary.set(Math.min(core.sources()[edge], core.targets()[edge]));
+  CoreCell mergeCores(boolean directed) {
+    int capacity = members.stream().mapToInt(member -> member.core().sources().length).sum();
+    int wordCount = members.getFirst().core().wordCount();
+    IntArrayList sources = new IntArrayList(capacity);
+    IntArrayList targets = new IntArrayList(capacity);
+    LongArrayList weights = new LongArrayList(capacity * wordCount);
+    for (int member = 0; member < members.size(); member++) {
+      CoreCell core = members.get(member).core();
+      int[] indexes = localIndexes.get(member);
+      for (int edge = 0; edge < core.sources().length; edge++) {
+        if (!isSecondCopy(member, core, edge, directed)) {
+          sources.add(indexes[core.sources()[edge]]);
+          targets.add(indexes[core.targets()[edge]]);
+          for (int word = 0; word < wordCount; word++) {
+            weights.add(core.weights()[edge * wordCount + word]);
+          }
+        }
       }
     }
-    return boundary;
+    return new CoreCell(
+        layout, sources.toIntArray(), targets.toIntArray(), weights.toLongArray(), wordCount);
+  }
+
+  private CellLayout getLayout(int member) {
+    return members.get(member).core().layout();
+  }
+
+  private boolean isInside(long address) {
+    int cell = VertexAddress.getCellIndex(address);
+    return cell >= firstCells[0] && cell < firstCells[members.size()];
+  }
+
+  /** Returns the address of the edge's ghost, or {@link VertexAddress#ABSENT} if it has none. */
+  private static long findGhost(CoreCell core, int edge) {
+    CellLayout own = core.layout();
+    int ghost = Math.max(core.sources()[edge], core.targets()[edge]) - own.getFirstGhost();
+    return ghost < 0 ? VertexAddress.ABSENT : own.ghostAddresses()[ghost];
+  }
+
+  /** Returns the vertices with an edge to another group, and adds those edges' other ends. */
+  private BitSet findBoundary(CoreCell core, LongOpenHashSet ghosts) {
+    BitSet vertices = new BitSet();
+    for (int edge = 0; edge < core.sources().length; edge++) {
+      long ghost = findGhost(core, edge);
+      if (ghost != VertexAddress.ABSENT && !isInside(ghost)) {
+        vertices.set(Math.min(core.sources()[edge], core.targets()[edge]));
+        ghosts.add(ghost);
+      }
+    }
+    return vertices;
   }
 
   /** An edge between two members is in both; the copies of an undirected one may be reversed. */
-  private boolean isSecondCopy(CoreCell core, int edge, boolean directed) {
-    int otherCell = findOtherCell(core, edge);
-    return isMember(otherCell)
+  private boolean isSecondCopy(int member, CoreCell core, int edge, boolean directed) {
+    long ghost = findGhost(core, edge);
+    return isInside(ghost)
         && (directed
             ? core.sources()[edge] >= core.layout().getFirstGhost()
-            : otherCell < core.layout().cellIndex());
+            : VertexAddress.getCellIndex(ghost) < firstCells[member]);
   }
 
   /** Numbers the owned hubs, then the mirrors. Returns the number of owned hubs. */
-  private int numberHubs() {
+  private int numberHubs(int firstHub, IntArrayList hubIndexes) {
     BitSet owned = new BitSet();
     BitSet mirrored = new BitSet();
-    for (CoreCell core : members) {
-      CellLayout layout = core.layout();
-      for (int vertex = layout.firstHub(); vertex < layout.getFirstGhost(); vertex++) {
-        (vertex < layout.ownedCount() ? owned : mirrored)
-            .set(layout.hubIndexes()[vertex - layout.firstHub()]);
+    for (int member = 0; member < members.size(); member++) {
+      CellLayout own = getLayout(member);
+      for (int vertex = own.firstHub(); vertex < own.getFirstGhost(); vertex++) {
+        (vertex < own.ownedCount() ? owned : mirrored)
+            .set(own.hubIndexes()[vertex - own.firstHub()]);
       }
     }
     mirrored.andNot(owned);
@@ -160,40 +216,33 @@ final class GroupMerger {
       hubIndexes.add(hubIndex);
     }
     for (int member = 0; member < members.size(); member++) {
-      CellLayout layout = members.get(member).layout();
-      for (int hub = 0; hub < layout.hubIndexes().length; hub++) {
-        localIndexes.get(member)[layout.firstHub() + hub] =
-            localIndexOfHub.get(layout.hubIndexes()[hub]);
+      CellLayout own = getLayout(member);
+      for (int hub = 0; hub < own.hubIndexes().length; hub++) {
+        localIndexes.get(member)[own.firstHub() + hub] = localIndexOfHub.get(own.hubIndexes()[hub]);
       }
     }
     return owned.cardinality();
   }
 
-  /** Resolves each member's ghosts to owned vertices or to ghosts, whose addresses it returns. */
-  private long[] numberGhosts(Map<Integer, long[]> addressesByCell) {
-    List<long[]> addresses =
-        IntStream.range(firstCell, firstCell + members.size())
-            .mapToObj(cellIndex -> Objects.requireNonNull(addressesByCell.get(cellIndex)))
-            .toList();
-    long[] ghostAddresses =
-        addresses.stream()
-            .flatMapToLong(Arrays::stream)
-            .filter(address -> VertexAddress.getCellIndex(address) != group)
-            .sorted()
-            .distinct()
-            .toArray();
+  /** A member's ghost without an edge may be on no boundary, and then gets the index -1. */
+  private void numberGhosts() {
     for (int member = 0; member < members.size(); member++) {
-      int[] indexes = localIndexes.get(member);
-      for (int ghost = members.get(member).layout().getFirstGhost();
-          ghost < indexes.length;
-          ghost++) {
-        long address = addresses.get(member)[ghost];
-        indexes[ghost] =
-            VertexAddress.getCellIndex(address) == group
-                ? VertexAddress.getLocalIndex(address)
-                : firstHub + hubIndexes.size() + Arrays.binarySearch(ghostAddresses, address);
+      CellLayout own = getLayout(member);
+      for (int ghost = 0; ghost < own.ghostAddresses().length; ghost++) {
+        localIndexes.get(member)[own.getFirstGhost() + ghost] =
+            findLocalIndex(own.ghostAddresses()[ghost]);
       }
     }
-    return ghostAddresses;
+  }
+
+  private int findLocalIndex(long address) {
+    if (!isInside(address)) {
+      int ghost = Arrays.binarySearch(layout.ghostAddresses(), address);
+      return ghost < 0 ? -1 : layout.getFirstGhost() + ghost;
+    }
+    int position = Arrays.binarySearch(firstCells, VertexAddress.getCellIndex(address));
+    int owner = position >= 0 ? position : -position - 2;
+    int vertex = Arrays.binarySearch(members.get(owner).boundary(), address);
+    return vertex < 0 ? -1 : localIndexes.get(owner)[vertex];
   }
 }

@@ -3,16 +3,11 @@ package io.deltaspan.engine.hierarchy.build;
 import io.deltaspan.runtime.WorkCounters;
 
 /**
- * The outcome of an index build; the same on all workers.
+ * The outcome of an index build.
  *
  * @param coreVertexCount vertices that were not contracted
  * @param coreArcCount arcs of the core graph, shortcuts included
- * @param sweepArcCount arcs that the sweeps of all cells relax for one source
  * @param useful false if no index was built, or if release 0.1.0 built one that it did not use
  */
 public record IndexOutput(
-    long coreVertexCount,
-    long coreArcCount,
-    long sweepArcCount,
-    WorkCounters counters,
-    boolean useful) {}
+    long coreVertexCount, long coreArcCount, WorkCounters counters, boolean useful) {}

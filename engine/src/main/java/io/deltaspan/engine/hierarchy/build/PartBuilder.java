@@ -5,122 +5,141 @@ import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
+import io.deltaspan.format.Part;
 import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the part of one cell or group, as a deterministic function of its input.
+ * Builds the part of one cell or group, as a deterministic function of its input. A {@code
+ * coreListener} is called as soon as the core exists, since the level above waits only for that.
  *
  * @param checkAborted called regularly; it ends a contraction by throwing
+ * @param idleThreads may start a function late or never, so its submitter must be able to run it
+ * @param pieceCount the threads that one contraction can use; the parts depend on it
  */
-public record PartBuilder(SnapshotLayout layout, BaseIndex base, Runnable checkAborted) {
+public record PartBuilder(
+    SnapshotLayout layout, Runnable checkAborted, Executor idleThreads, int pieceCount) {
   /**
    * A part that is not stored yet.
    *
-   * @param content null if the base index has the part
    * @param cacheWriter puts the decoded part in a cache
    */
-  public record Output(
-      int partIndex,
-      BuiltPart built,
-      byte @Nullable [] content,
-      Consumer<IndexCache> cacheWriter) {}
+  public record Output(PartSize size, byte[] content, Consumer<IndexCache> cacheWriter) {}
 
-  /** Contracts a cell of {@code snapshot}, without the edges that were pruned. */
-  public Output buildCell(SnapshotReader snapshot, int cellIndex, @Nullable PrunedCell pruned) {
-    // The contraction does not read the ghosts' addresses, which change with their cells' pruning.
-    UUID digest =
-        BuiltPart.digestInput(
-            layout,
-            output -> {
-              output.putByteArray(snapshot.computeCellDigest(cellIndex));
-              if (pruned != null) {
-                output
-                    .putString("arcs by edge id")
-                    .putByteArray(pruned.prunedEdges().toByteArray())
-                    .putByteArray(pruned.cutEnds().toByteArray());
-              }
-            });
-    BuiltPart stored = base.findPart(layout, cellIndex, digest).orElse(null);
-    if (stored != null) {
-      CoreCell core =
-          pruned == null ? stored.core() : stored.core().replaceGhosts(pruned.ghostAddresses());
-      return new Output(
-          cellIndex,
-          new BuiltPart(digest, stored.inputEdgeCount(), stored.sweepArcCount(), core),
-          null,
-          _ -> {});
-    }
+  /** Contracts a cell of {@code snapshot}, without the arcs that were pruned. */
+  public Output buildCell(
+      SnapshotReader snapshot,
+      int cellIndex,
+      @Nullable PrunedCell pruned,
+      Consumer<BuiltPart> coreListener) {
+    // Bypasses the cache: indexed jobs do not read the cell again.
     CellArcs cell = CellArcs.read(snapshot, cellIndex, Direction.FORWARD);
-    long inputEdgeCount = countPrimaryEdges(cell.layout(), cell.sources());
-    CellIndex index =
-        contractGraph(
-            CoreCell.fromCell(
-                pruned == null ? cell : pruned.filterCell(cell),
-                layout.weightFormat().toDistanceLayout()),
-            new BitSet());
+    IntUnaryOperator snapshotIndexes = IntUnaryOperator.identity();
     if (pruned != null) {
-      pruned.restoreIndexes(index.program().localIndexes());
+      PrunedCell.Filtered filtered = pruned.filterCell(cell);
+      cell = filtered.arcs();
+      snapshotIndexes = filtered.snapshotIndexes();
     }
-    index =
-        new CellIndex(
-            index.core(),
-            EntryCompiler.addEntryProgram(index.program(), index.core(), checkAborted));
+    CellLayout cellLayout = cell.layout();
+    CoreCell graph = CoreCell.fromCell(cell, layout.weightFormat().toDistanceLayout());
+    ContractedCell contracted =
+        pieceCount > 1
+            ? contractPieces(graph, new BitSet(), divideInterior(cellLayout))
+            : contractGraph(graph, new BitSet());
     BuiltPart built =
-        new BuiltPart(digest, inputEdgeCount, index.program().inArcs().getArcCount(), index.core());
-    CellIndex.Part decoded = new CellIndex.Part(layout.countCells(), index.program());
+        new BuiltPart(
+            CoreCell.extract(cellLayout, contracted),
+            IntStream.range(0, cellLayout.boundaryCount())
+                .map(snapshotIndexes)
+                .mapToLong(vertex -> VertexAddress.pack(cellIndex, vertex))
+                .toArray());
+    coreListener.accept(built);
+
+    SweepProgram sweep = SweepCompiler.compileProgram(cellLayout, layout.directed(), contracted);
+    int[] localIndexes = sweep.localIndexes();
+    for (int position = 0; position < localIndexes.length; position++) {
+      localIndexes[position] = snapshotIndexes.applyAsInt(localIndexes[position]);
+    }
+    SweepProgram program = EntryCompiler.addEntryProgram(sweep, built.core(), checkAborted);
+    PartSize size = built.measureSize(cellIndex, 0, layout.directed());
+    Part.Writer part = beginPart(built, size);
+    if (pruned != null) {
+      pruned.write(part);
+    }
+    CellIndex.Part decoded = new CellIndex.Part(layout.countCells(), program);
     return new Output(
-        cellIndex,
-        built,
-        index.encodePart(built.beginPart(layout.directed()), layout.countCells()),
+        size,
+        new CellIndex(built.core(), program).encodePart(part, layout.countCells()),
         cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded));
   }
 
-  /** Contracts the merged cores of a group, once {@code addressesByMember} has their ghosts. */
-  Output buildGroup(int partIndex, GroupMerger merger, Map<Integer, long[]> addressesByMember) {
-    CoreCell merged = merger.mergeCells(addressesByMember, layout.directed());
-    BitSet blockedVertices = merger.findBlockedVertices();
+  /** Contracts the merged cores of a group. */
+  public Output buildGroup(int partIndex, GroupMerger merger, Consumer<BuiltPart> coreListener) {
+    CellLayout groupLayout = merger.layout;
     List<int[]> memberIndexes = merger.listMemberIndexes();
-    UUID digest =
-        BuiltPart.digestInput(
-            layout,
-            output -> {
-              merged.write(output.putByteArray(blockedVertices.toByteArray()));
-              memberIndexes.forEach(output::putPackedInts);
-            });
-    BuiltPart stored = base.findPart(layout, partIndex, digest).orElse(null);
-    if (stored != null) {
-      return new Output(partIndex, stored, null, _ -> {});
-    }
-    CellIndex index = contractGraph(merged, blockedVertices);
-    BuiltPart built =
-        new BuiltPart(digest, 0, index.program().inArcs().getArcCount(), index.core());
-    GroupIndex group = GroupIndex.create(index.program(), memberIndexes);
+    long inputArcCount = merger.countMemberArcs(layout.directed());
+    CoreCell graph = merger.mergeCores(layout.directed());
+    ContractedCell contracted =
+        pieceCount > 1
+            ? contractPieces(graph, merger.findBlockedVertices(), merger.divideSeams(pieceCount))
+            : contractGraph(graph, merger.findBlockedVertices());
+    BuiltPart built = new BuiltPart(CoreCell.extract(groupLayout, contracted), merger.boundary);
+    coreListener.accept(built);
+
+    GroupIndex group =
+        GroupIndex.create(
+            SweepCompiler.compileProgram(groupLayout, layout.directed(), contracted),
+            memberIndexes);
+    PartSize size = built.measureSize(partIndex, inputArcCount, layout.directed());
     return new Output(
-        partIndex,
-        built,
-        group.encodePart(built.beginPart(layout.directed())),
+        size,
+        group.encodePart(beginPart(built, size)),
         cache -> cache.putDecoded(partIndex, GroupIndex.DECODER, group));
   }
 
-  /** Counts a cut edge only in the cell of its source. */
-  static long countPrimaryEdges(CellLayout cellLayout, int[] sources) {
-    int firstGhost = cellLayout.getFirstGhost();
-    return Arrays.stream(sources).filter(source -> source < firstGhost).count();
+  /** Counts the {@code ends} that are no ghosts; of the sources, that counts a cut edge once. */
+  public static long countOwnEnds(int[] ends, int firstGhost) {
+    return Arrays.stream(ends).filter(end -> end < firstGhost).count();
   }
 
-  private CellIndex contractGraph(CoreCell graph, BitSet blockedVertices) {
-    return CellIndex.build(
+  private Part.Writer beginPart(BuiltPart built, PartSize size) {
+    Part.Writer part = built.beginPart(layout.directed());
+    size.write(part.openSection(BuiltPart.SIZE_SECTION));
+    return part;
+  }
+
+  /** Consecutive local indexes are near each other. */
+  private int[] divideInterior(CellLayout cell) {
+    int[] pieces = new int[cell.getLocalCount()];
+    Arrays.fill(pieces, ParallelContractor.NO_PIECE);
+    int interiorCount = cell.firstHub() - cell.boundaryCount();
+    for (int index = 0; index < interiorCount; index++) {
+      pieces[cell.boundaryCount() + index] = (int) ((long) index * pieceCount / interiorCount);
+    }
+    return pieces;
+  }
+
+  private ContractedCell contractPieces(CoreCell graph, BitSet blocked, int[] pieces) {
+    return ParallelContractor.contractCell(
+        graph, blocked, pieces, this::contractGraph, idleThreads);
+  }
+
+  private ContractedCell contractGraph(CoreCell graph, BitSet blockedVertices) {
+    return CellContractor.contractCell(
         graph,
         blockedVertices,
         layout.weightFormat().toDistanceLayout(),

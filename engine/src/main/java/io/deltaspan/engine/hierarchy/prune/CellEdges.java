@@ -28,6 +28,9 @@ final class CellEdges {
   /** The edges in the arrays, by index in the cell. */
   private final BitSet listedEdges = new BitSet();
 
+  /** The arc indexes of the cell's edges. */
+  private final BitSet openArcs = new BitSet();
+
   CellEdges(CellArcs cell, boolean directed, boolean float64) {
     this.directed = directed;
     this.float64 = float64;
@@ -35,6 +38,7 @@ final class CellEdges {
     for (int edge = 0; edge < cell.getArcCount(); edge++) {
       int source = cell.sources()[edge];
       int target = cell.targets()[edge];
+      openArcs.set(cell.arcIndexes()[edge]);
       listedEdges.set(edge, source != target && !isHub(source) && !isHub(target));
     }
     restoreEdges(cell);
@@ -104,16 +108,25 @@ final class CellEdges {
         : layout.getFirstGhost() + Arrays.binarySearch(layout.ghostAddresses(), address);
   }
 
-  /** Returns the ends of the cut edges, ghosts included. */
-  BitSet findCutEnds() {
+  /** Counts the owned ends of the cut edges. */
+  int countBoundaryVertices() {
     BitSet ends = new BitSet();
     for (int edge = 0; edge < edgeCount; edge++) {
       if (isCut(edge)) {
-        ends.set(sources[edge]);
-        ends.set(targets[edge]);
+        ends.set(getLowerEnd(edge));
       }
     }
-    return ends;
+    return ends.cardinality();
+  }
+
+  /** Returns {@link #prunedEdges} by arc index. */
+  BitSet listPrunedArcs() {
+    BitSet pruned = new BitSet();
+    for (int edge = 0, arc = -1; edge < prunedEdges.length(); edge++) {
+      arc = openArcs.nextSetBit(arc + 1);
+      pruned.set(arc, prunedEdges.get(edge));
+    }
+    return pruned;
   }
 
   /** Removes the edges at {@code positions} of the arrays. */

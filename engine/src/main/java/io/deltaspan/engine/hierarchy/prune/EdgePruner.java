@@ -78,6 +78,12 @@ public final class EdgePruner {
     return boundaryVertexCount > MAX_PLANAR_BOUNDARY_FACTOR * rootSum;
   }
 
+  /** Returns whether {@link #pruneEdges} searches the snapshot. */
+  public static boolean needsPruning(SnapshotLayout layout) {
+    return hasWideBorders(layout, layout.boundaryVertexCount())
+        || layout.hubCount() >= MIN_HUB_COUNT;
+  }
+
   /**
    * Collective: prunes a snapshot with wide borders or many hubs, and leaves any other as it is.
    */
@@ -107,7 +113,7 @@ public final class EdgePruner {
         }
       }
     }
-    return pruner.renumberBoundaries();
+    return pruner.collectResult();
   }
 
   /** Collective: reads the cells and prunes the hubs' edges. */
@@ -238,27 +244,12 @@ public final class EdgePruner {
         : (long) target << 32 | source;
   }
 
-  private Result renumberBoundaries() {
-    Map<Integer, BitSet> cutEnds = mapEdges(CellEdges::findCutEnds);
-    Map<Integer, long[]> addresses =
-        mapCells(edges -> PrunedCell.numberBoundary(edges.layout, getOfCell(cutEnds, edges)));
-    fetchGhostValues(addresses);
-    Map<Integer, PrunedCell> prunedCells =
-        mapCells(
-            edges -> {
-              BitSet ends = getOfCell(cutEnds, edges);
-              long[] cellAddresses = getOfCell(addresses, edges);
-              return new PrunedCell(
-                  edges.prunedEdges,
-                  ends,
-                  edges.layout.boundaryCount(),
-                  ends.stream()
-                      .filter(edges::isGhost)
-                      .mapToLong(ghost -> cellAddresses[ghost])
-                      .toArray());
-            });
-    long count = prunedCells.values().stream().mapToLong(PrunedCell::countBoundaryVertices).sum();
-    return new Result(prunedCells, Reductions.sumValue(exchange, count));
+  private Result collectResult() {
+    long count =
+        mapEdges(CellEdges::countBoundaryVertices).values().stream().mapToLong(each -> each).sum();
+    return new Result(
+        mapCells(edges -> new PrunedCell(edges.listPrunedArcs())),
+        Reductions.sumValue(exchange, count));
   }
 
   private void fetchGhostValues(Map<Integer, long[]> valuesByCell) {

@@ -1,98 +1,90 @@
 package io.deltaspan.engine.hierarchy.prune;
 
 import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PatchedColumn;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.format.Part;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * What pruning removes from a cell, and the local indexes of the index's build. The vertices that
- * keep a cut edge come first and are the new boundary, and the ghosts without an edge are dropped.
- * The other local indexes, and the order within each range, stay as in the snapshot.
+ * What pruning removes from a cell.
  *
- * @param cutEnds the snapshot's local indexes of the remaining boundary vertices and ghosts
- * @param ghostAddresses the new addresses of the remaining ghosts
+ * @param prunedArcs by {@linkplain CellArcs#arcIndexes arc index}; a cut edge is in both cells
  */
-public record PrunedCell(
-    BitSet prunedEdges, BitSet cutEnds, int oldBoundaryCount, long[] ghostAddresses) {
+public record PrunedCell(BitSet prunedArcs) {
+  public static final String SECTION = "pruned_arcs";
 
-  public static PrunedCell read(ByteReader input) {
-    return new PrunedCell(
-        BitSet.valueOf(input.getByteArray()),
-        BitSet.valueOf(input.getByteArray()),
-        input.getVarInt(),
-        input.getPackedLongs());
+  /**
+   * A cell without its pruned arcs. The vertices that keep a cut edge come first and are the new
+   * boundary, and the ghosts without an edge are dropped. The other local indexes, and the order
+   * within each range, stay as in the snapshot.
+   *
+   * @param snapshotIndexes maps the new local index of an owned vertex to the snapshot's
+   */
+  public record Filtered(CellArcs arcs, IntUnaryOperator snapshotIndexes) {}
+
+  public static PrunedCell read(ByteReader section) {
+    BitSet arcs = new BitSet();
+    Arrays.stream(PatchedColumn.readAscendingInts(section)).forEach(arcs::set);
+    return new PrunedCell(arcs);
   }
 
-  public void write(ByteWriter output) {
-    output.putByteArray(prunedEdges.toByteArray()).putByteArray(cutEnds.toByteArray());
-    output.putVarLong(oldBoundaryCount).putPackedLongs(ghostAddresses);
+  public void write(Part.Writer part) {
+    PatchedColumn.writeAscendingInts(part.openSection(SECTION), prunedArcs.stream().toArray());
   }
 
-  /** Returns the new {@link VertexAddress} of each remaining boundary vertex, by local index. */
-  static long[] numberBoundary(CellLayout layout, BitSet cutEnds) {
-    long[] addresses = new long[layout.getLocalCount()];
-    for (int vertex = 0, count = 0; vertex < layout.boundaryCount(); vertex++) {
-      if (cutEnds.get(vertex)) {
-        addresses[vertex] = VertexAddress.pack(layout.cellIndex(), count++);
+  public Filtered filterCell(CellArcs cell) {
+    CellLayout old = cell.layout();
+    int[] kept =
+        IntStream.range(0, cell.getArcCount())
+            .filter(arc -> !prunedArcs.get(cell.arcIndexes()[arc]))
+            .toArray();
+    int[] sources = RadixSort.permute(cell.sources(), kept);
+    int[] targets = RadixSort.permute(cell.targets(), kept);
+    BitSet cutEnds = new BitSet();
+    for (int arc = 0; arc < kept.length; arc++) {
+      if (Math.max(sources[arc], targets[arc]) >= old.getFirstGhost()) {
+        cutEnds.set(sources[arc]);
+        cutEnds.set(targets[arc]);
       }
     }
-    return addresses;
-  }
-
-  int countBoundaryVertices() {
-    return cutEnds.cardinality() - ghostAddresses.length;
-  }
-
-  /** Returns the snapshot's {@code cell} without the pruned edges, with the new local indexes. */
-  public CellArcs filterCell(CellArcs cell) {
-    CellLayout old = cell.layout();
+    int[] oldIndexes =
+        IntStream.concat(
+                IntStream.range(0, old.boundaryCount()).filter(cutEnds::get),
+                IntStream.range(0, old.boundaryCount()).filter(vertex -> !cutEnds.get(vertex)))
+            .toArray();
+    int[] ghosts = cutEnds.stream().filter(vertex -> vertex >= old.getFirstGhost()).toArray();
     int[] newIndexes = IntStream.range(0, old.getLocalCount()).toArray();
-    int[] oldIndexes = listOldIndexes();
     for (int vertex = 0; vertex < oldIndexes.length; vertex++) {
       newIndexes[oldIndexes[vertex]] = vertex;
     }
-    for (int ghost = old.getFirstGhost(), next = ghost; ghost < newIndexes.length; ghost++) {
-      newIndexes[ghost] = cutEnds.get(ghost) ? next++ : -1;
+    long[] ghostAddresses = new long[ghosts.length];
+    for (int ghost = 0; ghost < ghosts.length; ghost++) {
+      newIndexes[ghosts[ghost]] = old.getFirstGhost() + ghost;
+      ghostAddresses[ghost] = old.ghostAddresses()[ghosts[ghost] - old.getFirstGhost()];
     }
     CellLayout layout =
         new CellLayout(
             old.cellIndex(),
-            countBoundaryVertices(),
+            cutEnds.cardinality() - ghosts.length,
             old.firstHub(),
             old.ownedCount(),
             old.hubIndexes(),
             ghostAddresses);
-    int[] kept = IntStream.range(0, cell.getArcCount()).filter(e -> !prunedEdges.get(e)).toArray();
-    return new CellArcs(
-        layout,
-        new long[layout.getLocalCount()],
-        Arrays.stream(kept).map(edge -> newIndexes[cell.sources()[edge]]).toArray(),
-        Arrays.stream(kept).map(edge -> newIndexes[cell.targets()[edge]]).toArray(),
-        Arrays.stream(kept).mapToLong(edge -> cell.weights()[edge]).toArray(),
-        new long[kept.length],
-        RadixSort.permute(cell.arcIndexes(), kept));
-  }
-
-  /** Replaces new local indexes of owned vertices with those of the snapshot. */
-  public void restoreIndexes(int[] localIndexes) {
-    int[] oldIndexes = listOldIndexes();
-    for (int position = 0; position < localIndexes.length; position++) {
-      if (localIndexes[position] < oldBoundaryCount) {
-        localIndexes[position] = oldIndexes[localIndexes[position]];
-      }
-    }
-  }
-
-  private int[] listOldIndexes() {
-    return IntStream.concat(
-            IntStream.range(0, oldBoundaryCount).filter(cutEnds::get),
-            IntStream.range(0, oldBoundaryCount).filter(vertex -> !cutEnds.get(vertex)))
-        .toArray();
+    return new Filtered(
+        new CellArcs(
+            layout,
+            new long[layout.getLocalCount()],
+            RadixSort.permute(newIndexes, sources),
+            RadixSort.permute(newIndexes, targets),
+            RadixSort.permute(cell.weights(), kept),
+            new long[kept.length],
+            RadixSort.permute(cell.arcIndexes(), kept)),
+        vertex -> vertex < oldIndexes.length ? oldIndexes[vertex] : vertex);
   }
 }

@@ -61,7 +61,7 @@ public final class CoreBatch {
   private final CellGroups groups;
   private final int[] rankOfGroup;
   private final SortedMap<Integer, GroupIndex> ownGroups = new TreeMap<>();
-  private final List<SearchGraph> ownGraphs = new ArrayList<>();
+  private final List<SearchGraph> ownGraphs;
   private final Map<SearchKey, UpwardSearch> cellSearches = new HashMap<>();
   private final Map<SearchKey, UpwardSearch> groupSearches = new HashMap<>();
 
@@ -73,7 +73,10 @@ public final class CoreBatch {
   private final double searchProgressShare;
   private long sweptArcCount;
 
-  /** Searches with a {@link MultiSourceTable} if {@code usesLanes}, or else a {@link CellTable}. */
+  /**
+   * Collective. Searches with a {@link MultiSourceTable} if {@code usesLanes}, or else a {@link
+   * CellTable}.
+   */
   public CoreBatch(
       Worker worker, AssignedSnapshot snapshot, PartSource indexParts, boolean usesLanes) {
     this.usesLanes = usesLanes;
@@ -95,9 +98,9 @@ public final class CoreBatch {
       if (rankOfGroup[group] == exchange.getRank()) {
         exchange.checkAborted();
         ownGroups.put(group, level.loadGroup(indexParts, group));
-        ownGraphs.add(indexParts.getDecoded(level.firstPart() + group, GroupIndex.REMAINING_GRAPH));
       }
     }
+    ownGraphs = level.loadRemainingGraphs(exchange, indexParts, rankOfGroup);
   }
 
   /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.graph.GraphShape;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
@@ -49,7 +49,7 @@ public abstract class IndexStrategy implements SearchStrategy {
     boolean waitsForIndex =
         problem.index() == IndexAvailability.BUILDING
             && problem.sourceCount() >= MIN_SOURCES_TO_WAIT
-            && IndexBuilder.isWorthBuilding(problem.layout());
+            && CellPreparer.isWorthBuilding(problem.layout());
     return waitsForIndex || problem.index() == IndexAvailability.READY
         ? Applicability.LIKELY
         : Applicability.NEVER;

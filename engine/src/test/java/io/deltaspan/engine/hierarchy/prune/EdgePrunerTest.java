@@ -64,8 +64,8 @@ class EdgePrunerTest {
         .allSatisfy(
             (cellIndex, cell) ->
                 assertThat(pruned.get(cellIndex))
-                    .extracting(PrunedCell::prunedEdges)
-                    .isEqualTo(cell.prunedEdges()));
+                    .extracting(PrunedCell::prunedArcs)
+                    .isEqualTo(cell.prunedArcs()));
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     Map<Long, BigDecimal[]> distancesBySource = new HashMap<>();
     List<List<Long>> outgoingCopies = new ArrayList<>();
@@ -73,7 +73,8 @@ class EdgePrunerTest {
     pruned.forEach(
         (cellIndex, prunedCell) -> {
           CellArcs cell = snapshot.getArcs(cellIndex);
-          for (int edge : prunedCell.prunedEdges().stream().toArray()) {
+          for (int arc : prunedCell.prunedArcs().stream().toArray()) {
+            int edge = Arrays.binarySearch(cell.arcIndexes(), arc);
             BigDecimal[] distances =
                 distancesBySource.computeIfAbsent(
                     cell.vertexIds()[cell.sources()[edge]], oracle::computeExactDistances);
@@ -88,14 +89,20 @@ class EdgePrunerTest {
 
   /** Adds each cut edge as the address of its source, that of its target, and its weight. */
   private static void listCutEdges(
-      CellArcs cell, List<List<Long>> outgoingCopies, List<List<Long>> incomingCopies) {
+      PrunedCell.Filtered filtered,
+      List<List<Long>> outgoingCopies,
+      List<List<Long>> incomingCopies) {
+    CellArcs cell = filtered.arcs();
     for (int edge = 0; edge < cell.getArcCount(); edge++) {
       int source = cell.sources()[edge];
       int target = cell.targets()[edge];
       int ghost = Math.max(source, target) - cell.layout().getFirstGhost();
       if (ghost >= 0) {
         assertThat(Math.min(source, target)).isLessThan(cell.layout().boundaryCount());
-        long own = VertexAddress.pack(cell.layout().cellIndex(), Math.min(source, target));
+        long own =
+            VertexAddress.pack(
+                cell.layout().cellIndex(),
+                filtered.snapshotIndexes().applyAsInt(Math.min(source, target)));
         long other = cell.layout().ghostAddresses()[ghost];
         if (source < target) {
           outgoingCopies.add(List.of(own, other, cell.weights()[edge]));
@@ -114,6 +121,6 @@ class EdgePrunerTest {
         TestGraph.fromTriples(true, 0, 1, weight, 1, 2, weight, 2, 3, weight, 0, 3, 3 * weight);
     assertThat(pruneCells(TestSnapshots.createSnapshot(graph, 2, NO_HUBS, 0), 2, 0, 1 << 20))
         .hasSize(2)
-        .allSatisfy((_, cell) -> assertThat(cell.prunedEdges().cardinality()).isZero());
+        .allSatisfy((_, cell) -> assertThat(cell.prunedArcs().cardinality()).isZero());
   }
 }

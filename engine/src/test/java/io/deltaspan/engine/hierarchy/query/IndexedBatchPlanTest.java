@@ -53,7 +53,8 @@ class IndexedBatchPlanTest {
                     32_152,
                     673_720),
                 new IndexLevel(
-                    new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, topBytes))));
+                    new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, topBytes)),
+            new IndexSummary.Update(1, false, "", List.of())));
     return IndexSummary.load(index, CELL_COUNT);
   }
 

@@ -18,7 +18,7 @@ import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.IndexedJobs;
-import io.deltaspan.engine.hierarchy.build.IndexBuilder;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
@@ -248,7 +248,7 @@ class IndexedBatchTest {
     SplittableRandom random = new SplittableRandom(2);
     TestGraph graph = createGrid(12, false, random);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 30, NO_HUBS, 1);
-    assertThat(IndexBuilder.isWorthBuilding(snapshot.layout())).isFalse();
+    assertThat(CellPreparer.isWorthBuilding(snapshot.layout())).isFalse();
     verifyJob(graph, snapshot, graph.drawVertexIds(3, random), 40, 3);
   }
 

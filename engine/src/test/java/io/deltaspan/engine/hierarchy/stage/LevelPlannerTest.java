@@ -1,11 +1,10 @@
-package io.deltaspan.engine.hierarchy.build;
+package io.deltaspan.engine.hierarchy.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.format.index.CellGroups;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LevelPlannerTest {
@@ -35,21 +34,7 @@ class LevelPlannerTest {
   }
 
   private static int[] planFirstLevel(long[] arcCounts) {
-    return PLANNER
-        .planFirstLevel(
-            arcCounts.length,
-            Arrays.stream(arcCounts).sum(),
-            groups ->
-                IntStream.range(0, groups.countGroups())
-                    .mapToLong(
-                        group ->
-                            Arrays.stream(
-                                    arcCounts,
-                                    groups.firstMembers()[group],
-                                    groups.firstMembers()[group + 1])
-                                .sum())
-                    .toArray())
-        .firstMembers();
+    return PLANNER.planFirstLevel(arcCounts).firstMembers();
   }
 
   /** Returns a level of four groups that had a million arcs. */

@@ -1,10 +1,10 @@
-package io.deltaspan.engine.hierarchy.build;
+package io.deltaspan.engine.hierarchy.stage;
 
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.format.index.CellGroups;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /**
  * Chooses the group count of each level of an index (journal/index-levels.md).
@@ -29,12 +29,12 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
   private static final double MAX_PROMISING_KEPT_SHARE = 0.8;
 
   /**
-   * Returns the groups of the cells, whose cores have {@code arcCount} arcs in total. If a few
-   * cells have most of them, the others still get groups of the usual size.
-   *
-   * @param arcCounter returns the arcs of each group of a division
+   * Returns the groups of the cells, whose cores have {@code cellArcCounts} arcs. If a few cells
+   * have most of them, the others still get groups of the usual size.
    */
-  CellGroups planFirstLevel(int cellCount, long arcCount, Function<CellGroups, long[]> arcCounter) {
+  CellGroups planFirstLevel(long[] cellArcCounts) {
+    int cellCount = cellArcCounts.length;
+    long arcCount = Arrays.stream(cellArcCounts).sum();
     int parallelCount =
         Integer.highestOneBit(Math.clamp(cellCount / MIN_CELLS_PER_GROUP, 1, workerCount));
     long groupCount = Math.max(parallelCount, countRequiredGroups(arcCount));
@@ -43,7 +43,7 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
             cellCount, (int) Math.min(groupCount, Integer.highestOneBit(cellCount)));
     // The limit is 3/4 of the target, so that groups of about the target size are not joined.
     return groups.joinSmallGroups(
-        arcCounter.apply(groups), getTargetGroupArcs() * 3 / 4, parallelCount);
+        sumGroups(groups, cellArcCounts), getTargetGroupArcs() * 3 / 4, parallelCount);
   }
 
   /** Returns the groups of a further level, unless it would gain little or they are too large. */
@@ -52,7 +52,7 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
     long arcCount = below.remainingArcCount();
     boolean stalled =
         below.groups().countMembers() >= 2 * memberCount
-            && arcCount > MAX_PROMISING_KEPT_SHARE * Arrays.stream(below.groupArcCounts()).sum();
+            && arcCount > MAX_PROMISING_KEPT_SHARE * below.countInputArcs();
     int groupCount =
         Integer.highestOneBit(
             Math.clamp(
@@ -62,6 +62,21 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
     return memberCount > 1 && !stalled && arcCount / groupCount <= getMaxGroupArcs()
         ? Optional.of(CellGroups.divideMembers(memberCount, groupCount))
         : Optional.empty();
+  }
+
+  static long[] sumGroups(CellGroups groups, long[] memberArcCounts) {
+    int[] firstMembers = groups.firstMembers();
+    long[] sums = new long[groups.countGroups()];
+    Arrays.setAll(
+        sums,
+        group ->
+            Arrays.stream(memberArcCounts, firstMembers[group], firstMembers[group + 1]).sum());
+    return sums;
+  }
+
+  /** Returns the memory for contracting the largest of groups with {@code arcCounts}. */
+  static long estimateGroupBytes(LongStream arcCounts) {
+    return BYTES_PER_GROUP_ARC * arcCounts.max().orElse(0);
   }
 
   private long getTargetGroupArcs() {

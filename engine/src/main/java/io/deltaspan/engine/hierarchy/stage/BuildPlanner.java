@@ -1,0 +1,155 @@
+package io.deltaspan.engine.hierarchy.stage;
+
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
+import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.format.index.CellGroups;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Plans the task stages of an index build: one per level while that has work for several nodes, and
+ * a last one whose single task builds the remaining levels. A local change has only that one.
+ *
+ * @param nodeWorkerCount the least workers of any node
+ * @param memoryBudgetBytes the smallest memory budget of any worker
+ */
+public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudgetBytes) {
+  /** With more changed cells, the levels are planned again for the new weights. */
+  private static final double MAX_UPDATED_CELL_SHARE = 0.9;
+
+  /** A level above the first is discarded if it keeps a larger share of the arcs. */
+  private static final double MAX_KEPT_ARC_SHARE = 0.9;
+
+  /** A single group leaves about this fraction of its input, if the graph contracts. */
+  private static final int TOP_SHRINKAGE = 4;
+
+  /** With more changed parts in a level, further nodes gain more than a further stage costs. */
+  private static final int MAX_LAST_STAGE_WIDTH = 2;
+
+  /** More pieces leave more to the serial end of a contraction. */
+  private static final int MAX_TASK_THREAD_COUNT = 8;
+
+  /** Returns the first stage of a build that writes all parts. */
+  public BuildStage planFullBuild(int cellCount, boolean isPruned) {
+    BitSet cells = new BitSet();
+    cells.set(0, cellCount);
+    return new BuildStage(
+        cellCount,
+        cells.toByteArray(),
+        List.of(),
+        false,
+        isPruned,
+        0,
+        false,
+        0,
+        0,
+        countThreads(cellCount));
+  }
+
+  /** Returns whether the index of {@code layout} can share parts with {@code base}. */
+  public static boolean canUpdate(IndexSummary base, SnapshotLayout layout, BitSet changedCells) {
+    return base.update != null
+        && base.update.weightFormat().equals(IndexSummary.describeFormat(layout))
+        && changedCells.cardinality() <= MAX_UPDATED_CELL_SHARE * layout.countCells();
+  }
+
+  /** Returns the first stage of a build that keeps the groups of {@code base}. */
+  public BuildStage planUpdate(IndexSummary base, BitSet changedCells) {
+    IndexSummary.Update update = base.getUpdate();
+    return planUpdateLevel(
+        new BuildStage(
+            base.countCells(),
+            changedCells.toByteArray(),
+            base.levels.stream().map(IndexLevel::groups).toList(),
+            true,
+            update.isPruned(),
+            0,
+            false,
+            update.stripeCount(),
+            LevelPlanner.estimateGroupBytes(
+                update.groupSizes().stream().mapToLong(PartSize::inputArcCount)),
+            1),
+        0);
+  }
+
+  private BuildStage planUpdateLevel(BuildStage update, int level) {
+    boolean isLast =
+        level > update.levels().size() || update.listChanged(level).length <= MAX_LAST_STAGE_WIDTH;
+    return planStage(
+        update, update.levels(), level, isLast, update.stripeCount(), update.groupBytes());
+  }
+
+  /** Returns the stage after {@code finished}, whose {@code sizes} ascend by part. */
+  public BuildStage planNextStage(BuildStage finished, List<PartSize> sizes) {
+    int level = finished.firstLevel();
+    List<CellGroups> levels = finished.levels();
+    if (finished.keepsLevels()) {
+      return planUpdateLevel(finished, level + 1);
+    }
+    LevelPlanner planner = new LevelPlanner(workerCount, memoryBudgetBytes);
+    long[] arcCounts = sizes.stream().mapToLong(PartSize::arcCount).toArray();
+    long memoryBytes = sizes.stream().mapToLong(PartSize::memoryBytes).sum();
+    Optional<CellGroups> next;
+    if (level == 0) {
+      next = Optional.of(planner.planFirstLevel(arcCounts));
+    } else {
+      IndexLevel built = IndexLevel.fromSizes(levels.getLast(), sizes);
+      if (level > 1 && built.remainingArcCount() > MAX_KEPT_ARC_SHARE * built.countInputArcs()) {
+        return planTop(finished, levels.subList(0, level - 1), level, memoryBytes, 0);
+      }
+      next = planner.planUpperLevel(built);
+    }
+    if (next.isEmpty()) {
+      return planTop(finished, levels, level + 1, memoryBytes, 0);
+    }
+    List<CellGroups> extended = Stream.concat(levels.stream(), next.stream()).toList();
+    long groupBytes =
+        LevelPlanner.estimateGroupBytes(
+            Arrays.stream(LevelPlanner.sumGroups(extended.getLast(), arcCounts)));
+    return extended.getLast().countGroups() == 1
+        ? planTop(finished, extended, level + 1, memoryBytes / TOP_SHRINKAGE, groupBytes)
+        : planStage(finished, extended, level + 1, false, 0, groupBytes);
+  }
+
+  private BuildStage planTop(
+      BuildStage finished, List<CellGroups> levels, int level, long topBytes, long groupBytes) {
+    int stripeCount = TopGraphStripes.countStripes(topBytes, levels.getLast().countGroups());
+    return planStage(finished, levels, level, true, stripeCount, groupBytes);
+  }
+
+  private BuildStage planStage(
+      BuildStage finished,
+      List<CellGroups> levels,
+      int level,
+      boolean isLast,
+      int stripeCount,
+      long groupBytes) {
+    int taskCount =
+        isLast
+            ? 1
+            : finished.keepsLevels()
+                ? finished.listChanged(level).length
+                : levels.getLast().countGroups();
+    return new BuildStage(
+        finished.cellCount(),
+        finished.changedCells(),
+        levels,
+        finished.keepsLevels(),
+        finished.isPruned(),
+        level,
+        isLast,
+        stripeCount,
+        groupBytes,
+        countThreads(taskCount));
+  }
+
+  private int countThreads(int taskCount) {
+    return Math.clamp(workerCount / taskCount, 1, Math.min(nodeWorkerCount, MAX_TASK_THREAD_COUNT));
+  }
+}

@@ -1,0 +1,113 @@
+package io.deltaspan.engine.hierarchy.stage;
+
+import io.deltaspan.format.index.CellGroups;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One task stage of an index build, as the leader commits it. Level 0 is the cells. The stage
+ * writes the changed cells, or the groups above them, and shares all other parts with its
+ * predecessor or with the base's index. The last stage writes all levels from {@code firstLevel},
+ * the summary and the top graph. Any other writes only {@code firstLevel}.
+ *
+ * @param changedCells a {@link BitSet}
+ * @param levels the groups of level 1 and above, as far as they are planned
+ * @param keepsLevels whether the levels are those of the base's index
+ * @param stripeCount the top graph's parts per group; 0 until the levels are planned
+ * @param groupBytes the memory for contracting the stage's largest group
+ * @param threadCount the threads that each of its tasks can expect
+ */
+public record BuildStage(
+    int cellCount,
+    byte[] changedCells,
+    List<CellGroups> levels,
+    boolean keepsLevels,
+    boolean isPruned,
+    int firstLevel,
+    boolean isLast,
+    int stripeCount,
+    long groupBytes,
+    int threadCount) {
+  /** A cell or a group. In the level above the last, it stands for a top group's stripes. */
+  record Unit(int level, int index) {}
+
+  /** Returns the parts of the stage's output, shared ones included. */
+  public int countParts() {
+    int groupEnd = findPart(levels.size() + 1, 0);
+    return levels.isEmpty() ? cellCount : groupEnd + stripeCount * levels.getLast().countGroups();
+  }
+
+  /** The cells come first, then the summary, the groups of each level, and the top graph. */
+  int findPart(int level, int index) {
+    return level == 0
+        ? index
+        : cellCount
+            + 1
+            + levels.subList(0, level - 1).stream().mapToInt(CellGroups::countGroups).sum()
+            + index;
+  }
+
+  /** Returns the first cell of a cell or group; for the end of a level, the cell count. */
+  int findFirstCell(int level, int index) {
+    return level == 0 ? index : findFirstCell(level - 1, getGroups(level).firstMembers()[index]);
+  }
+
+  /** Returns the indexes of a group's members in the level below. */
+  IntStream streamMembers(int level, int group) {
+    int[] firstMembers = getGroups(level).firstMembers();
+    return IntStream.range(firstMembers[group], firstMembers[group + 1]);
+  }
+
+  /** Returns the ascending indexes of the changed cells, or of the groups above them. */
+  int[] listChanged(int level) {
+    return level == 0
+        ? BitSet.valueOf(changedCells).stream().toArray()
+        : Arrays.stream(listChanged(level - 1))
+            .map(getGroups(level)::findGroup)
+            .distinct()
+            .toArray();
+  }
+
+  CellGroups getGroups(int level) {
+    return levels.get(level - 1);
+  }
+
+  /** Returns the threads for the contraction of one cell or group of {@code level}. */
+  int countPieces(int level) {
+    return isLast ? Math.ceilDiv(threadCount, Math.max(1, listChanged(level).length)) : threadCount;
+  }
+
+  /** Returns the homes of the stage's tasks and the parts that it writes. */
+  public int[] listTouchedParts() {
+    return IntStream.concat(
+            IntStream.of(cellCount),
+            IntStream.rangeClosed(firstLevel, isLast ? levels.size() + 1 : firstLevel)
+                .flatMap(
+                    level ->
+                        listUnits(level).stream()
+                            .flatMapToInt(
+                                unit ->
+                                    IntStream.concat(
+                                        IntStream.of(findHome(unit)), streamParts(unit)))))
+        .distinct()
+        .toArray();
+  }
+
+  List<Unit> listUnits(int level) {
+    return Arrays.stream(listChanged(Math.min(level, levels.size())))
+        .mapToObj(index -> new Unit(level, index))
+        .toList();
+  }
+
+  int findHome(Unit unit) {
+    return findFirstCell(Math.min(unit.level(), levels.size()), unit.index());
+  }
+
+  IntStream streamParts(Unit unit) {
+    int count = unit.level() > levels.size() ? stripeCount : 1;
+    int first = findPart(unit.level(), unit.index() * count);
+    return IntStream.range(first, first + count);
+  }
+}

@@ -1,0 +1,148 @@
+package io.deltaspan.engine.hierarchy.stage;
+
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
+import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.build.IndexOutput;
+import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.index.IndexSections;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskContext;
+import io.deltaspan.runtime.TaskSet;
+import io.deltaspan.runtime.WorkCounters;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The tasks of a {@link BuildStage}. Its totals are the {@link PartSize}s of the written parts. */
+public final class BuildTasks implements TaskSet {
+  /** The decoded cell, the graph that remains, the shortcuts and the encoded part, per word. */
+  private static final long BYTES_PER_EDGE = 120;
+
+  /** The units of one task, members before their group. */
+  record Work(List<Unit> units, boolean writesSummary) {}
+
+  private final StageNode node;
+  private final BuildStage stage;
+  private final BuildInputs inputs;
+  private final IndexCache cache;
+  private final List<Work> works = new ArrayList<>();
+
+  public BuildTasks(StageNode node, BuildStage stage, BuildInputs inputs, IndexCache cache) {
+    this.node = node;
+    this.stage = stage;
+    this.inputs = inputs;
+    this.cache = cache;
+    int stripeLevel = stage.levels().size() + 1;
+    if (stage.isLast() && stage.firstLevel() < stripeLevel) {
+      works.add(
+          new Work(
+              IntStream.rangeClosed(stage.firstLevel(), stripeLevel)
+                  .boxed()
+                  .flatMap(level -> stage.listUnits(level).stream())
+                  .toList(),
+              true));
+    } else {
+      // The groups follow the summary, and no layer has a gap.
+      boolean needsSummary = stage.isLast() || (stage.firstLevel() == 1 && !stage.keepsLevels());
+      for (Unit unit : stage.listUnits(stage.firstLevel())) {
+        works.add(new Work(List.of(unit), needsSummary && works.isEmpty()));
+      }
+    }
+  }
+
+  @Override
+  public List<Task> listTasks() {
+    return works.stream()
+        .map(
+            work ->
+                new Task(
+                    work.units().isEmpty()
+                        ? stage.cellCount()
+                        : stage.findHome(work.units().getFirst()),
+                    IntStream.concat(
+                            work.units().stream().flatMapToInt(stage::streamParts),
+                            work.writesSummary()
+                                ? IntStream.of(stage.cellCount())
+                                : IntStream.empty())
+                        .toArray(),
+                    1 + work.units().stream().mapToLong(this::countEdges).sum()))
+        .toList();
+  }
+
+  /** The groups of a level are planned to be of similar size. */
+  private long countEdges(Unit unit) {
+    return unit.level() == 0 ? inputs.layout().countDecodedEdges(unit.index()) : 0;
+  }
+
+  @Override
+  public long estimateMemoryBytes(int taskIndex) {
+    List<Unit> units = works.get(taskIndex).units();
+    // A part is encoded while the group above it is contracted, but the lowest level is widest.
+    return units.stream()
+        .filter(unit -> unit.level() <= Math.max(1, stage.firstLevel()))
+        .mapToLong(
+            unit ->
+                unit.level() == 0
+                    ? estimateCellBytes(inputs.layout(), countEdges(unit))
+                    : stage.groupBytes())
+        .sum();
+  }
+
+  /** Returns the memory for contracting a cell of {@code edgeCount} edges. */
+  public static long estimateCellBytes(SnapshotLayout layout, long edgeCount) {
+    return BYTES_PER_EDGE * layout.weightFormat().toDistanceLayout().getWordCount() * edgeCount;
+  }
+
+  @Override
+  public void runTask(int taskIndex, TaskContext context) {
+    new SubtreeBuilder(stage, inputs, context, cache, new TaskThreads(node))
+        .buildParts(works.get(taskIndex));
+  }
+
+  @Override
+  public byte[] readTotals(int partIndex, byte[] content) {
+    ByteWriter output = new ByteWriter();
+    if (stage.isLast() && partIndex == stage.cellCount()) {
+      IndexLevel top = new IndexSummary(content).levels.getLast();
+      new PartSize(
+              partIndex,
+              0,
+              top.remainingVertexCount(),
+              top.remainingArcCount(),
+              top.remainingBytes())
+          .write(output);
+    } else if (!stage.isLast() && partIndex != stage.cellCount()) {
+      PartSize.read(IndexSections.open(content, "index").part().openSection(BuiltPart.SIZE_SECTION))
+          .write(output);
+    }
+    return output.toByteArray();
+  }
+
+  @Override
+  public byte[] addTotals(List<byte[]> operands) {
+    ByteWriter output = new ByteWriter();
+    decodeSizes(operands).forEach(size -> size.write(output));
+    return output.toByteArray();
+  }
+
+  /** Returns the sizes in {@code totals}, ascending by part. */
+  public static List<PartSize> decodeSizes(List<byte[]> totals) {
+    return totals.stream()
+        .flatMap(bytes -> PartSize.readAll(new ByteReader(bytes)).stream())
+        .sorted(Comparator.comparingInt(PartSize::partIndex))
+        .toList();
+  }
+
+  /** Returns the outcome of the build whose last stage has {@code totals}. */
+  public static IndexOutput decodeOutput(List<byte[]> totals, WorkCounters counters) {
+    PartSize top = decodeSizes(totals).getFirst();
+    return new IndexOutput(top.vertexCount(), top.arcCount(), counters, true);
+  }
+}

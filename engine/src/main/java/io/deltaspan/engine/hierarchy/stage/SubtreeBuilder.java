@@ -1,0 +1,220 @@
+package io.deltaspan.engine.hierarchy.stage;
+
+import io.deltaspan.common.Futures;
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
+import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.engine.hierarchy.build.BuiltPart;
+import io.deltaspan.engine.hierarchy.build.GroupMerger;
+import io.deltaspan.engine.hierarchy.build.PartBuilder;
+import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer.PreparedCell;
+import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.runtime.TaskContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One run of a task of {@link BuildTasks}. Each group starts as soon as its members' cores exist,
+ * while their sweeps are still compiled and written. The cores of shared members are read
+ * meanwhile.
+ */
+final class SubtreeBuilder {
+  private static final int MAX_CONCURRENT_READS = 32;
+
+  /** A core, and whether it differs from the one that the base's group above was built from. */
+  private record Core(BuiltPart built, boolean isChanged) {}
+
+  private final BuildStage stage;
+  private final BuildInputs inputs;
+  private final TaskContext context;
+  private final IndexCache cache;
+  private final TaskThreads threads;
+  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
+  private final SortedMap<Integer, PartSize> sizes = new ConcurrentSkipListMap<>();
+
+  /** The cores that this task builds, until the level above takes them. */
+  private final Map<Unit, CompletableFuture<Core>> cores = new HashMap<>();
+
+  SubtreeBuilder(
+      BuildStage stage,
+      BuildInputs inputs,
+      TaskContext context,
+      IndexCache cache,
+      TaskThreads threads) {
+    this.stage = stage;
+    this.inputs = inputs;
+    this.context = context;
+    this.cache = cache;
+    this.threads = threads;
+  }
+
+  void buildParts(BuildTasks.Work work) {
+    List<CompletableFuture<?>> steps = new ArrayList<>();
+    work.units().forEach(unit -> steps.add(startUnit(unit)));
+    cores.clear();
+    if (work.writesSummary() && stage.isLast()) {
+      steps.add(readSizes());
+    }
+    CompletableFuture<?> all = CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
+    threads.runUntil(all);
+    var _ = Futures.awaitResult(all);
+    if (work.writesSummary()) {
+      context.writePart(stage.cellCount(), stage.isLast() ? encodeSummary() : new byte[1]);
+    }
+  }
+
+  private CompletableFuture<?> startUnit(Unit unit) {
+    if (unit.level() > stage.levels().size()) {
+      return takeCore(new Unit(unit.level() - 1, unit.index()))
+          .thenAcceptAsync(core -> writeStripes(unit, core.built()), threads);
+    }
+    CompletableFuture<BuiltPart> built = new CompletableFuture<>();
+    cores.put(
+        unit,
+        stage.keepsLevels() && stage.isLast()
+            ? built.thenCombine(
+                readCore(unit), (own, old) -> new Core(own, !own.hasSameContent(old)))
+            : built.thenApply(own -> new Core(own, true)));
+    CompletableFuture<?> step =
+        unit.level() == 0
+            ? CompletableFuture.runAsync(() -> buildCell(unit.index(), built::complete), threads)
+            : Futures.collectResults(
+                    stage
+                        .streamMembers(unit.level(), unit.index())
+                        .mapToObj(member -> takeCore(new Unit(unit.level() - 1, member)))
+                        .toList())
+                .thenAcceptAsync(members -> buildGroup(unit, members, built::complete), threads);
+    return step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            built.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private CompletableFuture<Core> takeCore(Unit unit) {
+    CompletableFuture<Core> core = cores.remove(unit);
+    if (core != null) {
+      return core;
+    }
+    boolean isChanged = Arrays.binarySearch(stage.listChanged(unit.level()), unit.index()) >= 0;
+    return readCore(unit).thenApply(built -> new Core(built, isChanged));
+  }
+
+  private CompletableFuture<BuiltPart> readCore(Unit unit) {
+    int part = stage.findPart(unit.level(), unit.index());
+    return startRead(() -> BuiltPart.readPart(inputs.getPrevious(), part, inputs.countWords()));
+  }
+
+  private <T> CompletableFuture<T> startRead(Supplier<T> read) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          readPermits.acquireUninterruptibly();
+          try {
+            return read.get();
+          } finally {
+            readPermits.release();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private void buildCell(int cell, Consumer<BuiltPart> coreListener) {
+    PreparedCell prepared =
+        inputs.prepared() == null
+            ? PreparedCell.UNPRUNED
+            : PreparedCell.read(inputs.prepared(), cell);
+    if (prepared.indexPart() != null) {
+      context.writePart(cell, prepared.indexPart());
+    } else {
+      storePart(
+          createBuilder(0).buildCell(inputs.snapshot(), cell, prepared.pruned(), coreListener));
+    }
+  }
+
+  private void buildGroup(Unit group, List<Core> members, Consumer<BuiltPart> coreListener) {
+    int part = stage.findPart(group.level(), group.index());
+    if (members.stream().noneMatch(Core::isChanged)) {
+      // A task's parts are fixed before it runs, so the group is copied rather than shared.
+      coreListener.accept(BuiltPart.readPart(inputs.getPrevious(), part, inputs.countWords()));
+      context.writePart(part, inputs.getPrevious().readPart(part));
+      return;
+    }
+    int firstMember = stage.getGroups(group.level()).firstMembers()[group.index()];
+    int[] firstCells =
+        IntStream.rangeClosed(firstMember, firstMember + members.size())
+            .map(member -> stage.findFirstCell(group.level() - 1, member))
+            .toArray();
+    GroupMerger merger =
+        new GroupMerger(group.index(), members.stream().map(Core::built).toList(), firstCells);
+    storePart(createBuilder(group.level()).buildGroup(part, merger, coreListener));
+  }
+
+  private PartBuilder createBuilder(int level) {
+    return new PartBuilder(
+        inputs.layout(), context::checkCancelled, threads, stage.countPieces(level));
+  }
+
+  private void storePart(PartBuilder.Output output) {
+    context.writePart(output.size().partIndex(), output.content());
+    output.cacheWriter().accept(cache);
+    sizes.put(output.size().partIndex(), output.size());
+  }
+
+  private void writeStripes(Unit unit, BuiltPart top) {
+    TopGraphStripes.writeGroup(
+        context::writePart,
+        stage.findPart(unit.level(), unit.index() * stage.stripeCount()),
+        stage.stripeCount(),
+        top.beginPart(inputs.layout().directed()).encode());
+  }
+
+  /** Adds the sizes of the groups that earlier stages have written. */
+  private CompletableFuture<?> readSizes() {
+    List<CompletableFuture<PartSize>> reads = new ArrayList<>();
+    for (int level = 1; level < stage.firstLevel(); level++) {
+      for (int group : stage.listChanged(level)) {
+        int part = stage.findPart(level, group);
+        reads.add(startRead(() -> sizes.computeIfAbsent(part, this::readSize)));
+      }
+    }
+    return Futures.collectResults(reads);
+  }
+
+  private PartSize readSize(int part) {
+    return BuiltPart.readSize(inputs.getPrevious(), part);
+  }
+
+  private byte[] encodeSummary() {
+    if (stage.keepsLevels()) {
+      IndexSummary.load(inputs.getPrevious(), stage.cellCount())
+          .getUpdate()
+          .groupSizes()
+          .forEach(size -> sizes.putIfAbsent(size.partIndex(), size));
+    }
+    List<IndexLevel> levels = new ArrayList<>();
+    for (int level = 1; level <= stage.levels().size(); level++) {
+      var levelSizes = sizes.subMap(stage.findPart(level, 0), stage.findPart(level + 1, 0));
+      levels.add(IndexLevel.fromSizes(stage.getGroups(level), List.copyOf(levelSizes.values())));
+    }
+    return IndexSummary.encode(
+        levels,
+        new IndexSummary.Update(
+            stage.stripeCount(),
+            stage.isPruned(),
+            IndexSummary.describeFormat(inputs.layout()),
+            List.copyOf(sizes.tailMap(stage.cellCount()).values())));
+  }
+}

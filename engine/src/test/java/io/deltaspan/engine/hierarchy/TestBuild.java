@@ -1,0 +1,126 @@
+package io.deltaspan.engine.hierarchy;
+
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.stage.BuildInputs;
+import io.deltaspan.engine.hierarchy.stage.BuildPlanner;
+import io.deltaspan.engine.hierarchy.stage.BuildStage;
+import io.deltaspan.engine.hierarchy.stage.BuildTasks;
+import io.deltaspan.engine.hierarchy.stage.CellPreparer;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.runtime.WorkCounters;
+import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.TestGraph;
+import io.deltaspan.testing.TestTasks;
+import io.deltaspan.testing.TestWorkers;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the stages of one index build in this JVM, and records which parts they touch. */
+final class TestBuild {
+  private static final int NODE_WORKER_COUNT = 3;
+
+  final List<BuildStage> stages = new ArrayList<>();
+  final Set<Integer> writtenParts = new ConcurrentSkipListSet<>();
+  final Set<Integer> readIndexParts = new ConcurrentSkipListSet<>();
+  final Set<Integer> readSnapshotParts = new ConcurrentSkipListSet<>();
+
+  private final TestSnapshot snapshot;
+  private final SnapshotLayout layout;
+  private final int workerCount;
+  private final long budgetBytes;
+  private final BuildPlanner planner;
+
+  TestBuild(TestSnapshot snapshot, int workerCount, long budgetBytes) {
+    this.snapshot = snapshot;
+    this.workerCount = workerCount;
+    this.budgetBytes = budgetBytes;
+    layout = snapshot.layout();
+    planner = new BuildPlanner(workerCount, NODE_WORKER_COUNT, budgetBytes);
+  }
+
+  IndexedJobs buildIndex(TestGraph graph) {
+    MemoryArtifact prepared = new MemoryArtifact();
+    var _ =
+        TestWorkers.runWorkers(
+            workerCount,
+            0,
+            budgetBytes,
+            prepared,
+            worker -> CellPreparer.prepareCells(worker, snapshot.assignCells(workerCount)));
+    boolean isPruned = EdgePruner.needsPruning(layout);
+    return runStages(
+        graph,
+        planner.planFullBuild(layout.countCells(), isPruned),
+        new MemoryArtifact(),
+        isPruned ? prepared : null);
+  }
+
+  /** Builds the index of a snapshot that was derived from that of {@code base}. */
+  IndexedJobs deriveIndex(TestGraph graph, IndexedJobs base) {
+    BitSet changedCells = new BitSet();
+    for (int cell = 0; cell < layout.countCells(); cell++) {
+      changedCells.set(
+          cell,
+          !Arrays.equals(snapshot.parts().readPart(cell), base.snapshot().parts().readPart(cell)));
+    }
+    IndexSummary summary = IndexSummary.load(base.index(), layout.countCells());
+    return BuildPlanner.canUpdate(summary, layout, changedCells) && !summary.getUpdate().isPruned()
+        ? runStages(graph, planner.planUpdate(summary, changedCells), base.index(), null)
+        : buildIndex(graph);
+  }
+
+  private IndexedJobs runStages(
+      TestGraph graph, BuildStage planned, MemoryArtifact previous, @Nullable PartSource prepared) {
+    BuildStage stage = PackedJson.pack(planned).unpackStrictly(BuildStage.class);
+    stages.add(stage);
+    BuildInputs inputs =
+        new BuildInputs(
+            layout,
+            SnapshotReader.open(recordReads(snapshot.parts(), readSnapshotParts)),
+            recordReads(previous, readIndexParts),
+            prepared);
+    MemoryArtifact output = new MemoryArtifact();
+    List<byte[]> totals =
+        List.of(
+            TestTasks.runTasks(
+                workerCount,
+                stages.size(),
+                output,
+                node -> new BuildTasks(node, stage, inputs, output)));
+    Set<Integer> written = output.listPartIds();
+    writtenParts.addAll(written);
+    for (int part = 0; part < stage.countParts(); part++) {
+      if (!written.contains(part)) {
+        output.writePart(part, previous.readPart(part));
+      }
+    }
+    return stage.isLast()
+        ? new IndexedJobs(
+            graph, snapshot, output, BuildTasks.decodeOutput(totals, WorkCounters.ZERO))
+        : runStages(
+            graph, planner.planNextStage(stage, BuildTasks.decodeSizes(totals)), output, null);
+  }
+
+  private static PartSource recordReads(PartSource parts, Set<Integer> partIds) {
+    return (PartSource)
+        Proxy.newProxyInstance(
+            PartSource.class.getClassLoader(),
+            new Class<?>[] {PartSource.class},
+            (_, method, arguments) -> {
+              if (!method.getName().equals("hasLayer") && arguments[0] instanceof Integer partId) {
+                partIds.add(partId);
+              }
+              return method.invoke(parts, arguments);
+            });
+  }
+}

@@ -1,0 +1,87 @@
+package io.deltaspan.jobs.index;
+
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.engine.hierarchy.stage.BuildInputs;
+import io.deltaspan.engine.hierarchy.stage.BuildStage;
+import io.deltaspan.engine.hierarchy.stage.BuildTasks;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.jobs.stage.StageContext;
+import io.deltaspan.jobs.stage.StageProgram;
+import io.deltaspan.jobs.stage.TaskStageProgram;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.runtime.StageNode;
+import io.deltaspan.runtime.TaskSet;
+import io.deltaspan.runtime.WorkCounters;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A task stage of an index build, which contracts cells or groups. */
+final class BuildProgram implements TaskStageProgram {
+  private static final double CELL_PROGRESS_SHARE = 0.9;
+
+  private final StageContext context;
+  private final WarmUpMarkers warmUps;
+  private final IndexStages.Parameters parameters;
+  private long writtenBytes;
+
+  BuildProgram(StageContext context, WarmUpMarkers warmUps) {
+    this.context = context;
+    this.warmUps = warmUps;
+    parameters = context.getPlan().parameters().unpackStrictly(IndexStages.Parameters.class);
+  }
+
+  @Override
+  public TaskSet createTasks(StageNode node) {
+    SnapshotLayout layout = LoadDetail.decodeLayout(context.getSnapshot());
+    warmUps.startWarmUp(layout, context.getReadableNodes().size());
+    PartSource snapshot =
+        context.getReader().openArtifact(context.getSnapshot().load().artifactId());
+    return new BuildTasks(
+        node,
+        parameters.stage(),
+        new BuildInputs(
+            layout,
+            SnapshotReader.open(snapshot),
+            openInput(parameters.previousId()),
+            openInput(parameters.preparedId())),
+        context.getOutputCache());
+  }
+
+  private @Nullable PartSource openInput(long artifactId) {
+    return artifactId == 0 ? null : context.getReader().openArtifact(artifactId);
+  }
+
+  /** Each level of groups takes half of what remains. */
+  @Override
+  public JobRecord.Progress describeProgress(double fraction) {
+    int level = parameters.stage().firstLevel();
+    return new JobRecord.Progress(
+        "contract",
+        level == 0
+            ? CELL_PROGRESS_SHARE * fraction
+            : 1 - (1 - CELL_PROGRESS_SHARE) * (2 - fraction) / Math.pow(2, level));
+  }
+
+  /** The index has the parts of all its stages. */
+  @Override
+  public Outcome finishStage(Summary summary) {
+    writtenBytes = parameters.writtenBytes() + summary.sizeBytes();
+    return TaskStageProgram.super.finishStage(
+        parameters.stage().isLast()
+            ? new Summary(summary.totals(), writtenBytes, summary.nodes())
+            : summary);
+  }
+
+  @Override
+  public StageProgram.Outcome describeResult(List<byte[]> totals, WorkCounters counters) {
+    BuildStage stage = parameters.stage();
+    if (stage.isLast()) {
+      return new StageProgram.Outcome(BuildTasks.decodeOutput(totals, counters), counters, true);
+    }
+    BuildStage next = parameters.planner().planNextStage(stage, BuildTasks.decodeSizes(totals));
+    return new StageProgram.Outcome(
+        new IndexStages.Checkpoint(next, writtenBytes), counters, false);
+  }
+}
