@@ -11,12 +11,27 @@ import java.util.List;
  * @param inputArcCount the sum of {@code arcCount} of a group's members; 0 for a cell
  * @param arcCount the arcs that leave the core's own vertices and mirrors
  * @param memoryBytes of the core as a graph that can be searched
+ * @param needsPlan whether a new customization plan may make the next build of a cell cheaper
  */
 public record PartSize(
-    int partIndex, long inputArcCount, long vertexCount, long arcCount, long memoryBytes) {
+    int partIndex,
+    long inputArcCount,
+    long vertexCount,
+    long arcCount,
+    long memoryBytes,
+    boolean needsPlan) {
+  public PartSize(
+      int partIndex, long inputArcCount, long vertexCount, long arcCount, long memoryBytes) {
+    this(partIndex, inputArcCount, vertexCount, arcCount, memoryBytes, false);
+  }
+
+  public PartSize withNeedsPlan(boolean value) {
+    return new PartSize(partIndex, inputArcCount, vertexCount, arcCount, memoryBytes, value);
+  }
+
   public void write(ByteWriter output) {
     output.putVarLong(partIndex).putVarLong(inputArcCount).putVarLong(vertexCount);
-    output.putVarLong(arcCount).putVarLong(memoryBytes);
+    output.putVarLong(arcCount).putVarLong(memoryBytes).putByte(needsPlan ? 1 : 0);
   }
 
   public static PartSize read(ByteReader input) {
@@ -25,7 +40,8 @@ public record PartSize(
         input.getVarLong(),
         input.getVarLong(),
         input.getVarLong(),
-        input.getVarLong());
+        input.getVarLong(),
+        input.getByte() != 0);
   }
 
   /** Reads sizes up to the end of {@code input}. */

@@ -46,6 +46,8 @@ final class IndexStages {
   /** The detail of a checkpoint; {@code next} is null if the cells hardly contract. */
   record Checkpoint(@Nullable BuildStage next, long writtenBytes) {}
 
+  static final int PLAN_LAYER = 1;
+
   private final StageContext draft;
   private final SnapshotLayout layout;
   private final BuildPlanner planner;
@@ -148,6 +150,14 @@ final class IndexStages {
         : Optional.empty();
   }
 
+  private LayerPlan inheritPlans(long previousId) {
+    return draft.listInputs().stream()
+        .filter(input -> input.artifactId() == previousId)
+        .findAny()
+        .map(previous -> LayerPlan.inheritLayer(previous, PLAN_LAYER))
+        .orElse(LayerPlan.NEW);
+  }
+
   private StagePlan planCollective() {
     return StagePlan.createStep(List.of(draft.listInputs().getFirst().artifactId()))
         .withHalvingCount(draft.getPlan().decodeHalvingCount());
@@ -165,7 +175,10 @@ final class IndexStages {
                 .filter(artifactId -> artifactId != 0)
                 .toList(),
             PackedJson.pack(parameters))
-        .withLayers(List.of(new LayerPlan(parameters.previousId(), stage.countParts())))
+        .withLayers(
+            List.of(
+                new LayerPlan(parameters.previousId(), stage.countParts()),
+                inheritPlans(parameters.previousId())))
         .withScope(StagePlan.Scope.forTasks(stage.listTouchedParts()));
   }
 }
