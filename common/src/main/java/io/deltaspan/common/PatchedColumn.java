@@ -115,15 +115,11 @@ public final class PatchedColumn {
 
   public static int[] readInts(ByteReader input) {
     int[] values = new int[input.getVarInt()];
-    PatchedColumn codec = new PatchedColumn(values.length);
-    long[] block = new long[codec.highBits.length];
-    for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
-      int length = Math.min(BLOCK_LENGTH, values.length - start);
-      codec.readBlock(input, block, 0, length);
+    readBlocks(input, values.length, (block, start, length) -> {
       for (int index = 0; index < length; index++) {
         values[start + index] = (int) block[index];
       }
-    }
+    });
     return values;
   }
 
@@ -150,6 +146,27 @@ public final class PatchedColumn {
   @FunctionalInterface
   public interface BlockSource {
     void fillBlock(long[] block, int start, int length);
+  }
+
+  /** Receives {@code length} values of a column from {@code start}, at the beginning of a block. */
+  @FunctionalInterface
+  public interface BlockSink {
+    void acceptBlock(long[] block, int start, int length);
+  }
+
+  /** Passes a column to {@code sink} in order. */
+  public static void readBlocks(ByteReader input, BlockSink sink) {
+    readBlocks(input, input.getVarInt(), sink);
+  }
+
+  private static void readBlocks(ByteReader input, int count, BlockSink sink) {
+    PatchedColumn codec = new PatchedColumn(count);
+    long[] block = new long[codec.highBits.length];
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      int length = Math.min(BLOCK_LENGTH, count - start);
+      codec.readBlock(input, block, 0, length);
+      sink.acceptBlock(block, start, length);
+    }
   }
 
   /** Writes a column of {@code count} values, which {@code source} computes in order. */

@@ -171,6 +171,12 @@ public final class DistanceLayout {
   }
 
   public void copyDistance(long[] input, int inputIndex, long[] output, int outputIndex) {
+    if (wordCount == 2) {
+      // The most common exact sums. Entering a counted loop costs more than two words do.
+      output[2 * outputIndex] = input[2 * inputIndex];
+      output[2 * outputIndex + 1] = input[2 * inputIndex + 1];
+      return;
+    }
     for (int word = 0; word < wordCount; word++) {
       output[outputIndex * wordCount + word] = input[inputIndex * wordCount + word];
     }

@@ -14,14 +14,18 @@ public record IndexSections(Part part, int wordCount) {
   /** A section and a feature. Releases before 0.3.0 address ghosts by group, and have none. */
   public static final String BOUNDARY = "boundary";
 
+  /** A feature flag: a sweep in this part has patched columns. */
+  private static final String PATCHED = "patched";
+
   public static IndexSections open(byte[] content, String formatName) {
-    Part part = new Part(content, formatName, Set.of(WORD_COUNT, BOUNDARY));
+    Part part = new Part(content, formatName, Set.of(WORD_COUNT, BOUNDARY, PATCHED));
     return new IndexSections(
         part, part.hasSection(WORD_COUNT) ? part.openSection(WORD_COUNT).getVarInt() : 1);
   }
 
   public static Part.Writer createWriter(int wordCount) {
     Part.Writer part = new Part.Writer();
+    part.requireFeature(PATCHED);
     if (wordCount > 1) {
       part.requireFeature(WORD_COUNT);
       part.openSection(WORD_COUNT).putVarLong(wordCount);

@@ -2,6 +2,7 @@ package io.deltaspan.format.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PatchedColumn;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -41,37 +42,30 @@ public final class SweepArcs {
     long largestWeight = 0;
     for (int arc = 0; arc < slots.length; arc++) {
       long key = weightWords[arc * wordCount];
-      setClampedArc(arc, slots[arc], key);
+      arcs[2 * arc] = slots[arc];
+      arcs[2 * arc + 1] = clampWeight(key);
       largestWeight = Math.max(largestWeight, key);
     }
     maxWeight = largestWeight;
-    wideWeights = needsWideWeights() ? weightWords : new long[0];
+    wideWeights = isWide(maxWeight, wordCount) ? weightWords : new long[0];
   }
 
-  /** The caller sets every arc with {@link #setArc} before it shares them. */
-  public SweepArcs(int[] starts, long maxWeight, int wordCount) {
+  /** Takes over the arrays. {@code wideWeights} is empty unless {@link #isWide} holds. */
+  public SweepArcs(int[] starts, int[] arcs, long[] wideWeights, long maxWeight, int wordCount) {
     this.starts = starts;
+    this.arcs = arcs;
+    this.wideWeights = wideWeights;
     this.maxWeight = maxWeight;
     this.wordCount = wordCount;
-    arcs = new int[Math.multiplyExact(2, starts[starts.length - 1])];
-    wideWeights = new long[needsWideWeights() ? Math.multiplyExact(getArcCount(), wordCount) : 0];
   }
 
-  private boolean needsWideWeights() {
+  /** Returns whether {@link #arcs} cannot hold the weights exactly. */
+  public static boolean isWide(long maxWeight, int wordCount) {
     return maxWeight > MAX_NARROW_WEIGHT || wordCount > 1;
   }
 
-  /** Gives {@code arc} the weight with the index {@code weightIndex} in {@code weightWords}. */
-  public void setArc(int arc, int slot, long[] weightWords, int weightIndex) {
-    setClampedArc(arc, slot, weightWords[weightIndex * wordCount]);
-    for (int word = 0; word < wordCount && wideWeights.length > 0; word++) {
-      wideWeights[arc * wordCount + word] = weightWords[weightIndex * wordCount + word];
-    }
-  }
-
-  private void setClampedArc(int arc, int slot, long key) {
-    arcs[2 * arc] = slot;
-    arcs[2 * arc + 1] = (int) Math.min(key, MAX_NARROW_WEIGHT);
+  public static int clampWeight(long key) {
+    return (int) Math.min(key, MAX_NARROW_WEIGHT);
   }
 
   public int getArcCount() {
@@ -124,21 +118,93 @@ public final class SweepArcs {
   }
 
   void write(ByteWriter output) {
-    output.putPackedColumn(starts.length, row -> row == 0 ? 0 : starts[row] - starts[row - 1]);
-    output.putPackedColumn(getArcCount(), this::getSlot);
-    if (wideWeights.length == 0 && wordCount == 1) {
-      output.putPackedColumn(getArcCount(), this::getWeight);
-    } else {
-      IndexSections.writeWeights(output, wideWeights, wordCount);
+    int arcCount = getArcCount();
+    output.putVarLong(maxWeight);
+    PatchedColumn.writeBlocks(
+        output,
+        starts.length - 1,
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            block[index] = starts[start + index + 1] - starts[start + index];
+          }
+        });
+    writeArcField(output, 0);
+    if (!isWide(maxWeight, wordCount)) {
+      writeArcField(output, 1);
+      return;
+    }
+    for (int word = 0; word < wordCount; word++) {
+      long usedBits = 1L << (Long.SIZE - 1);
+      for (int index = word; index < wideWeights.length; index += wordCount) {
+        usedBits |= wideWeights[index];
+      }
+      int shift = Long.numberOfTrailingZeros(usedBits);
+      int offset = word;
+      PatchedColumn.writeBlocks(
+          output.putByte(shift),
+          arcCount,
+          (block, start, length) -> {
+            for (int index = 0; index < length; index++) {
+              block[index] = wideWeights[(start + index) * wordCount + offset] >>> shift;
+            }
+          });
     }
   }
 
-  static SweepArcs read(ByteReader input, int wordCount) {
-    int[] starts = input.getPackedInts();
-    for (int row = 1; row < starts.length; row++) {
-      starts[row] += starts[row - 1];
+  private void writeArcField(ByteWriter output, int field) {
+    PatchedColumn.writeBlocks(
+        output,
+        getArcCount(),
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            block[index] = arcs[2 * (start + index) + field];
+          }
+        });
+  }
+
+  static SweepArcs read(ByteReader input, int positionCount, int wordCount) {
+    long maxWeight = input.getVarLong();
+    int[] starts = new int[positionCount + 1];
+    PatchedColumn.readBlocks(
+        input,
+        (block, start, length) -> {
+          for (int index = 0, end = starts[start]; index < length; index++) {
+            end += (int) block[index];
+            starts[start + index + 1] = end;
+          }
+        });
+    int arcCount = starts[positionCount];
+    int[] arcs = new int[Math.multiplyExact(2, arcCount)];
+    readArcField(input, arcs, 0);
+    if (!isWide(maxWeight, wordCount)) {
+      readArcField(input, arcs, 1);
+      return new SweepArcs(starts, arcs, new long[0], maxWeight, wordCount);
     }
-    return new SweepArcs(
-        starts, input.getPackedInts(), IndexSections.readWeights(input, wordCount), wordCount);
+    long[] words = new long[Math.multiplyExact(arcCount, wordCount)];
+    for (int word = 0; word < wordCount; word++) {
+      int shift = input.getByte();
+      int offset = word;
+      PatchedColumn.readBlocks(
+          input,
+          (block, start, length) -> {
+            for (int index = 0; index < length; index++) {
+              words[(start + index) * wordCount + offset] = block[index] << shift;
+            }
+            for (int index = 0; offset == 0 && index < length; index++) {
+              arcs[2 * (start + index) + 1] = clampWeight(block[index] << shift);
+            }
+          });
+    }
+    return new SweepArcs(starts, arcs, words, maxWeight, wordCount);
+  }
+
+  private static void readArcField(ByteReader input, int[] arcs, int field) {
+    PatchedColumn.readBlocks(
+        input,
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            arcs[2 * (start + index) + field] = (int) block[index];
+          }
+        });
   }
 }

@@ -2,6 +2,9 @@ package io.deltaspan.format.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PatchedColumn;
+import io.deltaspan.format.legacy.PackedSweeps;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,9 @@ public record SweepProgram(
 
   private static final int DIRECTED_FLAG = 1;
   private static final int ENTRY_FLAG = 2;
+
+  /** Without it, the columns are packed, as before 0.3.0. */
+  private static final int PATCHED_FLAG = 4;
 
   public SweepProgram(
       int ownedCoreCount,
@@ -97,11 +103,12 @@ public record SweepProgram(
 
   public void write(ByteWriter output) {
     output
-        .putByte((isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
+        .putByte(PATCHED_FLAG | (isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
         .putInt(ownedCoreCount)
         .putInt(inputCount)
         .putInt(slotCount);
-    output.putPackedInts(localIndexes).putPackedInts(slots);
+    PatchedColumn.writeInts(output, localIndexes);
+    PatchedColumn.writeInts(output, slots);
     inArcs.write(output);
     if (isDirected()) {
       outArcs.write(output);
@@ -116,10 +123,13 @@ public record SweepProgram(
     int ownedCoreCount = input.getInt();
     int inputCount = input.getInt();
     int slotCount = input.getInt();
-    int[] localIndexes = input.getPackedInts();
-    int[] slots = input.getPackedInts();
-    SweepArcs inArcs = SweepArcs.read(input, wordCount);
-    SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? SweepArcs.read(input, wordCount) : inArcs;
+    boolean patched = (flags & PATCHED_FLAG) != 0;
+    int[] localIndexes = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
+    int[] slots = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
+    Supplier<SweepArcs> arcReader =
+        () -> patched ? SweepArcs.read(input, slots.length, wordCount) : PackedSweeps.readArcs(input, wordCount);
+    SweepArcs inArcs = arcReader.get();
+    SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? arcReader.get() : inArcs;
     SweepProgram whole =
         new SweepProgram(
             ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);

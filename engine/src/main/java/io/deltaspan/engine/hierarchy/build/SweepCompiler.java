@@ -3,9 +3,7 @@ package io.deltaspan.engine.hierarchy.build;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Turns a contracted cell into a {@link SweepProgram}.
@@ -20,141 +18,247 @@ import java.util.List;
 public final class SweepCompiler {
   private static final int NONE = -1;
 
-  private final CellLayout layout;
+  /** The entry of {@link #ranks} for a core vertex, and for one that has a position. */
+  private static final int EMITTED = Integer.MAX_VALUE;
+
   private final ContractedCell contracted;
 
   /** The distinct arc sets: one if undirected, else incoming and outgoing. */
-  private final List<Arcs> arcSets;
+  private final Side[] sides;
 
-  /** By local index: the index in the contraction order, or {@link #NONE}. */
+  /** By local index: the index in the contraction order, or {@link #EMITTED}. */
   private final int[] ranks;
 
   private final int[] slotOfVertex;
-  private final IntArrayList order = new IntArrayList();
+  private final int[] localIndexes;
+  private final int ownedCoreCount;
+  private final int inputCount;
+  private int positionCount;
+
+  /** One arc set, and its copy by position, which has local indexes until slots are assigned. */
+  private static final class Side {
+    final Arcs input;
+    final int wordCount;
+    final int[] starts;
+    final int[] arcs;
+    final long[] wideWeights;
+    final long maxWeight;
+
+    Side(Arcs input, int rankCount, int positionCount, int wordCount) {
+      this.input = input;
+      this.wordCount = wordCount;
+      int arcCount = input.starts()[rankCount];
+      long[] weights = input.weights();
+      long largestWeight = 0;
+      for (int arc = 0; arc < arcCount; arc++) {
+        largestWeight = Math.max(largestWeight, weights[arc * wordCount]);
+      }
+      maxWeight = largestWeight;
+      starts = new int[positionCount + 1];
+      arcs = new int[Math.multiplyExact(2, arcCount)];
+      wideWeights = new long[SweepArcs.isWide(maxWeight, wordCount) ? arcCount * wordCount : 0];
+    }
+
+    /** Returns the lowest rank among the neighbors of {@code rank}. */
+    int findLowestNeighbor(int rank, int[] ranks) {
+      int[] neighbors = input.neighbors();
+      int lowest = EMITTED;
+      for (int arc = input.starts()[rank], end = input.starts()[rank + 1]; arc != end; arc++) {
+        int difference = ranks[neighbors[arc]] - lowest;
+        lowest += difference & (difference >> 31);
+      }
+      return lowest;
+    }
+
+    void copyRow(int rank, int position) {
+      int[] neighbors = input.neighbors();
+      long[] weights = input.weights();
+      int first = input.starts()[rank];
+      int end = input.starts()[rank + 1];
+      int start = starts[position];
+      for (int arc = first, index = 2 * start; arc != end; arc++, index += 2) {
+        arcs[index] = neighbors[arc];
+        arcs[index + 1] = SweepArcs.clampWeight(weights[arc * wordCount]);
+      }
+      if (wideWeights.length > 0) {
+        System.arraycopy(
+            weights, first * wordCount, wideWeights, start * wordCount, (end - first) * wordCount);
+      }
+      starts[position + 1] = start + end - first;
+    }
+  }
 
   private SweepCompiler(CellLayout layout, boolean directed, ContractedCell contracted) {
-    this.layout = layout;
     this.contracted = contracted;
-    arcSets =
-        directed
-            ? List.of(contracted.inArcs(), contracted.outArcs())
-            : List.of(contracted.inArcs());
+    int[] order = contracted.order();
     ranks = new int[layout.getFirstGhost()];
     slotOfVertex = new int[ranks.length];
-    Arrays.fill(ranks, NONE);
-    for (int rank = 0; rank < contracted.order().length; rank++) {
-      ranks[contracted.order()[rank]] = rank;
+    localIndexes = new int[layout.ownedCount()];
+    Arrays.fill(ranks, EMITTED);
+    for (int rank = 0; rank < order.length; rank++) {
+      ranks[order[rank]] = rank;
     }
+    int coreCount = 0;
+    for (int vertex = 0; vertex < ranks.length; vertex++) {
+      slotOfVertex[vertex] = ranks[vertex] == EMITTED ? coreCount++ : NONE;
+      if (ranks[vertex] == EMITTED && vertex < localIndexes.length) {
+        localIndexes[positionCount++] = vertex;
+      }
+    }
+    inputCount = coreCount;
+    ownedCoreCount = positionCount;
+    sides = new Side[directed ? 2 : 1];
+    Arrays.setAll(
+        sides,
+        side ->
+            new Side(
+                side == 0 ? contracted.inArcs() : contracted.outArcs(),
+                order.length,
+                localIndexes.length,
+                contracted.wordCount()));
   }
 
   public static SweepProgram compileProgram(
       CellLayout layout, boolean directed, ContractedCell contracted) {
-    return new SweepCompiler(layout, directed, contracted).compileProgram();
+    SweepCompiler compiler = new SweepCompiler(layout, directed, contracted);
+    compiler.emitDepthFirst();
+    return compiler.buildProgram();
   }
 
-  private SweepProgram compileProgram() {
-    int inputCount = 0;
+  /** For a contraction whose reverse order already finishes one area after another. */
+  public static SweepProgram compileInReverseOrder(
+      CellLayout layout, boolean directed, ContractedCell contracted) {
+    SweepCompiler compiler = new SweepCompiler(layout, directed, contracted);
+    for (int rank = contracted.order().length - 1; rank >= 0; rank--) {
+      compiler.emitVertex(rank);
+    }
+    return compiler.buildProgram();
+  }
+
+  /**
+   * A vertex waits for one neighbor at a time: its lowest that is not emitted, which is usually the
+   * last. That needs no reverse arcs.
+   */
+  private void emitDepthFirst() {
+    int rankCount = contracted.order().length;
+    // By rank: the awaited neighbor, the first vertex that waits for it, and the next in its list.
+    int[] awaited = new int[rankCount];
+    int[] firstWaiting = new int[rankCount];
+    int[] nextWaiting = new int[rankCount];
+    Arrays.fill(firstWaiting, NONE);
+    for (int rank = 0; rank < rankCount; rank++) {
+      var _ = waitForNeighbor(rank, awaited, firstWaiting, nextWaiting);
+    }
+    int[] stack = new int[rankCount + 1];
     for (int vertex = 0; vertex < ranks.length; vertex++) {
-      if (ranks[vertex] == NONE) {
-        slotOfVertex[vertex] = inputCount++;
-        if (vertex < layout.ownedCount()) {
-          order.add(vertex);
+      while (ranks[vertex] != EMITTED) {
+        int ready = ranks[vertex];
+        while (awaited[ready] != EMITTED) {
+          ready = awaited[ready];
         }
-      }
-    }
-    int ownedCoreCount = order.size();
-    appendContractedVertices();
-    int slotCount = assignSlots(ownedCoreCount, inputCount);
-    int[] localIndexes = order.toIntArray();
-    int[] slots = Arrays.stream(localIndexes).map(vertex -> slotOfVertex[vertex]).toArray();
-    List<SweepArcs> arcs =
-        arcSets.stream().map(arcSet -> renumberArcs(arcSet, ownedCoreCount)).toList();
-    return new SweepProgram(
-        ownedCoreCount,
-        inputCount,
-        slotCount,
-        localIndexes,
-        slots,
-        arcs.getFirst(),
-        arcs.getLast());
-  }
-
-  private void appendContractedVertices() {
-    ReadyVertices ready = new ReadyVertices(contracted.order(), ranks, arcSets);
-    IntArrayList stack = new IntArrayList();
-    for (int root = 0; root < layout.firstHub(); root++) {
-      stack.push(root);
-      while (!stack.isEmpty()) {
-        int vertex = stack.topInt();
-        if (ranks[vertex] == NONE || ready.isEmitted(vertex)) {
-          stack.popInt();
-        } else if (ready.isReady(vertex)) {
-          ready.emitWithSuccessors(vertex, order);
-        } else {
-          pushNeighbors(vertex, stack);
-        }
+        emitWithSuccessors(ready, awaited, firstWaiting, nextWaiting, stack);
       }
     }
   }
 
-  private void pushNeighbors(int vertex, IntArrayList stack) {
-    for (Arcs arcs : arcSets) {
-      int start = arcs.starts()[ranks[vertex]];
-      stack.addElements(
-          stack.size(), arcs.neighbors(), start, arcs.starts()[ranks[vertex] + 1] - start);
+  /** The stack has the unvisited rest of each emitted vertex's waiting list. */
+  private void emitWithSuccessors(
+      int first, int[] awaited, int[] firstWaiting, int[] nextWaiting, int[] stack) {
+    stack[0] = first;
+    nextWaiting[first] = NONE;
+    for (int height = 1; height > 0; ) {
+      int rank = stack[--height];
+      stack[height] = nextWaiting[rank];
+      height += ~nextWaiting[rank] >>> 31;
+      if (!waitForNeighbor(rank, awaited, firstWaiting, nextWaiting)) {
+        emitVertex(rank);
+        stack[height] = firstWaiting[rank];
+        height += ~firstWaiting[rank] >>> 31;
+      }
     }
+  }
+
+  /** Returns false if all neighbors of {@code rank} are emitted. */
+  private boolean waitForNeighbor(int rank, int[] awaited, int[] firstWaiting, int[] nextWaiting) {
+    int lowest = sides[0].findLowestNeighbor(rank, ranks);
+    if (sides.length > 1) {
+      lowest = Math.min(lowest, sides[1].findLowestNeighbor(rank, ranks));
+    }
+    awaited[rank] = lowest;
+    if (lowest == EMITTED) {
+      return false;
+    }
+    nextWaiting[rank] = firstWaiting[lowest];
+    firstWaiting[lowest] = rank;
+    return true;
+  }
+
+  private void emitVertex(int rank) {
+    int vertex = contracted.order()[rank];
+    sides[0].copyRow(rank, positionCount);
+    if (sides.length > 1) {
+      sides[1].copyRow(rank, positionCount);
+    }
+    ranks[vertex] = EMITTED;
+    localIndexes[positionCount++] = vertex;
   }
 
   /**
    * Scans the blocks backwards, so a vertex takes its slot where it is last read and frees it where
-   * it is written. The most recently freed slot is reused first. Returns the slot count.
+   * it is written. The most recently freed slot is reused first.
    */
-  private int assignSlots(int ownedCoreCount, int inputCount) {
-    for (int vertex : contracted.order()) {
-      slotOfVertex[vertex] = NONE;
-    }
-    int slotCount = inputCount;
-    IntArrayList freeSlots = new IntArrayList();
-    IntArrayList usedVertices = new IntArrayList();
-    for (int end = order.size(); end > ownedCoreCount; ) {
+  private SweepProgram buildProgram() {
+    int[] slots = localIndexes.clone();
+    // The unused slots lie below the freed ones, the lowest last.
+    int[] freeSlots = new int[positionCount - ownedCoreCount + 1];
+    Arrays.setAll(freeSlots, index -> inputCount + freeSlots.length - 1 - index);
+    int height = freeSlots.length;
+    int minHeight = height;
+    for (int end = positionCount; end > ownedCoreCount; ) {
       int start = Math.max(ownedCoreCount, (end - 1) & -SweepProgram.BLOCK_LENGTH);
-      for (int position = start; position < end; position++) {
-        usedVertices.push(order.getInt(position));
-        pushNeighbors(order.getInt(position), usedVertices);
+      height = acquireSlots(slots, start, end, 1, freeSlots, height);
+      for (Side side : sides) {
+        height =
+            acquireSlots(
+                side.arcs, 2 * side.starts[start], 2 * side.starts[end], 2, freeSlots, height);
       }
-      while (!usedVertices.isEmpty()) {
-        int vertex = usedVertices.popInt();
-        if (slotOfVertex[vertex] == NONE) {
-          slotOfVertex[vertex] = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
-        }
-      }
+      minHeight = Math.min(minHeight, height);
       while (end > start) {
-        freeSlots.push(slotOfVertex[order.getInt(--end)]);
+        freeSlots[height++] = slots[--end];
       }
     }
-    return slotCount;
+    var _ = acquireSlots(slots, 0, ownedCoreCount, 1, freeSlots, height);
+    SweepArcs[] arcs = new SweepArcs[sides.length];
+    Arrays.setAll(
+        arcs,
+        index -> {
+          Side side = sides[index];
+          return new SweepArcs(
+              side.starts, side.arcs, side.wideWeights, side.maxWeight, side.wordCount);
+        });
+    return new SweepProgram(
+        ownedCoreCount,
+        inputCount,
+        inputCount + freeSlots.length - minHeight,
+        localIndexes,
+        slots,
+        arcs[0],
+        arcs[sides.length - 1]);
   }
 
-  /** Makes no intermediate copy of the arcs, which are most of a raster cell's memory. */
-  private SweepArcs renumberArcs(Arcs arcs, int ownedCoreCount) {
-    int[] starts = new int[order.size() + 1];
-    for (int position = ownedCoreCount; position < order.size(); position++) {
-      int rank = ranks[order.getInt(position)];
-      starts[position + 1] = starts[position] + arcs.starts()[rank + 1] - arcs.starts()[rank];
+  /** Replaces local indexes by slots, and returns the new height of the stack of free slots. */
+  private int acquireSlots(
+      int[] vertices, int from, int to, int step, int[] freeSlots, int height) {
+    int[] assigned = slotOfVertex;
+    for (int index = to - step, end = from - step; index != end; index -= step) {
+      int vertex = vertices[index];
+      int slot = assigned[vertex];
+      int isNew = slot >> 31;
+      slot &= freeSlots[height - 1] | ~isNew;
+      height += isNew;
+      assigned[vertex] = slot;
+      vertices[index] = slot;
     }
-    int wordCount = contracted.wordCount();
-    long maxWeight = 0;
-    for (int arc = 0; arc < starts[order.size()]; arc++) {
-      maxWeight = Math.max(maxWeight, arcs.weights()[arc * wordCount]);
-    }
-    SweepArcs renumbered = new SweepArcs(starts, maxWeight, wordCount);
-    int count = 0;
-    for (int position = ownedCoreCount; position < order.size(); position++) {
-      int rank = ranks[order.getInt(position)];
-      for (int arc = arcs.starts()[rank]; arc < arcs.starts()[rank + 1]; arc++) {
-        renumbered.setArc(count++, slotOfVertex[arcs.neighbors()[arc]], arcs.weights(), arc);
-      }
-    }
-    return renumbered;
+    return height;
   }
 }
