@@ -115,11 +115,14 @@ public final class PatchedColumn {
 
   public static int[] readInts(ByteReader input) {
     int[] values = new int[input.getVarInt()];
-    readBlocks(input, values.length, (block, start, length) -> {
-      for (int index = 0; index < length; index++) {
-        values[start + index] = (int) block[index];
-      }
-    });
+    readBlocks(
+        input,
+        values.length,
+        (block, start, length) -> {
+          for (int index = 0; index < length; index++) {
+            values[start + index] = (int) block[index];
+          }
+        });
     return values;
   }
 

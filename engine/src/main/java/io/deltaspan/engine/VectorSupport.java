@@ -20,5 +20,12 @@ public final class VectorSupport {
       SHAPE == VectorShape.S_512_BIT
           && (FORCED_BITS != 0 || ProcessorFlags.hasFlag("avx512_vbmi2"));
 
+  /**
+   * An array of this size exceeds half a G1 region, so it starts one and its rows are aligned. A
+   * region has at most 32 MiB, and is otherwise 1/2048 of the heap, rounded up to a power of two.
+   */
+  public static final int ALIGNED_ARRAY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 2048, 1 << 19, 1 << 24);
+
   private VectorSupport() {}
 }

@@ -103,7 +103,8 @@ public record SweepProgram(
 
   public void write(ByteWriter output) {
     output
-        .putByte(PATCHED_FLAG | (isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
+        .putByte(
+            PATCHED_FLAG | (isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
         .putInt(ownedCoreCount)
         .putInt(inputCount)
         .putInt(slotCount);
@@ -127,7 +128,10 @@ public record SweepProgram(
     int[] localIndexes = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
     int[] slots = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
     Supplier<SweepArcs> arcReader =
-        () -> patched ? SweepArcs.read(input, slots.length, wordCount) : PackedSweeps.readArcs(input, wordCount);
+        () ->
+            patched
+                ? SweepArcs.read(input, slots.length, wordCount)
+                : PackedSweeps.readArcs(input, wordCount);
     SweepArcs inArcs = arcReader.get();
     SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? arcReader.get() : inArcs;
     SweepProgram whole =
