@@ -6,8 +6,11 @@ import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.PartSize;
+import io.deltaspan.engine.hierarchy.customize.CustomizationPlan;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
@@ -33,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartBuilder(
     SnapshotLayout layout, Runnable checkAborted, Executor idleThreads, int pieceCount) {
+  /** A customization runs on one thread, so a contraction on more than this ends sooner. */
+  private static final int MAX_CUSTOMIZED_PIECE_COUNT = 2;
+
   /**
    * A part that is not stored yet.
    *
@@ -40,11 +46,16 @@ public record PartBuilder(
    */
   public record Output(PartSize size, byte[] content, Consumer<IndexCache> cacheWriter) {}
 
-  /** Contracts a cell of {@code snapshot}, without the arcs that were pruned. */
+  /**
+   * Contracts a cell of {@code snapshot}, without the arcs that were pruned.
+   *
+   * @param previousIndex may have a plan by which the cell is customized instead
+   */
   public Output buildCell(
       SnapshotReader snapshot,
       int cellIndex,
       @Nullable PrunedCell pruned,
+      @Nullable PartSource previousIndex,
       Consumer<BuiltPart> coreListener) {
     // Bypasses the cache: indexed jobs do not read the cell again.
     CellArcs cell = CellArcs.read(snapshot, cellIndex, Direction.FORWARD);
@@ -55,11 +66,26 @@ public record PartBuilder(
       snapshotIndexes = filtered.snapshotIndexes();
     }
     CellLayout cellLayout = cell.layout();
-    CoreCell graph = CoreCell.fromCell(cell, layout.weightFormat().toDistanceLayout());
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    CoreCell graph = CoreCell.fromCell(cell, arithmetic);
+    boolean hasPlans = previousIndex != null && previousIndex.hasLayer(CustomizationPlan.LAYER);
+    CustomizationPlan plan =
+        previousIndex == null || pieceCount > MAX_CUSTOMIZED_PIECE_COUNT
+            ? null
+            : CustomizationPlan.load(previousIndex, cellIndex).orElse(null);
     ContractedCell contracted =
-        pieceCount > 1
-            ? contractPieces(graph, new BitSet(), divideInterior(cellLayout))
-            : contractGraph(graph, new BitSet());
+        plan == null
+            ? null
+            : plan.customizeCell(
+                    graph, snapshotIndexes, arithmetic, layout.directed(), checkAborted)
+                .orElse(null);
+    boolean customized = contracted != null;
+    if (contracted == null) {
+      contracted =
+          pieceCount > 1
+              ? contractPieces(graph, new BitSet(), divideInterior(cellLayout))
+              : contractGraph(graph, new BitSet());
+    }
     BuiltPart built =
         new BuiltPart(
             CoreCell.extract(cellLayout, contracted),
@@ -69,13 +95,19 @@ public record PartBuilder(
                 .toArray());
     coreListener.accept(built);
 
-    SweepProgram sweep = SweepCompiler.compileProgram(cellLayout, layout.directed(), contracted);
+    SweepProgram sweep =
+        customized
+            ? SweepCompiler.compileInReverseOrder(cellLayout, layout.directed(), contracted)
+            : SweepCompiler.compileProgram(cellLayout, layout.directed(), contracted);
     int[] localIndexes = sweep.localIndexes();
     for (int position = 0; position < localIndexes.length; position++) {
       localIndexes[position] = snapshotIndexes.applyAsInt(localIndexes[position]);
     }
     SweepProgram program = EntryCompiler.addEntryProgram(sweep, built.core(), checkAborted);
-    PartSize size = built.measureSize(cellIndex, 0, layout.directed());
+    // A cell that was planned without success is not planned again.
+    boolean needsPlan =
+        !customized && (plan != null || !hasPlans) && CustomizationPlan.isWorthPlanning(contracted);
+    PartSize size = built.measureSize(cellIndex, 0, layout.directed()).withNeedsPlan(needsPlan);
     Part.Writer part = beginPart(built, size);
     if (pruned != null) {
       pruned.write(part);
@@ -85,6 +117,14 @@ public record PartBuilder(
         size,
         new CellIndex(built.core(), program).encodePart(part, layout.countCells()),
         cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded));
+  }
+
+  /** Returns the part of a cell in the layer of {@link CustomizationPlan}s. */
+  public byte[] planCell(SnapshotReader snapshot, int cellIndex) {
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    CoreCell graph =
+        CoreCell.fromCell(CellArcs.read(snapshot, cellIndex, Direction.FORWARD), arithmetic);
+    return CustomizationPlan.planCell(graph, arithmetic, layout.directed(), checkAborted);
   }
 
   /** Contracts the merged cores of a group. */

@@ -83,7 +83,8 @@ public final class CellPreparer {
       Worker worker, AssignedSnapshot snapshot, int cell, PrunedCell pruned, long[] edgeCounts) {
     edgeCounts[0] = countEdges(CellArcs.read(snapshot.openReader(), cell, Direction.FORWARD));
     return new PartBuilder(snapshot.layout(), worker.getExchange()::checkAborted, _ -> {}, 1)
-        .buildCell(snapshot.openReader(), cell, pruned, built -> edgeCounts[1] = countEdges(built))
+        .buildCell(
+            snapshot.openReader(), cell, pruned, null, built -> edgeCounts[1] = countEdges(built))
         .content();
   }
 

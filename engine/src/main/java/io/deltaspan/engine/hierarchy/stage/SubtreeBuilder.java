@@ -140,7 +140,9 @@ final class SubtreeBuilder {
       context.writePart(cell, prepared.indexPart());
     } else {
       storePart(
-          createBuilder(0).buildCell(inputs.snapshot(), cell, prepared.pruned(), coreListener));
+          createBuilder(0)
+              .buildCell(
+                  inputs.snapshot(), cell, prepared.pruned(), inputs.previous(), coreListener));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.build;
 
-
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.hierarchy.build;
 
-
 import java.util.SplittableRandom;
 
 /** Weights that are hard for rounded comparisons. */
