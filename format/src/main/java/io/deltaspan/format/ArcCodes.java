@@ -28,6 +28,11 @@ public final class ArcCodes {
     return code >>> 1 == 0 ? NO_ARC : smallerWeight + (code >>> 1) - 1;
   }
 
+  /** Returns the weight that a row stores, or {@link EdgeBatch#NO_ARC} if it has no arc. */
+  public static long selectSmallerWeight(long forwardWeight, long reverseWeight) {
+    return Long.compareUnsigned(forwardWeight, reverseWeight) < 0 ? forwardWeight : reverseWeight;
+  }
+
   /** Returns the larger weight of a row with two arcs, and else its only one. */
   public static long decodeLargerWeight(long smallerWeight, long code) {
     return smallerWeight + Math.max(0, (code >>> 1) - 1);

@@ -37,7 +37,7 @@ public record EdgeBatch(
     for (int row = 0; row < sources.length; row++) {
       long forward = forwardWeights[row];
       long reverse = reverseWeights[row];
-      weights[row] = Long.compareUnsigned(forward, reverse) < 0 ? forward : reverse;
+      weights[row] = ArcCodes.selectSmallerWeight(forward, reverse);
       if (weights[row] == NO_ARC) {
         throw new IllegalArgumentException("edge " + edgeIds[row] + " has no arc");
       }

@@ -1,5 +1,6 @@
 package io.deltaspan.testing;
 
+import java.util.Set;
 import io.deltaspan.common.PartId;
 import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
@@ -23,6 +24,7 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
   private final Map<DerivedKey<?>, Object> derivedValues = new ConcurrentHashMap<>();
 
   private final Map<Integer, Long> decodedReadCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> readBytes = new ConcurrentHashMap<>();
 
   /** Stores a part, which must be new. */
   @Override
@@ -49,6 +51,13 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
     return Set.copyOf(parts.keySet());
   }
 
+  /** Returns the bytes that were read of each part since the last call. */
+  public Map<Integer, Long> takeReadBytes() {
+    Map<Integer, Long> taken = Map.copyOf(readBytes);
+    readBytes.clear();
+    return taken;
+  }
+
   public int getPartCount() {
     return parts.size();
   }
@@ -66,14 +75,16 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
 
   @Override
   public byte[] readPart(int partId) {
-    return Objects.requireNonNull(parts.get(partId), "part " + partId);
+    return readRange(partId, 0, Integer.MAX_VALUE);
   }
 
   @Override
   public byte[] readRange(int partId, int offset, int length) {
-    byte[] content = readPart(partId);
+    byte[] content = Objects.requireNonNull(parts.get(partId), "part " + partId);
     int start = Math.min(offset, content.length);
-    return Arrays.copyOfRange(content, start, start + Math.min(length, content.length - start));
+    int readLength = Math.min(length, content.length - start);
+    readBytes.merge(partId, (long) readLength, Long::sum);
+    return readLength == content.length ? content : Arrays.copyOfRange(content, start, start + readLength);
   }
 
   @Override

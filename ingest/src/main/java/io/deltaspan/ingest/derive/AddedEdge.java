@@ -46,7 +46,7 @@ record AddedEdge(long edgeId, long weight, long arcCode, Endpoint source, Endpoi
 
   /**
    * Returns the one or two cells that store the edge, by the rules of {@link
-   * io.deltaspan.format.snapshot.Cell}.
+   * io.deltaspan.format.snapshot.CellTopology}.
    */
   int[] listCells(int cellCount) {
     if (isCut()) {

@@ -1,10 +1,11 @@
 package io.deltaspan.ingest.derive;
 
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.CellWeights;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.RadixSort;
-import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -22,22 +23,20 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 import java.util.function.ToIntFunction;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Builds one cell of a derived snapshot from its remaining rows and its additions.
+ * Builds one cell of a derived snapshot from the rows that it keeps, closed ones included, and
+ * its additions.
  *
  * <p>Other cells name a boundary vertex by its address, so the boundary keeps its local indexes. A
- * vertex that joins it swaps its index with the first interior one. Mirrors and ghosts without an
- * edge are dropped.
+ * vertex that joins it swaps its index with the first interior one. Mirrors and ghosts without a
+ * row are dropped.
  *
  * <p>Only a vertex that becomes a hub leaves the boundary. The last boundary vertex takes its
  * index, and the cells that have either as a ghost are written again.
@@ -100,9 +99,9 @@ final class CellEditor {
   void numberVertices() {
     newVertices.sort(Comparator.comparingLong(Endpoint::vertexId));
     addedEdges.sort(Comparator.comparingLong(AddedEdge::edgeId));
-    byte[] content = base.parts().readPart(cellIndex);
-    int oldBoundaryCount = Cell.decodeLayout(content).boundaryCount();
-    LongArrayList ids = new LongArrayList(Cell.decodeOwnedIds(content), 0, firstHub);
+    SnapshotReader reader = SnapshotReader.open(base.parts());
+    int oldBoundaryCount = reader.readLayout(cellIndex).boundaryCount();
+    LongArrayList ids = new LongArrayList(reader.readVertexIds(cellIndex), 0, firstHub);
     if (!promotedVertices.isEmpty()) {
       removePromotedVertices(ids, oldBoundaryCount);
     }
@@ -170,11 +169,11 @@ final class CellEditor {
     if (promotedVertices.isEmpty()) {
       return;
     }
-    Cell old = Cell.decodeRows(base.parts().readPart(cellIndex));
-    for (int row = 0; row < old.getEdgeCount(); row++) {
-      int index = Math.min(old.edgeSources()[row], old.edgeTargets()[row]);
+    CellTopology old = SnapshotReader.open(base.parts()).readTopology(cellIndex);
+    for (int row = 0; row < old.getRowCount(); row++) {
+      int index = Math.min(old.sources()[row], old.targets()[row]);
       int ghost =
-          Math.max(old.edgeSources()[row], old.edgeTargets()[row]) - old.layout().getFirstGhost();
+          Math.max(old.sources()[row], old.targets()[row]) - old.layout().getFirstGhost();
       long vertexId = old.vertexIds()[index];
       if (ghost >= 0
           && (promotions.hasVertex(vertexId)
@@ -198,23 +197,26 @@ final class CellEditor {
     addressOfGhost.put(record.getLong(), record.getLong());
   }
 
-  /**
-   * Returns the new cell; {@code editedRows} are those that remain of {@code old}, with its local
-   * indexes.
-   */
-  Cell buildCell(Cell old, EdgeBatch editedRows) {
-    EdgeBatch rows = promotedVertices.isEmpty() ? editedRows : dropSecondCopies(old, editedRows);
-    if (!hasAdditions() && rows.getEdgeCount() == old.getEdgeCount()) {
-      return sortRows(old.layout(), old.vertexIds(), rows);
-    }
+  /** Returns the new cell, which has the rows of {@code edited} except {@code droppedRows}. */
+  CellRows buildCell(CellRows edited, BitSet droppedRows) {
+    CellTopology old = edited.topology();
     CellLayout oldLayout = old.layout();
-    BitSet linked = new BitSet();
-    for (int row = 0; row < rows.getEdgeCount(); row++) {
-      linked.set((int) rows.sources()[row]);
-      linked.set((int) rows.targets()[row]);
+    int[] keptRows = new int[old.getRowCount()];
+    int keptCount = 0;
+    boolean[] hasRow = new boolean[oldLayout.getLocalCount()];
+    for (int row = 0; row < keptRows.length; row++) {
+      if (!droppedRows.get(row) && (promotedVertices.isEmpty() || !isSecondCopy(old, row))) {
+        keptRows[keptCount++] = row;
+        hasRow[old.sources()[row]] = true;
+        hasRow[old.targets()[row]] = true;
+      }
     }
+    BitSet linked = new BitSet();
+    IntStream.range(oldLayout.ownedCount(), hasRow.length)
+        .filter(index -> hasRow[index])
+        .forEach(linked::set);
     IntStream.range(0, oldLayout.ownedCount())
-        .filter(index -> !promotions.hasVertex(old.vertexIds()[index]))
+        .filter(index -> hasRow[index] || !promotions.hasVertex(old.vertexIds()[index]))
         .forEach(linked::set);
     CellLayout layout = createLayout(old, linked);
     Int2IntOpenHashMap indexOfHub = new Int2IntOpenHashMap();
@@ -244,11 +246,23 @@ final class CellEditor {
                     : indexOfGhost.applyAsInt(addressOfGhost.get(vertex.vertexId()));
     streamEndpoints()
         .forEach(vertex -> ids[indexOfEndpoint.applyAsInt(vertex)] = vertex.vertexId());
-    return sortRows(layout, ids, appendEdges(rows, newIndexes, indexOfEndpoint));
+    return mergeRows(edited, Arrays.copyOf(keptRows, keptCount), layout, ids, newIndexes, indexOfEndpoint);
+  }
+
+  /** Returns the positions in the new {@code cell} of the rows whose cells may have changed. */
+  BitSet selectMovedRows(CellTopology cell) {
+    BitSet rows = new BitSet();
+    addedEdges.forEach(edge -> rows.set(cell.findPosition(edge.edgeId())));
+    for (int row = 0; promotions.vertexIds().length > 0 && row < cell.getRowCount(); row++) {
+      if (isPromoted(cell, cell.sources()[row]) || isPromoted(cell, cell.targets()[row])) {
+        rows.set(row);
+      }
+    }
+    return rows;
   }
 
   /** Returns the text ids of {@code cell}, which {@link #buildCell} made from {@code old}. */
-  VertexNames buildNames(Cell old, VertexNames oldNames, Cell cell) {
+  VertexNames buildNames(CellTopology old, VertexNames oldNames, CellTopology cell) {
     Long2ObjectMap<String> nameOfKey = new Long2ObjectOpenHashMap<>(old.vertexIds().length);
     for (int index = 0; index < old.vertexIds().length; index++) {
       nameOfKey.put(old.vertexIds()[index], oldNames.getName(index));
@@ -262,25 +276,21 @@ final class CellEditor {
    * A cut edge of a promoted vertex stays only in the cell of its other endpoint or, if that is
    * promoted too, in the cell of its source.
    */
-  private EdgeBatch dropSecondCopies(Cell old, EdgeBatch rows) {
+  private boolean isSecondCopy(CellTopology old, int row) {
     int firstGhost = old.layout().getFirstGhost();
-    LongPredicate isPromoted = index -> promotions.hasVertex(old.vertexIds()[(int) index]);
-    int[] keptRows =
-        IntStream.range(0, rows.getEdgeCount())
-            .filter(
-                row -> {
-                  long source = rows.sources()[row];
-                  long target = rows.targets()[row];
-                  return source >= firstGhost
-                      ? !isPromoted.test(target)
-                      : target < firstGhost || !isPromoted.test(source) || isPromoted.test(target);
-                })
-            .toArray();
-    return rows.mapColumns(column -> RadixSort.permute(column, keptRows));
+    int source = old.sources()[row];
+    int target = old.targets()[row];
+    return source >= firstGhost
+        ? isPromoted(old, target)
+        : target >= firstGhost && isPromoted(old, source) && !isPromoted(old, target);
+  }
+
+  private boolean isPromoted(CellTopology cell, int localIndex) {
+    return promotions.hasVertex(cell.vertexIds()[localIndex]);
   }
 
   /** Returns the new hub index of a local index of {@code old}, or {@link Endpoint#NONE}. */
-  private int findHubIndex(Cell old, int index) {
+  private int findHubIndex(CellTopology old, int index) {
     CellLayout layout = old.layout();
     return index >= layout.firstHub() && index < layout.getFirstGhost()
         ? layout.hubIndexes()[index - layout.firstHub()]
@@ -288,13 +298,13 @@ final class CellEditor {
   }
 
   /** Returns the new address of a ghost of {@code old}, or {@code ABSENT} if it becomes a hub. */
-  private long findGhostAddress(Cell old, int index) {
+  private long findGhostAddress(CellTopology old, int index) {
     CellLayout layout = old.layout();
     return addressOfGhost.getOrDefault(
         old.vertexIds()[index], layout.ghostAddresses()[index - layout.getFirstGhost()]);
   }
 
-  private CellLayout createLayout(Cell old, BitSet linked) {
+  private CellLayout createLayout(CellTopology old, BitSet linked) {
     int cellCount = base.layout().countCells();
     int[] hubIndexes =
         IntStream.concat(
@@ -328,42 +338,51 @@ final class CellEditor {
         ghostAddresses);
   }
 
-  private EdgeBatch appendEdges(
-      EdgeBatch rows, int[] newIndexes, ToIntFunction<Endpoint> indexOfEndpoint) {
-    long[] oldCodes =
-        Objects.requireNonNullElseGet(rows.arcCodes(), () -> new long[rows.getEdgeCount()]);
-    boolean hasCodes =
-        rows.arcCodes() != null || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
-    return new EdgeBatch(
-        appendValues(
-            Arrays.stream(rows.sources()).map(index -> newIndexes[(int) index]),
-            edge -> indexOfEndpoint.applyAsInt(edge.source())),
-        appendValues(
-            Arrays.stream(rows.targets()).map(index -> newIndexes[(int) index]),
-            edge -> indexOfEndpoint.applyAsInt(edge.target())),
-        appendValues(Arrays.stream(rows.weights()), AddedEdge::weight),
-        appendValues(Arrays.stream(rows.edgeIds()), AddedEdge::edgeId),
-        hasCodes ? appendValues(Arrays.stream(oldCodes), AddedEdge::arcCode) : null);
-  }
-
-  private long[] appendValues(LongStream column, ToLongFunction<AddedEdge> value) {
-    return LongStream.concat(column, addedEdges.stream().mapToLong(value)).toArray();
-  }
-
-  private static Cell sortRows(CellLayout layout, long[] vertexIds, EdgeBatch rows) {
-    int[] order = RadixSort.sortRows(rows.weights(), rows.edgeIds());
-    int[] sources = new int[order.length];
-    int[] targets = new int[order.length];
-    Arrays.setAll(sources, position -> (int) rows.sources()[order[position]]);
-    Arrays.setAll(targets, position -> (int) rows.targets()[order[position]]);
-    return new Cell(
-        layout,
-        vertexIds,
-        sources,
-        targets,
-        RadixSort.permute(rows.weights(), order),
-        RadixSort.permute(rows.edgeIds(), order),
-        rows.arcCodes() == null ? null : RadixSort.permute(rows.arcCodes(), order));
+  /** Merges {@code keptRows} and the added edges by id, and gives their ends the new indexes. */
+  private CellRows mergeRows(
+      CellRows old,
+      int[] keptRows,
+      CellLayout layout,
+      long[] vertexIds,
+      int[] newIndexes,
+      ToIntFunction<Endpoint> indexOfEndpoint) {
+    long[] oldIds = old.topology().edgeIds();
+    long[] oldCodes = old.weights().arcCodes();
+    int rowCount = keptRows.length + addedEdges.size();
+    long[] edgeIds = new long[rowCount];
+    int[] sources = new int[rowCount];
+    int[] targets = new int[rowCount];
+    long[] weights = new long[rowCount];
+    boolean hasCodes = oldCodes != null || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
+    long[] codes = hasCodes ? new long[rowCount] : null;
+    BitSet closed = new BitSet();
+    for (int position = 0, addedCount = 0; position < rowCount; position++) {
+      int row = position - addedCount < keptRows.length ? keptRows[position - addedCount] : -1;
+      long code;
+      if (row < 0 || (addedCount < addedEdges.size() && addedEdges.get(addedCount).edgeId() < oldIds[row])) {
+        AddedEdge edge = addedEdges.get(addedCount++);
+        edgeIds[position] = edge.edgeId();
+        sources[position] = indexOfEndpoint.applyAsInt(edge.source());
+        targets[position] = indexOfEndpoint.applyAsInt(edge.target());
+        weights[position] = edge.weight();
+        code = edge.arcCode();
+      } else {
+        edgeIds[position] = oldIds[row];
+        sources[position] = newIndexes[old.topology().sources()[row]];
+        targets[position] = newIndexes[old.topology().targets()[row]];
+        weights[position] = old.weights().weights()[row];
+        code = oldCodes == null ? 0 : oldCodes[row];
+        if (old.weights().closed().get(row)) {
+          closed.set(position);
+        }
+      }
+      if (codes != null) {
+        codes[position] = code;
+      }
+    }
+    return new CellRows(
+        new CellTopology(layout, vertexIds, edgeIds, sources, targets),
+        new CellWeights(weights, codes, closed));
   }
 
   private Stream<Endpoint> streamEndpoints() {

@@ -1,6 +1,7 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.PartSink;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
@@ -66,7 +66,7 @@ final class DirectoryEditor {
   /**
    * Records the owned vertices of {@code cell} that have another local index than in {@code old}.
    */
-  void addCell(Cell old, Cell cell) {
+  void addCell(CellTopology old, CellTopology cell) {
     for (int index = 0; index < cell.layout().ownedCount(); index++) {
       if (index >= old.layout().ownedCount() || old.vertexIds()[index] != cell.vertexIds()[index]) {
         changedAddresses.put(
@@ -75,20 +75,14 @@ final class DirectoryEditor {
     }
   }
 
-  /**
-   * Collective: writes the changed parts, and returns the index of the overlay, or 0 without one.
-   */
-  int writeParts(BiConsumer<Integer, byte[]> writer) {
-    int oldOverlayPart = layout.directoryOverlayPart();
+  /** Collective: writes the changed parts. */
+  void writeParts(PartSink sink) {
     long changedCount = Reductions.sumValue(exchange, changedAddresses.size());
     if (changedCount == 0) {
-      return oldOverlayPart;
+      return;
     }
-    Long2LongOpenHashMap overlay =
-        oldOverlayPart == 0
-            ? new Long2LongOpenHashMap()
-            : DirectoryShard.decodeEntries(base.parts().readPart(oldOverlayPart));
-    int overlayPart = oldOverlayPart == 0 ? base.partCount() : oldOverlayPart;
+    int overlayPart = layout.directoryOverlayPart();
+    Long2LongOpenHashMap overlay = DirectoryShard.decodeEntries(base.parts().readPart(overlayPart));
     boolean merges =
         overlay.size() + changedCount > layout.vertexCount() / layout.directoryShardCount();
     SortedMap<Integer, List<long[]>> entriesOfPart =
@@ -115,9 +109,8 @@ final class DirectoryEditor {
                   ? overlay
                   : DirectoryShard.decodeEntries(base.parts().readPart(part));
           entries.forEach(entry -> addresses.put(entry[0], entry[1]));
-          writer.accept(part, DirectoryShard.fromEntries(addresses).encode());
+          sink.writePart(part, DirectoryShard.fromEntries(addresses).encode());
         });
-    return overlayPart;
   }
 
   private boolean isOwnPart(int part) {

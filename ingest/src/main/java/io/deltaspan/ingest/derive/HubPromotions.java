@@ -1,6 +1,8 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.derive.AddedEdge.Endpoint;
 import io.deltaspan.ingest.input.BaseSnapshot;
@@ -35,11 +37,14 @@ record HubPromotions(int firstHubIndex, long[] vertexIds) {
         .forEach(
             (cellIndex, addedCounts) -> {
               exchange.checkAborted();
-              Cell cell = Cell.decodeRows(base.parts().readPart(cellIndex));
+              CellRows rows = SnapshotReader.open(base.parts()).readRows(cellIndex);
+              CellTopology cell = rows.topology();
               int[] degrees = new int[cell.vertexIds().length];
-              for (int row = 0; row < cell.getEdgeCount(); row++) {
-                degrees[cell.edgeSources()[row]]++;
-                degrees[cell.edgeTargets()[row]]++;
+              for (int row = 0; row < cell.getRowCount(); row++) {
+                if (!rows.weights().closed().get(row)) {
+                  degrees[cell.sources()[row]]++;
+                  degrees[cell.targets()[row]]++;
+                }
               }
               addedCounts.forEach(
                   (index, addedCount) -> {

@@ -6,18 +6,24 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.SnapshotWriter;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
-import io.deltaspan.format.snapshot.WideCells;
+import io.deltaspan.ingest.directory.EdgeDirectoryBuilder;
+import io.deltaspan.ingest.directory.LayoutBuilder;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.ingest.records.RowPartitions;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -28,60 +34,69 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a snapshot that has the cells of its base (journal/derived-snapshots.md).
  *
  * <ol>
- *   <li>An {@link EdgeJoin} finds the updated and removed edges, and checks all ids.
- *   <li>The {@link WeightEditor} chooses the weight format.
+ *   <li>The {@link ChangeRouter} moves each row with an edge id to the cells of that edge.
+ *   <li>The {@link FormatSelector} chooses the weight format.
  *   <li>The {@link EdgeRouter} moves added edges, new vertices and {@link HubPromotions} to their
  *       cells.
- *   <li>Each changed cell is written again, and so are its names and its directory entries.
+ *   <li>The {@link WeightEditor} makes the new weights of each cell that has received rows. Only a
+ *       cell that gains or drops rows also gets a new topology, from its {@link CellEditor}.
  * </ol>
  *
- * <p>Only the parts that differ from the base's are written.
+ * <p>Only these cells are read, and only the parts that differ from the base's are written.
  */
 public final class SnapshotDeriver {
   /**
    * The derived snapshot, in the terms of {@link BaseSnapshot}; the same on all workers.
    *
    * @param columnNames the header name of each role that had a column in a change table
-   * @param sharedParts the parts that no worker has written, because they equal the base's
    */
   public record Result(
       SnapshotLayout layout,
       InputSchema schema,
       Map<ColumnRole, String> columnNames,
       long maxEdgeId,
-      List<String> notes,
-      BitSet sharedParts) {}
+      List<String> notes) {}
+
+  /** A large derivation drops the closed rows once there is more than one per this many edges. */
+  private static final int EDGES_PER_CLOSED_EDGE = 16;
 
   private final Worker worker;
   private final Exchange exchange;
+  private final LoadMemory memory;
   private final BaseSnapshot base;
-  private final DirectoryEditor directory;
-  private final BitSet writtenParts = new BitSet();
+  private final SnapshotLayers layers;
+  private final List<ChangeTable> tables;
+  private final List<String> notes;
+  private final RowViolations violations;
+  private final EdgeDirectory edgeDirectory;
+  private final EdgeDirectoryBuilder edgeEntries;
+  private final DirectoryEditor vertexDirectory;
+  private final EdgeRouter edgeRouter;
+  private final SnapshotWriter writer;
+  private int writtenCellCount;
 
-  // What this worker's cells add to the base's counts.
-  private long hubCount;
-  private long boundaryVertexCount;
-  private long cutEdgeCount;
-  private WideCells wideCells = WideCells.NONE;
-  private int maxWeightLength;
-  private final long[] vertexCountChanges;
-  private final long[] edgeCountChanges;
-
-  private SnapshotDeriver(Worker worker, BaseSnapshot base) {
+  private SnapshotDeriver(
+      Worker worker, LoadMemory memory, BaseSnapshot base, List<ChangeTable> tables, List<String> notes) {
     this.worker = worker;
+    this.memory = memory;
     this.base = base;
+    this.tables = tables;
+    this.notes = notes;
     exchange = worker.getExchange();
-    directory = new DirectoryEditor(exchange, base);
-    vertexCountChanges = new long[base.layout().countCells()];
-    edgeCountChanges = new long[base.layout().countCells()];
+    layers = Objects.requireNonNull(base.layout().layers(), "the base must be stored in layers");
+    violations = new RowViolations(exchange, tables);
+    edgeDirectory = EdgeDirectory.open(base.parts(), layers);
+    edgeEntries = new EdgeDirectoryBuilder(worker, memory.store());
+    vertexDirectory = new DirectoryEditor(exchange, base);
+    edgeRouter = new EdgeRouter(exchange, base);
+    writer = new SnapshotWriter(worker::writePart);
   }
 
   /** Collective: applies the files of a validated {@code request}. */
@@ -94,21 +109,12 @@ public final class SnapshotDeriver {
     List<String> notes = new ArrayList<>();
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, notes).readTables(request);
-    return new SnapshotDeriver(worker, base)
+    return new SnapshotDeriver(worker, memory, base, tables, notes)
         .applyTables(
-            memory,
-            context.nodeIdOfRank(),
-            tables,
-            request.weightDecimals() != null || base.schema().roundsWeights(),
-            notes);
+            context.nodeIdOfRank(), request.weightDecimals() != null || base.schema().roundsWeights());
   }
 
-  private Result applyTables(
-      LoadMemory memory,
-      int[] nodeIdOfRank,
-      List<ChangeTable> tables,
-      boolean isRounded,
-      List<String> notes) {
+  private Result applyTables(int[] nodeIdOfRank, boolean isRounded) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -120,88 +126,43 @@ public final class SnapshotDeriver {
           });
       schema = schema.adoptWeightName(table);
     }
-    EdgeJoin join = new EdgeJoin(worker, memory, base, tables);
-    WeightFormat oldFormat = base.layout().weightFormat();
-    Optional<ChangeTable> updates = findTable(tables, Change.UPDATE_WEIGHTS);
+    memory.store().setHeapLimit(memory.budgetBytes() / 4);
+    RowPartitions rowsOfCell =
+        new ChangeRouter(worker, base, edgeDirectory, violations).routeRows(tables, memory);
     WeightEditor weights =
-        new WeightEditor(
-            base,
-            join,
-            updates.map(table -> table.format).orElse(oldFormat),
-            updates.map(table -> table.vertexRowWeight).orElse(EdgeBatch.NO_ARC),
-            schema.hasWeightPerArc(base.layout().directed())
-                || updates
-                    .filter(_ -> base.layout().directed())
-                    .filter(table -> table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT))
-                    .isPresent());
-    if (updates.filter(table -> table.hasUnconfirmedReverseWeight).isPresent()) {
-      weights.refuseClosedArcs(exchange);
-    }
-    if (!weights.weightIsForward()
-        && updates.filter(table -> !table.skipsMissingWeights).isPresent()) {
-      weights.refuseMissingWeights(exchange);
-    }
-    WeightFormat format = weights.selectFormat(exchange, tables, isRounded);
-    EdgeRouter router = new EdgeRouter(exchange, base);
-    long maxEdgeId = join.getMaxEdgeId();
-    Optional<ChangeTable> additions = findTable(tables, Change.ADD_EDGES);
-    if (additions.isPresent()) {
-      maxEdgeId = numberEdges(additions.get(), maxEdgeId, notes);
-      List<EdgeBatch> edges = additions.get().addedEdges;
-      edges.replaceAll(batch -> WeightEditor.convertEdges(batch, additions.get().format, format));
-      router.routeEdges(additions.get(), directory, memory, nodeIdOfRank);
-    }
-    boolean keepsEncoding = WeightEditor.hasSameEncoding(oldFormat, format);
-    if (!keepsEncoding) {
-      notes.add(
-          "the new weights do not fit the format of the base, so all weights are now stored "
-              + (format.float64()
-                  ? "as float64, and added exactly"
-                  : "with " + format.decimalCount() + " decimal(s)"));
-    }
-    int[] cells = base.listCells(exchange.getRank());
-    for (int position = 0; position < cells.length; position++) {
-      exchange.checkAborted();
-      worker.reportProgress("writing cells", (double) position / cells.length);
-      CellEditor editor = router.takeEditor(cells[position]);
-      if (!keepsEncoding || editor.hasAdditions() || join.hasMatches(cells[position])) {
-        Cell old = Cell.decodeRows(base.parts().readPart(cells[position]));
-        Cell cell = editor.buildCell(old, weights.editRows(old, format));
-        writeCell(old, cell, editor);
-        maxWeightLength = Math.max(maxWeightLength, cell.boundWeightLength(format));
-        wideCells =
-            wideCells
-                .add(WideCells.measureCell(cell, base.layout().directed(), format))
-                .subtract(WideCells.measureCell(old, base.layout().directed(), oldFormat));
+        new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), rowsOfCell, violations);
+    WeightFormat format =
+        new FormatSelector(base.layout(), tables, isRounded)
+            .selectFormat(exchange, base, weights, violations);
+    long maxEdgeId =
+        Reductions.maxValue(
+            exchange,
+            exchange.getRank() == 0
+                ? Math.max(edgeDirectory.findMaxEdgeId(), Objects.requireNonNullElse(schema.maxEdgeId(), -1L))
+                : -1);
+    ChangeTable additions = findTable(Change.ADD_EDGES);
+    if (additions != null) {
+      // A cell cannot store an id twice.
+      violations.refuseFirstViolation();
+      maxEdgeId = numberEdges(additions, maxEdgeId);
+      for (EdgeBatch batch : additions.addedEdges) {
+        WeightConverter.convertRows(batch.weights(), batch.arcCodes(), additions.format, format);
       }
+      edgeRouter.routeEdges(additions, vertexDirectory, memory, nodeIdOfRank);
     }
-    SnapshotLayout layout = createLayout(format, notes);
-    long[] words =
-        Arrays.copyOf(writtenParts.toLongArray(), Math.ceilDiv(base.partCount(), Long.SIZE));
-    // Each part has one writer, so the sum is the union.
-    BitSet sharedParts =
-        BitSet.valueOf(exchange.allReduce(words, Exchange.Reducer.SUM)).get(0, base.partCount());
-    sharedParts.flip(0, base.partCount());
+    LayoutBuilder totals = writeCells(rowsOfCell, weights, format);
+    violations.refuseFirstViolation();
+    SnapshotLayout layout = finishSnapshot(totals);
     return new Result(
-        layout,
-        schema.withMaxEdgeId(maxEdgeId),
-        columnNames,
-        maxEdgeId,
-        List.copyOf(notes),
-        sharedParts);
+        layout, schema.withMaxEdgeId(maxEdgeId), columnNames, maxEdgeId, List.copyOf(notes));
   }
 
-  private void writePart(int partIndex, byte[] content) {
-    worker.writePart(partIndex, content);
-    writtenParts.set(partIndex);
-  }
-
-  private static Optional<ChangeTable> findTable(List<ChangeTable> tables, Change change) {
-    return tables.stream().filter(table -> table.change == change).findAny();
+  private @Nullable ChangeTable findTable(Change change) {
+    return tables.stream().filter(table -> table.change == change).findAny().orElse(null);
   }
 
   /** Gives ids to added edges that have none, and returns the new largest id. */
-  private long numberEdges(ChangeTable additions, long maxEdgeId, List<String> notes) {
+  private long numberEdges(ChangeTable additions, long maxEdgeId) {
     if (additions.columnNames.containsKey(ColumnRole.EDGE_ID)) {
       return Math.max(maxEdgeId, additions.maxEdgeId);
     }
@@ -220,89 +181,110 @@ public final class SnapshotDeriver {
     return maxEdgeId + additions.rowCount;
   }
 
-  private void writeCell(Cell old, Cell cell, CellEditor editor) {
-    int cellIndex = old.layout().cellIndex();
-    // A table may repeat the weights that most cells already have.
-    if (!editor.hasAdditions()
-        && Arrays.equals(old.weights(), cell.weights())
-        && Arrays.equals(old.edgeIds(), cell.edgeIds())
-        && Arrays.equals(old.arcCodes(), cell.arcCodes())) {
-      return;
+  /** Collective: writes this worker's changed cells, unless it finds an invalid row. */
+  private LayoutBuilder writeCells(RowPartitions rowsOfCell, WeightEditor weights, WeightFormat format) {
+    boolean keepsEncoding = format.hasEncodingOf(base.layout().weightFormat());
+    if (!keepsEncoding) {
+      notes.add(
+          "the new weights do not fit the format of the base, so all weights are now stored "
+              + (format.float64()
+                  ? "as float64, and added exactly"
+                  : "with " + format.decimalCount() + " decimal(s)"));
     }
-    writePart(cellIndex, cell.encode());
-    if (!editor.hasAdditions() && old.getEdgeCount() == cell.getEdgeCount()) {
-      return;
+    boolean compacts = needsCompaction(rowsOfCell);
+    LayoutBuilder totals = new LayoutBuilder(base.layout(), format);
+    SnapshotReader reader = SnapshotReader.open(base.parts());
+    int[] cells = base.listCells(exchange.getRank());
+    for (int index = 0; index < cells.length; index++) {
+      int cell = cells[index];
+      CellEditor editor = edgeRouter.takeEditor(cell);
+      if (keepsEncoding && !compacts && !editor.hasAdditions() && !rowsOfCell.hasRows(cell)) {
+        continue;
+      }
+      exchange.checkAborted();
+      worker.reportProgress("writing cells", (double) index / cells.length);
+      CellRows old = reader.readRows(cell);
+      WeightEditor.Edit edit = weights.editCell(old, format);
+      rowsOfCell.releasePartition(cell);
+      BitSet droppedRows = compacts ? edit.weights().closed() : edit.replacedRows();
+      boolean keepsTopology = !editor.hasAdditions() && droppedRows.isEmpty();
+      // A table may repeat the weights that a cell already has.
+      if (violations.hasOwnViolation() || (keepsTopology && !edit.changesWeights())) {
+        continue;
+      }
+      CellRows rows = new CellRows(old.topology(), edit.weights());
+      if (keepsTopology) {
+        writer.writeWeights(cell, reader.readTopologyDigest(cell), rows.weights());
+      } else {
+        rows = editor.buildCell(rows, droppedRows);
+        writeTopology(old.topology(), rows, editor);
+      }
+      totals.removeCell(old);
+      totals.addCell(rows);
+      writtenCellCount++;
     }
-    countCell(old, -1);
-    countCell(cell, 1);
-    directory.addCell(old, cell);
+    return totals;
+  }
+
+  /**
+   * Collective: all cells drop their closed rows together, so a cut edge always has both rows. That
+   * costs as much as a refresh, and so waits for a derivation that changes most cells anyway.
+   */
+  private boolean needsCompaction(RowPartitions rowsOfCell) {
+    ChangeTable removals = findTable(Change.REMOVE_EDGES);
+    long closedCount = layers.closedEdgeCount() + (removals == null ? 0 : removals.rowCount);
+    return closedCount > base.layout().edgeCount() / EDGES_PER_CLOSED_EDGE
+        && Reductions.sumValue(exchange, rowsOfCell.listPartitions().length) > layers.cellCount() / 2;
+  }
+
+  /** Writes a cell whose topology has changed, with its names and its directory entries. */
+  private void writeTopology(CellTopology old, CellRows rows, CellEditor editor) {
+    CellTopology topology = rows.topology();
+    writer.writeCell(rows);
+    vertexDirectory.addCell(old, topology);
+    if (editor.hasAdditions()) {
+      edgeEntries.addRows(topology, editor.selectMovedRows(topology)::get);
+    }
     TextIds textIds = base.textIds();
-    boolean renumbers = !Arrays.equals(old.vertexIds(), cell.vertexIds());
+    boolean renumbers = !Arrays.equals(old.vertexIds(), topology.vertexIds());
     if (textIds != null && (renumbers || editor.hasAdditions())) {
-      int part = textIds.firstPart() + cellIndex;
+      int part = textIds.firstPart() + old.layout().cellIndex();
       VertexNames names =
-          editor.buildNames(old, VertexNames.decode(base.parts().readPart(part)), cell);
+          editor.buildNames(old, VertexNames.decode(base.parts().readPart(part)), topology);
       if (renumbers) {
-        writePart(part, names.encode());
+        worker.writePart(part, names.encode());
       }
     }
   }
 
-  private void countCell(Cell cell, int sign) {
-    CellLayout layout = cell.layout();
-    int firstGhost = layout.getFirstGhost();
-    long secondaryCount =
-        Arrays.stream(cell.edgeSources()).filter(source -> source >= firstGhost).count();
-    vertexCountChanges[layout.cellIndex()] += (long) sign * layout.ownedCount();
-    edgeCountChanges[layout.cellIndex()] += (long) sign * cell.getEdgeCount();
-    hubCount += (long) sign * (layout.ownedCount() - layout.firstHub());
-    boundaryVertexCount += (long) sign * layout.boundaryCount();
-    cutEdgeCount += sign * secondaryCount;
-  }
-
-  /** Collective: writes the directory and adds up the counts. */
-  private SnapshotLayout createLayout(WeightFormat format, List<String> notes) {
+  /** Collective: writes the directories and the cell table, and adds up the counts. */
+  private SnapshotLayout finishSnapshot(LayoutBuilder totals) {
     SnapshotLayout old = base.layout();
-    int overlayPart = directory.writeParts(this::writePart);
-    int[] vertexCounts = addCounts(old.cellVertexCounts(), vertexCountChanges);
-    int[] edgeCounts = addCounts(old.cellEdgeCounts(), edgeCountChanges);
-    long vertexCount = Arrays.stream(vertexCounts).asLongStream().sum();
-    long cutCount = old.cutEdgeCount() + Reductions.sumValue(exchange, cutEdgeCount);
-    long edgeCount = Arrays.stream(edgeCounts).asLongStream().sum() - cutCount;
-    if (edgeCount == 0) {
+    vertexDirectory.writeParts(worker::writePart);
+    long[] shardFirstIds =
+        edgeEntries.updateDirectory(edgeDirectory, Math.ceilDiv(old.edgeCount(), old.countCells()));
+    SnapshotLayout layout =
+        totals.buildLayout(
+            exchange,
+            shardFirstIds.length,
+            tables.stream().anyMatch(table -> table.change != Change.REMOVE_EDGES));
+    if (layout.edgeCount() == 0) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "the derivation removes every edge, but a snapshot needs at least one");
     }
+    if (exchange.getRank() == 0) {
+      byte[] cellTable = LayoutBuilder.encodeCellTable(layout, shardFirstIds);
+      if (!Arrays.equals(cellTable, LayoutBuilder.encodeCellTable(old, edgeDirectory.shardFirstIds()))) {
+        worker.writePart(layers.cellTablePart(), cellTable);
+      }
+    }
     notes.add(
         "changed %d of %d cells, and added %d new vertex id(s)"
             .formatted(
-                Reductions.sumValue(exchange, writtenParts.get(0, old.countCells()).cardinality()),
+                Reductions.sumValue(exchange, writtenCellCount),
                 old.countCells(),
-                vertexCount - old.vertexCount()));
-    return new SnapshotLayout(
-        old.directed(),
-        format,
-        vertexCount,
-        edgeCount,
-        old.hubCount() + (int) Reductions.sumValue(exchange, hubCount),
-        old.boundaryVertexCount() + Reductions.sumValue(exchange, boundaryVertexCount),
-        cutCount,
-        old.directoryShardCount(),
-        vertexCounts,
-        edgeCounts,
-        overlayPart,
-        Objects.requireNonNullElse(old.wideCells(), WideCells.NONE)
-            .add(Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM)),
-        Math.max(old.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
-        null,
-        false);
-  }
-
-  private int[] addCounts(int[] counts, long[] ownChanges) {
-    long[] changes = exchange.allReduce(ownChanges, Exchange.Reducer.SUM);
-    return IntStream.range(0, counts.length)
-        .map(cell -> Math.toIntExact(counts[cell] + changes[cell]))
-        .toArray();
+                layout.vertexCount() - old.vertexCount()));
+    return layout;
   }
 }

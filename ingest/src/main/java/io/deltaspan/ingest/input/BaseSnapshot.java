@@ -24,7 +24,6 @@ public record BaseSnapshot(
     @Nullable TextIds textIds,
     InputSchema schema,
     PartSource parts,
-    int partCount,
     int[] rankOfCell) {
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
@@ -39,6 +40,12 @@ record BaseSpellings(Exchange exchange, BaseSnapshot base, TextIds textIds) {
    *     nothing
    */
   Optional<Conflict> findConflict(Collection<String> addedIds, boolean normalized) {
+    // Only a new or a normalized id can conflict, and the search reads the names of all cells.
+    if (!normalized
+        && !Reductions.matchAny(
+            exchange, addedIds.stream().anyMatch(id -> !base.hasVertex(textIds.computeKey(id))))) {
+      return Optional.empty();
+    }
     long[] ownFilter = new long[FILTER_WORD_COUNT];
     addedIds.stream()
         .mapToInt(this::findFilterBit)

@@ -140,6 +140,7 @@ public record ChangeReader(
           input.getColumns().hasLayout(validator::hasUnconfirmedReverseWeight);
       collectRows(request, input, table);
     }
+    table.maxWeight = Reductions.maxValue(exchange, table.maxWeight);
     notes.add(change + " " + input.getColumns().describeColumns());
     return Optional.of(table);
   }
@@ -184,6 +185,8 @@ public record ChangeReader(
               worker.getExchange().checkAborted();
               ParsedRows rows = parsed.takeBatch(table.format, 0);
               arcs.inspectRows(chunk, rows, table.format);
+              table.measureWeights(rows.weights());
+              table.measureWeights(rows.reverseWeights());
               table.addRows(
                   chunk,
                   parsed,
@@ -256,6 +259,10 @@ public record ChangeReader(
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())
             .collectEdges(table.format, memory.store(), new WeightSpan(), notes);
     rows.chunks().forEach(chunk -> table.addedEdges.add(chunk.takeBatch()));
+    for (EdgeBatch batch : table.addedEdges) {
+      table.measureWeights(batch.listWeights(false));
+      table.measureWeights(batch.listWeights(true));
+    }
     rows.skippedRows().stream()
         .flatMap(chunk -> chunk.columns().stream())
         .forEach(column -> table.skippedEndpoints.addAll(LongArrayList.wrap(column.takeLongs())));

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import java.math.BigDecimal;
 import io.deltaspan.api.Change;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.EdgeBatch;
@@ -34,6 +35,9 @@ public final class ChangeTable {
 
   /** Replaces the weight of an edge that is removed. */
   public static final long REMOVED = -3;
+
+  /** Replaces the weight of an added edge, while its id is looked up. */
+  public static final long ADDED = -4;
 
   /**
    * Replaces the weight of an export's self-loop without weights. It stands for an isolated vertex,
@@ -76,6 +80,9 @@ public final class ChangeTable {
   /** What a {@link #VERTEX_ROW} gives a self-loop of the base: the default weight, if any. */
   public long vertexRowWeight = EdgeBatch.NO_ARC;
 
+  /** The largest weight in any worker's rows. */
+  long maxWeight;
+
   private final Exchange exchange;
   private final ParsedInput input;
   private final List<Source> sources = new ArrayList<>();
@@ -87,6 +94,24 @@ public final class ChangeTable {
     this.input = input;
     rowCount = input.getRowCount();
     columnNames = input.getColumns().listNames();
+  }
+
+  /** Returns whether the base must have the edge of a row with {@code weight}. */
+  public static boolean requiresEdge(long weight) {
+    return weight != ADDED && weight != VERTEX_ROW;
+  }
+
+  public BigDecimal getMaxWeight() {
+    return format.toExactDecimal(maxWeight);
+  }
+
+  /** Raises {@link #maxWeight} to the largest of {@code weights}. */
+  void measureWeights(long @Nullable [] weights) {
+    long max = maxWeight;
+    for (int row = 0; weights != null && row < weights.length; row++) {
+      max = Math.max(max, weights[row]);
+    }
+    maxWeight = max;
   }
 
   void addRows(InputPlan.Chunk chunk, ParsedChunk parsed, Rows chunkRows) {

@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.derive;
 
+import io.deltaspan.common.PartId;
+import java.util.Objects;
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static io.deltaspan.api.Change.REMOVE_EDGES;
 import static io.deltaspan.api.Change.UPDATE_WEIGHTS;
@@ -46,12 +48,19 @@ class SnapshotDeriverTest {
     final Set<String> vertices = new HashSet<>();
     private final String idPrefix;
     private int idLimit = 200;
+    private final List<Long> removedIds = new ArrayList<>();
+    private final List<Long> lastRemovedIds = new ArrayList<>();
+
+    /** Whether the rows have an id column, whose ids are sparse and may be those of removed rows. */
+    private final boolean hasEdgeIds;
+
     private long nextEdgeId;
     int decimalCount;
 
     Model(long seed) {
       random = new SplittableRandom(seed);
       hasReverseWeights = seed % 3 == 0;
+      hasEdgeIds = seed % 4 >= 2;
       idPrefix = seed % 2 == 0 ? "" : "ü";
     }
 
@@ -77,7 +86,7 @@ class SnapshotDeriverTest {
       idLimit += newVertexCount;
       StringBuilder text =
           new StringBuilder(
-              "source,target," + formatWeights(new Row("", "", "cost", "reverse_cost")));
+              (hasEdgeIds ? "edge_id," : "") + "source,target," + formatWeights(new Row("", "", "cost", "reverse_cost")));
       for (int index = 0; index < count; index++) {
         int source = addsHub ? idLimit - 1 : random.nextInt(random.nextInt(8) == 0 ? 3 : idLimit);
         int target =
@@ -103,22 +112,33 @@ class SnapshotDeriverTest {
 
     private String addRow(int source, int target) {
       Row row = drawRow(idPrefix + source, idPrefix + target);
-      rows.put(nextEdgeId++, row);
+      long edgeId =
+          !hasEdgeIds
+              ? nextEdgeId++
+              : !removedIds.isEmpty() && random.nextBoolean()
+                  ? removedIds.remove(random.nextInt(removedIds.size()))
+                  : random.nextLong(Long.MAX_VALUE);
+      rows.put(edgeId, row);
       vertices.addAll(List.of(row.source(), row.target()));
-      return row.source() + "," + row.target() + "," + formatWeights(row);
+      return (hasEdgeIds ? edgeId + "," : "") + row.source() + "," + row.target() + "," + formatWeights(row);
     }
 
     Map<Change, String> changeRows(boolean changesAll) {
       StringBuilder updates =
           new StringBuilder(
               "edge_id," + formatWeights(new Row("", "", "weight", "reverse_weight")));
-      StringBuilder removals = new StringBuilder();
+      StringBuilder removals = new StringBuilder("edge_id\n");
+      removedIds.addAll(lastRemovedIds);
+      lastRemovedIds.clear();
       List<Long> ids = new ArrayList<>(rows.keySet());
+      // Few removals stay as closed rows, and many are compacted.
+      int removalPeriod = random.nextBoolean() ? 4 : 25;
       Collections.shuffle(ids, random);
-      for (long id : ids.subList(0, random.nextBoolean() && !changesAll ? 3 : ids.size())) {
+      for (long id : ids.subList(0, random.nextBoolean() && !changesAll ? 30 : ids.size())) {
         Row old = rows.remove(id);
-        if (random.nextInt(5) == 0) {
+        if (random.nextInt(removalPeriod) == 0) {
           removals.append(id).append('\n');
+          lastRemovedIds.add(id);
         } else {
           rows.put(id, drawRow(old.source(), old.target()));
           updates.append(id).append(',').append(formatWeights(rows.get(id)));
@@ -190,7 +210,7 @@ class SnapshotDeriverTest {
   }
 
   @Test
-  void joinsInSeveralPassesIfMemoryIsShort() {
+  void routesRowsInBatchesIfMemoryIsShort() {
     Model model = new Model(4);
     StoredSnapshot base =
         StoredSnapshot.loadText(
@@ -237,7 +257,6 @@ class SnapshotDeriverTest {
     StoredSnapshot base =
         StoredSnapshot.loadText(
             directory, model.addRows(600, 0, false), 25, 15, Map.of("directed", false));
-    int partCount = base.parts().getPartCount();
     String updates =
         model.rows.entrySet().stream()
             .map(
@@ -247,12 +266,60 @@ class SnapshotDeriverTest {
                         + (entry.getKey() == 7 ? "99" : entry.getValue().weight())
                         + "\n")
             .collect(Collectors.joining());
-    assertThat(derive(base, UPDATE_WEIGHTS, updates).sharedParts().cardinality())
-        .isBetween(partCount - 2, partCount - 1);
-    // A new vertex changes one cell and its names, and adds the overlay of the directory.
-    StoredSnapshot extended = derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n");
-    assertThat(extended.sharedParts().cardinality()).isEqualTo(partCount - 2);
-    assertThat(extended.layout().directoryOverlayPart()).isEqualTo(partCount);
+    StoredSnapshot updated = derive(base, UPDATE_WEIGHTS, updates);
+    assertThat(updated.writtenParts()).hasSizeBetween(1, 2).allMatch(part -> PartId.getLayer(part) == 0);
+    assertThat(derive(base, REMOVE_EDGES, "edge_id\n7\n").writtenParts()).isEqualTo(updated.writtenParts());
+    // A new vertex changes both parts of a cell, its names, the cell table and the two overlays.
+    assertThat(derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n").writtenParts()).hasSize(6);
+  }
+
+  /** The counts are bounds for a cut edge, and do not depend on the size of the graph. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      0  | UPDATE_WEIGHTS | edge_id,weight;20000,7           | 8
+      2  | UPDATE_WEIGHTS | edge_id,weight;20000,7           | 8
+      17 | UPDATE_WEIGHTS | edge_id,weight;20000,0.1         | 8
+      17 | REMOVE_EDGES   | 20000                            | 8
+      2  | ADD_EDGES      | source,target,weight;ID7,ID8,0.5 | 12
+      """)
+  void readsOnlyTheChangedCellsAndDirectoryPages(int decimalCount, Change change, String text, int maxPartCount) {
+    for (int seed : new int[] {1, 4}) {
+      Model model = new Model(seed);
+      model.decimalCount = decimalCount;
+      StoredSnapshot base =
+          StoredSnapshot.loadText(
+              directory, model.addRows(40_000, 3000, false), 100, 100, Map.of("directed", false));
+      assertThat(base.layout().countCells()).isGreaterThan(2 * maxPartCount);
+      var _ = base.parts().takeReadBytes();
+      var _ = derive(base, change, text.replace("ID", model.idPrefix).replace(';', '\n') + "\n");
+      assertThat(base.parts().takeReadBytes()).hasSizeLessThanOrEqualTo(maxPartCount + (seed == 1 ? 2 : 0));
+    }
+  }
+
+  @Test
+  void dropsClosedRowsOnlyInALargeDerivation() {
+    Model model = new Model(4);
+    StoredSnapshot snapshot =
+        StoredSnapshot.loadText(directory, model.addRows(320, 0, false), 25, 15, Map.of("directed", false));
+    for (int edgeId = 1; edgeId <= 30; edgeId++) {
+      snapshot = derive(snapshot, REMOVE_EDGES, edgeId + "\n");
+      model.rows.remove((long) edgeId);
+    }
+    assertThat(Objects.requireNonNull(snapshot.layout().layers()).closedEdgeCount()).isEqualTo(30);
+    String updates =
+        model.rows.entrySet().stream()
+            .map(entry -> entry.getKey() + "," + entry.getValue().weight() + "\n")
+            .collect(Collectors.joining());
+    StoredSnapshot compacted = derive(snapshot, UPDATE_WEIGHTS, updates);
+    assertThat(Objects.requireNonNull(compacted.layout().layers()).closedEdgeCount()).isZero();
+    assertThat(compacted.readRows()).isEqualTo(model.rows);
+    for (StoredSnapshot base : List.of(snapshot, compacted)) {
+      assertThatThrownBy(() -> derive(base, UPDATE_WEIGHTS, "7,1\n"))
+          .hasMessageContaining("line 1: edge_id 7 is not in the base");
+    }
   }
 
   @ParameterizedTest
@@ -272,6 +339,8 @@ class SnapshotDeriverTest {
       1,2,3                     |         |                              | has 3 columns and no header
       id,weight,reverse_weight;1,2,3|         |                              | contradicts the undirected base
                                 |         | id,from,to,minutes;9,1,2,3;2,1,2,3| add_edges.csv, line 3: edge_id 2 is already in the base
+                                |         | id,from,to,minutes;9,1,2,3;9,1,2,3| add_edges.csv, line 3: duplicate edge_id 9, first used at add_edges.csv, line 2
+                                | 2       | id,from,to,minutes;2,1,2,3        | add_edges.csv, line 2: duplicate edge_id 2, first used at remove_edges.csv, line 1
                                 |         | from,to,minutes;1,2,3;1,port,3    | add_edges.csv, line 3: target 'port' is text
       """)
   void namesTheRowOfABadChange(

@@ -1,15 +1,23 @@
 package io.deltaspan.ingest.derive;
 
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightSpan;
+import java.util.Set;
+import io.deltaspan.ingest.legacy.SnapshotConverter;
+import io.deltaspan.format.snapshot.EdgeEntries;
+import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.SnapshotLayers;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.CellTable;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillStore;
-import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -35,7 +43,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +60,7 @@ record StoredSnapshot(
     @Nullable TextIds textIds,
     InputSchema schema,
     MemoryArtifact parts,
-    BitSet sharedParts) {
+    Set<Integer> writtenParts) {
   private static final int WORKER_COUNT = 3;
 
   /**
@@ -95,12 +102,27 @@ record StoredSnapshot(
               textIds,
               Objects.requireNonNull(edges.schema()),
               parts,
-              new BitSet());
-        });
+              Set.of());
+        }).convertSnapshot();
+  }
+
+  private StoredSnapshot convertSnapshot() {
+    MemoryArtifact output = new MemoryArtifact();
+    SnapshotLayout converted =
+        runWorkers(
+            directory,
+            output,
+            1 << 30,
+            (worker, memory) ->
+                SnapshotConverter.convertSnapshot(
+                    worker, memory.store(), layout, textIds != null, parts,
+                    IntStream.range(0, layout.countCells()).filter(cell -> cell % WORKER_COUNT == worker.getExchange().getRank()).toArray()));
+    return new StoredSnapshot(
+        directory, converted, textIds == null ? null : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())), schema, output, Set.of());
   }
 
   StoredSnapshot withSchema(InputSchema newSchema) {
-    return new StoredSnapshot(directory, layout, textIds, newSchema, parts, sharedParts);
+    return new StoredSnapshot(directory, layout, textIds, newSchema, parts, writtenParts);
   }
 
   StoredSnapshot deriveText(
@@ -128,7 +150,6 @@ record StoredSnapshot(
             textIds,
             Json.decode(Json.encode(schema), InputSchema.class),
             parts,
-            parts.getPartCount(),
             rankOfCell);
     MemoryArtifact output = new MemoryArtifact();
     SnapshotDeriver.Result result =
@@ -139,79 +160,122 @@ record StoredSnapshot(
             (worker, memory) ->
                 SnapshotDeriver.deriveSnapshot(
                     worker, memory, base, request, createContext(directory)));
-    result.sharedParts().stream().forEach(part -> output.writePart(part, parts.readPart(part)));
+    Set<Integer> written = output.listPartIds();
     return new StoredSnapshot(
-        directory, result.layout(), textIds, result.schema(), output, result.sharedParts());
+        directory, result.layout(), textIds, result.schema(), output.inheritParts(parts), written);
   }
 
-  /** Returns the rows by edge id, after it has checked the invariants of cells and directory. */
+  private List<CellRows> readCells() {
+    return IntStream.range(0, layout.countCells())
+        .mapToObj(SnapshotReader.open(parts)::readRows)
+        .toList();
+  }
+
+  /** Returns the rows by edge id, after it has checked the invariants of cells and directories. */
   SortedMap<Long, Row> readRows() {
-    List<Cell> cells =
-        IntStream.range(0, layout.countCells())
-            .mapToObj(cell -> Cell.decodeRows(parts.readPart(cell)))
-            .toList();
+    List<CellRows> cells = readCells();
+    List<CellTopology> topologies = cells.stream().map(CellRows::topology).toList();
     SortedMap<Long, Row> rows = new TreeMap<>();
     Map<Long, Row> outgoingCopies = new HashMap<>();
     Map<Long, Row> incomingCopies = new HashMap<>();
-    for (Cell cell : cells) {
-      checkVertices(cell, cells);
+    Map<Long, List<Integer>> cellsOfEdge = new HashMap<>();
+    WeightSpan span = new WeightSpan();
+    for (CellRows cellRows : cells) {
+      CellTopology cell = cellRows.topology();
+      checkVertices(cell, topologies);
       List<String> names = listNames(cell);
       int firstGhost = cell.layout().getFirstGhost();
-      assertThat(RadixSort.sortRows(cell.weights(), cell.edgeIds())).isSorted();
-      for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-        int source = cell.edgeSources()[edge];
-        int target = cell.edgeTargets()[edge];
+      for (int edge = 0; edge < cell.getRowCount(); edge++) {
+        int source = cell.sources()[edge];
+        int target = cell.targets()[edge];
+        long edgeId = cell.edgeIds()[edge];
+        long[] weights = {
+          cellRows.weights().getArcWeight(2 * edge), cellRows.weights().getArcWeight(2 * edge + 1)
+        };
         Row row =
-            new Row(
-                names.get(source),
-                names.get(target),
-                formatWeight(cell, edge, false),
-                formatWeight(cell, edge, true));
+            new Row(names.get(source), names.get(target), formatWeight(weights[0]), formatWeight(weights[1]));
         if (Math.max(source, target) >= firstGhost) {
           assertThat(Math.min(source, target)).isLessThan(cell.layout().boundaryCount());
-          (source < target ? outgoingCopies : incomingCopies).put(cell.edgeIds()[edge], row);
+          (source < target ? outgoingCopies : incomingCopies).put(edgeId, row);
         }
         if (source < firstGhost) {
-          assertThat(rows.put(cell.edgeIds()[edge], row)).isNull();
+          assertThat(rows.put(edgeId, row)).isNull();
+          int secondCell =
+              target < firstGhost
+                  ? EdgeEntries.NO_CELL
+                  : VertexAddress.getCellIndex(cell.layout().ghostAddresses()[target - firstGhost]);
+          cellsOfEdge.put(edgeId, List.of(cell.layout().cellIndex(), secondCell));
+          Arrays.stream(weights)
+              .filter(weight -> weight != EdgeBatch.NO_ARC && layout.weightFormat().float64())
+              .forEach(span::addWeight);
         }
       }
     }
-    assertThat(outgoingCopies).isEqualTo(incomingCopies).hasSize((int) layout.cutEdgeCount());
+    assertThat(outgoingCopies).isEqualTo(incomingCopies);
+    checkEdgeDirectory(cellsOfEdge);
+    SnapshotLayers layers = Objects.requireNonNull(layout.layers());
+    assertThat(rows).hasSize((int) (layout.edgeCount() + layers.closedEdgeCount()));
+    rows.values().removeIf(row -> row.weight().equals("-1") && row.reverseWeight().equals("-1"));
     assertThat(rows).hasSize((int) layout.edgeCount());
+    assertThat(outgoingCopies.keySet().stream().filter(rows::containsKey).count())
+        .isEqualTo(layout.cutEdgeCount());
+    assertThat(layers.weightSpan())
+        .isEqualTo(layout.weightFormat().exactSums() == null ? null : span.toSparseCounts());
     assertThat(listVertices()).hasSize((int) layout.vertexCount()).doesNotHaveDuplicates();
-    assertThat(cells.stream().mapToLong(cell -> cell.layout().boundaryCount()).sum())
+    assertThat(topologies.stream().mapToLong(cell -> cell.layout().boundaryCount()).sum())
         .isEqualTo(layout.boundaryVertexCount());
     assertThat(
-            cells.stream()
+            topologies.stream()
                 .mapToInt(cell -> cell.layout().ownedCount() - cell.layout().firstHub())
                 .sum())
         .isEqualTo(layout.hubCount());
     return rows;
   }
 
+  /** Every stored row, open or closed, has an entry with exactly its cells. */
+  private void checkEdgeDirectory(Map<Long, List<Integer>> cellsOfEdge) {
+    SnapshotLayers layers = Objects.requireNonNull(layout.layers());
+    CellTable table = CellTable.load(parts, layers);
+    assertThat(table.vertexCounts()).isEqualTo(layout.cellVertexCounts());
+    assertThat(table.rowCounts()).isEqualTo(layout.cellEdgeCounts());
+    assertThat(table.edgeShardFirstIds()).hasSize(layers.edgeShardCount());
+    EdgeDirectory edges = EdgeDirectory.open(parts, layers);
+    Map<Long, List<Integer>> listed = new HashMap<>();
+    for (int shard = 0; shard <= edges.countShards(); shard++) {
+      EdgeEntries entries = shard < edges.countShards() ? edges.readShard(shard) : edges.readOverlay();
+      for (int entry = 0; entry < entries.getEntryCount(); entry++) {
+        listed.put(entries.edgeIds()[entry], List.of(entries.firstCells()[entry], entries.secondCells()[entry]));
+      }
+    }
+    listed.keySet().retainAll(cellsOfEdge.keySet());
+    assertThat(listed).isEqualTo(cellsOfEdge);
+  }
+
   List<String> listVertices() {
-    return IntStream.range(0, layout.countCells())
-        .mapToObj(cell -> Cell.decodeRows(parts.readPart(cell)))
+    return readCells().stream()
+        .map(CellRows::topology)
         .flatMap(cell -> listNames(cell).subList(0, cell.layout().ownedCount()).stream())
         .toList();
   }
 
   int findMaxNonHubDegree() {
     int maxDegree = 0;
-    for (int cellIndex = 0; cellIndex < layout.countCells(); cellIndex++) {
-      Cell cell = Cell.decodeRows(parts.readPart(cellIndex));
+    for (CellRows rows : readCells()) {
+      CellTopology cell = rows.topology();
       int[] degrees = new int[cell.vertexIds().length];
-      IntStream.concat(Arrays.stream(cell.edgeSources()), Arrays.stream(cell.edgeTargets()))
+      IntStream.range(0, cell.getRowCount())
+          .filter(row -> !rows.weights().closed().get(row))
+          .flatMap(row -> IntStream.of(cell.sources()[row], cell.targets()[row]))
           .forEach(index -> degrees[index]++);
       maxDegree = Arrays.stream(degrees, 0, cell.layout().firstHub()).reduce(maxDegree, Math::max);
     }
     return maxDegree;
   }
 
-  private void checkVertices(Cell cell, List<Cell> cells) {
+  private void checkVertices(CellTopology cell, List<CellTopology> cells) {
     CellLayout own = cell.layout();
     assertThat(own.ownedCount()).isEqualTo(layout.cellVertexCounts()[own.cellIndex()]);
-    assertThat(cell.getEdgeCount()).isEqualTo(layout.cellEdgeCounts()[own.cellIndex()]);
+    assertThat(cell.getRowCount()).isEqualTo(layout.cellEdgeCounts()[own.cellIndex()]);
     assertThat(own.ghostAddresses()).isSorted().doesNotHaveDuplicates();
     for (int index = 0; index < own.getLocalCount(); index++) {
       long expected = VertexAddress.pack(own.cellIndex(), index);
@@ -237,7 +301,7 @@ record StoredSnapshot(
     }
   }
 
-  private List<String> listNames(Cell cell) {
+  private List<String> listNames(CellTopology cell) {
     if (textIds == null) {
       return Arrays.stream(cell.vertexIds()).mapToObj(Long::toString).toList();
     }
@@ -249,10 +313,7 @@ record StoredSnapshot(
     return names;
   }
 
-  private String formatWeight(Cell cell, int edge, boolean reverse) {
-    long weight =
-        ArcCodes.decodeWeight(
-            cell.weights()[edge], cell.arcCodes() == null ? 0 : cell.arcCodes()[edge], reverse);
+  private String formatWeight(long weight) {
     return weight == EdgeBatch.NO_ARC ? "-1" : layout.weightFormat().format(weight);
   }
 
