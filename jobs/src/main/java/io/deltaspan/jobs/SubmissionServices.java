@@ -1,5 +1,6 @@
 package io.deltaspan.jobs;
 
+import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.api.SnapshotQuery;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -16,9 +17,10 @@ public record SubmissionServices(
     VertexResolver resolver,
     ResultCatalog results,
     WideCellSurvey wideCells,
-    ImportDirectories imports) {
+    ImportDirectories imports,
+    ArtifactReader artifacts) {
   public SubmissionServices withControl(ControlPlane boundControl) {
-    return new SubmissionServices(boundControl, resolver, results, wideCells, imports);
+    return new SubmissionServices(boundControl, resolver, results, wideCells, imports, artifacts);
   }
 
   public SnapshotRecord getSnapshot(SnapshotQuery query) {

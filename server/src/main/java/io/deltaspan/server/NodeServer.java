@@ -281,7 +281,7 @@ public final class NodeServer implements AutoCloseable {
             locator,
             new SplitService(results, artifacts, replicaNodes, resources));
     SubmissionServices services =
-        new SubmissionServices(control, resolver, results, survey, inputs.imports());
+        new SubmissionServices(control, resolver, results, survey, inputs.imports(), artifacts);
     jobRows.complete(new JobRows(types, services, planner, resources));
     ResultRoutes resultRoutes =
         new ResultRoutes(

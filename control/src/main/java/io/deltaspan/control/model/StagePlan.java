@@ -110,6 +110,10 @@ public record StagePlan(
     return new StagePlan(execution, output, inputIds, parameters, memoryShare, newLayers, scope);
   }
 
+  public StagePlan withOutput(Output newOutput) {
+    return new StagePlan(execution, newOutput, inputIds, parameters, memoryShare, layers, scope);
+  }
+
   public StagePlan withScope(@Nullable Scope newScope) {
     return new StagePlan(execution, output, inputIds, parameters, memoryShare, layers, newScope);
   }

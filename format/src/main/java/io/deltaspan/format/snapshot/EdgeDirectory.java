@@ -21,6 +21,8 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   private static final PartSource.Decoder<EdgeEntries> OVERLAY =
       new PartSource.Decoder<>(EdgeEntries::decode, entries -> 16L * entries.getEntryCount());
 
+  private static final PartSource.DerivedKey<PageTable> PAGE_TABLE = new PartSource.DerivedKey<>() {};
+
   /** Has the offset of each page in its part, and then the end of the last. */
   private record PageTable(int partId, long[] firstIds, int[] offsets) {}
 
@@ -50,7 +52,7 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
     int[] cells = new int[edgeIds.length];
     Arrays.fill(cells, EdgeEntries.NO_CELL);
     EdgeEntries result = new EdgeEntries(edgeIds, cells, cells.clone());
-    searchPages(readPageTable(shard), result);
+    searchPages(loadPageTable(shard), result);
     EdgeEntries overlay = readOverlay();
     if (overlay.getEntryCount() > 0) {
       overlay.resolveIds(result, 0, edgeIds.length);
@@ -67,14 +69,19 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
 
   /** Returns the largest id in any shard. */
   public long findLastShardId() {
-    PageTable table = readPageTable(countShards() - 1);
+    PageTable table = loadPageTable(countShards() - 1);
     int pageCount = table.firstIds.length;
     long[] ids = EdgeEntries.readPage(readPages(table, pageCount - 1, pageCount)).edgeIds();
     return ids[ids.length - 1];
   }
 
-  private PageTable readPageTable(int shard) {
+  private PageTable loadPageTable(int shard) {
     int partId = overlayPartId + 1 + shard;
+    return parts.getComposed(
+        partId, PAGE_TABLE, () -> readPageTable(partId), table -> 12L * table.offsets.length);
+  }
+
+  private PageTable readPageTable(int partId) {
     Map<String, Part.Range> sections = Part.readRanges(parts, partId);
     Part.Range pages = Objects.requireNonNull(sections.get(EdgeEntries.PAGES));
     Part.Range entries = Objects.requireNonNull(sections.get(EdgeEntries.ENTRIES));

@@ -158,7 +158,7 @@ final class EdgeRouter {
                     ranks.stream().mapToLong(rank -> memory.budgets()[rank]).sum()));
   }
 
-  private static LongStream streamEndpointIds(List<EdgeBatch> batches) {
+  static LongStream streamEndpointIds(List<EdgeBatch> batches) {
     return batches.stream()
         .flatMapToLong(
             batch ->

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.derive;
 
+import io.deltaspan.api.LoadRequest;
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
 
 import io.deltaspan.api.Change;
@@ -30,6 +31,11 @@ import java.util.stream.Stream;
  * @param isRounded whether the user chose the decimals, so that weights need no headroom
  */
 record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean isRounded) {
+  static FormatSelector create(BaseSnapshot base, LoadRequest request, List<ChangeTable> tables) {
+    return new FormatSelector(
+        base.layout(), tables, request.weightDecimals() != null || base.schema().roundsWeights());
+  }
+
   /** Returns whether the tables alone show that the base's format holds their weights. */
   boolean keepsFormat() {
     WeightFormat old = layout.weightFormat();

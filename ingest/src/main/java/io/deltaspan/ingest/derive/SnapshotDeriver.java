@@ -110,11 +110,10 @@ public final class SnapshotDeriver {
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, notes).readTables(request);
     return new SnapshotDeriver(worker, memory, base, tables, notes)
-        .applyTables(
-            context.nodeIdOfRank(), request.weightDecimals() != null || base.schema().roundsWeights());
+        .applyTables(context.nodeIdOfRank(), FormatSelector.create(base, request, tables));
   }
 
-  private Result applyTables(int[] nodeIdOfRank, boolean isRounded) {
+  private Result applyTables(int[] nodeIdOfRank, FormatSelector formats) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -132,8 +131,7 @@ public final class SnapshotDeriver {
     WeightEditor weights =
         new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), rowsOfCell, violations);
     WeightFormat format =
-        new FormatSelector(base.layout(), tables, isRounded)
-            .selectFormat(exchange, base, weights, violations);
+        formats.selectFormat(exchange, base, weights, violations);
     long maxEdgeId =
         Reductions.maxValue(
             exchange,

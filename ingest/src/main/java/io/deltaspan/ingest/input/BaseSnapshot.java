@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.input;
 
+import java.util.Arrays;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -25,6 +26,8 @@ public record BaseSnapshot(
     InputSchema schema,
     PartSource parts,
     int[] rankOfCell) {
+  private static final int MAX_LOOKUP_COUNT = 64;
+
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
@@ -55,10 +58,27 @@ public record BaseSnapshot(
     return absentIds;
   }
 
-  boolean hasVertex(long vertexId) {
+  /** Returns the {@link VertexAddress} of {@code vertexId}; reads a shard unless that is cached. */
+  public long findAddress(long vertexId) {
     return DirectoryShard.openLookup(
-                parts, layout.getDirectoryPart(vertexId), layout.directoryOverlayPart())
-            .applyAsLong(vertexId)
-        != VertexAddress.ABSENT;
+            parts, layout.getDirectoryPart(vertexId), layout.directoryOverlayPart())
+        .applyAsLong(vertexId);
+  }
+
+  boolean hasVertex(long vertexId) {
+    return findAddress(vertexId) != VertexAddress.ABSENT;
+  }
+
+  /**
+   * Returns whether the names of all cells must be searched for other spellings of the added text
+   * ids that have {@code keys}. A normalized load has none, and a known id needs none.
+   *
+   * @param normalized whether the added ids were normalized
+   */
+  public boolean mayHaveOtherSpellings(long[] keys, boolean normalized) {
+    InputSchema.Options options = schema.options();
+    return keys.length > 0
+        && (options == null || !options.normalizeIds())
+        && (normalized || keys.length > MAX_LOOKUP_COUNT || !Arrays.stream(keys).allMatch(this::hasVertex));
   }
 }

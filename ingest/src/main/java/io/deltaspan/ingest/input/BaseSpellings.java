@@ -40,10 +40,8 @@ record BaseSpellings(Exchange exchange, BaseSnapshot base, TextIds textIds) {
    *     nothing
    */
   Optional<Conflict> findConflict(Collection<String> addedIds, boolean normalized) {
-    // Only a new or a normalized id can conflict, and the search reads the names of all cells.
-    if (!normalized
-        && !Reductions.matchAny(
-            exchange, addedIds.stream().anyMatch(id -> !base.hasVertex(textIds.computeKey(id))))) {
+    long[] keys = addedIds.stream().mapToLong(textIds::computeKey).toArray();
+    if (!Reductions.matchAny(exchange, base.mayHaveOtherSpellings(keys, normalized))) {
       return Optional.empty();
     }
     long[] ownFilter = new long[FILTER_WORD_COUNT];

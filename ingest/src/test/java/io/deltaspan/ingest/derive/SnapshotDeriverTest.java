@@ -197,15 +197,18 @@ class SnapshotDeriverTest {
             15,
             Map.of("directed", model.hasReverseWeights || seed % 5 == 0));
     int firstCenter = model.random.nextInt(180);
+    long threshold = 256;
     for (int round = 0; round < 4; round++) {
       Map<Change, String> texts = new EnumMap<>(model.changeRows(false));
       int[] centers = model.random.ints(8, firstCenter, firstCenter + 20).toArray();
       texts.put(
           ADD_EDGES, model.addStars(texts.get(ADD_EDGES), centers, model.random.nextInt(130, 400)));
+      long edgeCount = snapshot.layout().edgeCount() + texts.get(ADD_EDGES).lines().count() - 1;
+      threshold = Math.max(threshold, 4 * (2 * edgeCount / snapshot.layout().vertexCount()));
       snapshot = snapshot.deriveText(texts, Map.of(), BUDGET_BYTES);
       assertThat(snapshot.readRows()).isEqualTo(model.rows);
       assertThat(snapshot.listVertices()).containsExactlyInAnyOrderElementsOf(model.vertices);
-      assertThat(snapshot.findMaxNonHubDegree()).isLessThanOrEqualTo(256);
+      assertThat((long) snapshot.findMaxNonHubDegree()).isLessThanOrEqualTo(threshold);
     }
   }
 

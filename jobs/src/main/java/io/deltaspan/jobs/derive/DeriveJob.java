@@ -1,5 +1,18 @@
 package io.deltaspan.jobs.derive;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.Arrays;
+import io.deltaspan.query.result.StageOutput;
+import io.deltaspan.jobs.stage.CellAssigner;
+import io.deltaspan.jobs.ResourceEstimate;
+import io.deltaspan.ingest.legacy.SnapshotConverter;
+import io.deltaspan.ingest.derive.ChangeSurvey;
+import io.deltaspan.format.snapshot.SnapshotLayers;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.control.model.LayerPlan;
+import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
@@ -27,7 +40,6 @@ import io.deltaspan.jobs.load.LoadJob;
 import io.deltaspan.jobs.load.LoadSpec;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
 import java.util.Map;
@@ -35,15 +47,26 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Derives a snapshot from a base and files of changes, in one stage. The catalog and the API show
- * it as a job of the kind {@code load} that reads a snapshot.
+ * Derives a snapshot from a base and files of changes, in one stage: on few nodes if the change is
+ * small. A base from before 0.3.0 is converted in a stage before it. The catalog and the API show
+ * a derivation as a job of the kind {@code load} that reads a snapshot.
  */
 public final class DeriveJob extends LoadJob {
   /** An edge id and a weight in a compressed file. */
   private static final int CHANGE_ROW_BYTES = 4;
 
+  // The stored size of a new weight.
+  private static final int FIXED_POINT_WEIGHT_BYTES = 3;
+  private static final int FLOAT64_WEIGHT_BYTES = 8;
+
+  /** The groups above a changed cell, in the size of index parts of cells. */
+  private static final int GROUP_COST = 1;
+
+  private final ChangeSurveyor surveyor;
+
   public DeriveJob(LoadInputs inputs) {
     super(inputs);
+    surveyor = new ChangeSurveyor(inputs);
   }
 
   @Override
@@ -73,28 +96,67 @@ public final class DeriveJob extends LoadJob {
     long inputBytes = LoadRequestValidator.validateRequest(request, services.imports());
     SnapshotRecord base = control.getSnapshot(baseName).requireId(request.baseId());
     SnapshotLayout layout = LoadDetail.decodeLayout(base);
-    double changedShare = estimateChangedShare(inputBytes, layout.edgeCount(), layout.countCells());
-    long addedBytes =
-        LoadRequestValidator.measureInputBytes(
-            request.selectChange(Change.ADD_EDGES), services.imports());
+    CommittedStage layered = findLayeredBase(base);
+    ChangeSurvey survey =
+        layered == null || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
+            ? null
+            : surveyChange(services, layered, request);
+    double changedShare =
+        layered == null
+            ? 1
+            : survey != null
+                ? (double) survey.cellCount() / layout.countCells()
+                : estimateChangedShare(inputBytes, layout.edgeCount(), layout.countCells());
+    long addedRowCount =
+        survey != null
+            ? survey.addedRowCount()
+            : LoadRequestValidator.measureInputBytes(request.selectChange(Change.ADD_EDGES), services.imports()) / ESTIMATED_ROW_BYTES;
     return prepareBuild(
         submission,
         request.name(),
         base.load().artifactId(),
-        estimateResources(layout.edgeCount() + inputBytes / ESTIMATED_ROW_BYTES)
-            .scaleDisk(changedShare),
+        estimateResources(layout, layered == null, changedShare, addedRowCount),
         services
             .estimateResources(base, layout, IndexJob::estimateResources)
-            .scaleDisk(changedShare)
-            .addEstimate(IndexJob.estimateResources(addedBytes / ESTIMATED_ROW_BYTES)),
+            .scaleDisk(Math.min(1, changedShare + (double) GROUP_COST / layout.countCells()))
+            .addEstimate(IndexJob.estimateResources(addedRowCount)),
         LoadSpec.forFiles(
-            request.withField("base_id", base.load().artifactId()), services.imports()));
+                request.withField("base_id", base.load().artifactId()), services.imports())
+            .withSurvey(survey));
+  }
+
+  private @Nullable ChangeSurvey surveyChange(
+      SubmissionServices services, CommittedStage base, LoadRequest request) {
+    LoadDetail detail = StageOutput.decodeDetail(base, LoadDetail.class);
+    return surveyor
+        .surveyChange(
+            openBase(detail, services.artifacts().openArtifact(base.artifactId()), new int[0]),
+            inheritNormalization(detail, request),
+            services.control().getClusterView().nodes())
+        .orElse(null);
+  }
+
+  /** Each added row may rewrite the topology of two cells, and a conversion writes every part. */
+  private static ResourceEstimate estimateResources(
+      SnapshotLayout layout, boolean converts, double changedShare, long addedRowCount) {
+    double topologyShare =
+        converts ? 1 : Math.min(changedShare, 2.0 * addedRowCount / layout.countCells());
+    long changedEdgeCount = (long) (changedShare * layout.edgeCount());
+    long weightBytes =
+        changedEdgeCount
+            * (layout.twoWayRows() ? 2 : 1)
+            * (layout.weightFormat().float64() ? FLOAT64_WEIGHT_BYTES : FIXED_POINT_WEIGHT_BYTES);
+    return new ResourceEstimate(
+        estimateResources(changedEdgeCount + addedRowCount).memoryBytes(),
+        0,
+        (long) ((1 - topologyShare) * weightBytes)
+            + estimateResources((long) (topologyShare * layout.edgeCount()) + addedRowCount).diskBytes());
   }
 
   /**
-   * Returns the share of the cells that changes of {@code inputBytes} are expected to rewrite:
-   * those that as many adjacent edges fill, and two for each doubling of the rows. A change that is
-   * scattered more widely is measured while it is written.
+   * Returns the share of the cells that changes of {@code inputBytes} are expected to rewrite, if
+   * they were not surveyed: those that as many adjacent edges fill, and two for each doubling of the
+   * rows. A change that is scattered more widely is measured while it is written.
    */
   static double estimateChangedShare(long inputBytes, long edgeCount, int cellCount) {
     double rowCount = (double) inputBytes / CHANGE_ROW_BYTES;
@@ -114,9 +176,58 @@ public final class DeriveJob extends LoadJob {
     super.checkRepetition(repetition, request);
   }
 
+  /** Returns the stage that has stored {@code base} in layers, or null if none has. */
+  private static @Nullable CommittedStage findLayeredBase(SnapshotRecord base) {
+    return LoadDetail.decodeLayout(base).layers() != null ? base.load() : base.conversion();
+  }
+
+  @Override
+  public boolean mayPlanTasks(JobRecord job) {
+    return LoadSpec.decode(job.request()).survey() != null;
+  }
+
   @Override
   public StagePlan planStage(StageContext draft) {
-    return draft.getPlan();
+    CommittedStage base = findLayeredBase(draft.getSnapshot());
+    if (base == null) {
+      return draft.getPlan().withOutput(StagePlan.Output.CONVERSION)
+          .withLayers(Collections.nCopies(SnapshotLayers.LAYER_COUNT, LayerPlan.NEW));
+    }
+    ArtifactRecord artifact =
+        draft.listInputs().stream()
+            .filter(input -> input.artifactId() == base.artifactId())
+            .findFirst()
+            .orElseThrow();
+    ChangeSurvey survey = LoadSpec.decode(draft.getJob().request()).survey();
+    return draft
+        .getPlan()
+        .withLayers(LayerPlan.inheritLayers(artifact, SnapshotLayers.LAYER_COUNT))
+        .withScope(
+            survey == null
+                ? null
+                : new DerivationScope(LoadDetail.decodeLayout(draft.getSnapshot()), survey).createScope());
+  }
+
+  private static BaseSnapshot openBase(LoadDetail detail, PartSource parts, int[] rankOfCell) {
+    return new BaseSnapshot(detail.layout(), detail.textIds(), detail.recoverSchema(), parts, rankOfCell);
+  }
+
+  private static LoadRequest inheritNormalization(LoadDetail base, LoadRequest request) {
+    return request.withField(
+        "normalize_ids", base.normalizesIds() || Boolean.TRUE.equals(request.normalizeIds()));
+  }
+
+  private static LoadDetail convertBase(StageContext context, Worker worker, LoadMemory memory) {
+    LoadDetail detail = LoadDetail.decode(context.getSnapshot());
+    AssignedSnapshot base = context.assignSnapshot();
+    return detail.convertToLayers(
+        SnapshotConverter.convertSnapshot(
+            worker,
+            memory.store(),
+            detail.layout(),
+            detail.textIds() != null,
+            base.parts(),
+            base.getCellsOfRank(worker.getExchange().getRank())));
   }
 
   @Override
@@ -126,27 +237,24 @@ public final class DeriveJob extends LoadJob {
       InputReader.NodeContext node,
       Worker worker,
       LoadMemory memory) {
+    if (context.getPlan().output() == StagePlan.Output.CONVERSION) {
+      return convertBase(context, worker, memory);
+    }
     LoadRequest request = Objects.requireNonNull(spec.files());
-    Exchange exchange = worker.getExchange();
-    LoadFingerprint fingerprint = InputScanner.computeFingerprint(exchange, request, node);
-    LoadDetail detail = LoadDetail.decode(context.getSnapshot());
-    AssignedSnapshot assigned = context.assignSnapshot();
-    ArtifactRecord artifact = context.listInputs().getFirst();
+    LoadFingerprint fingerprint = InputScanner.computeFingerprint(worker.getExchange(), request, node);
+    CommittedStage stage = Objects.requireNonNull(findLayeredBase(context.getSnapshot()));
+    LoadDetail detail = StageOutput.decodeDetail(stage, LoadDetail.class);
+    long[] cellCosts =
+        spec.survey() == null
+            ? Arrays.stream(detail.layout().cellEdgeCounts()).mapToLong(rowCount -> rowCount + 1L).toArray()
+            : new DerivationScope(detail.layout(), spec.survey()).estimateCellCosts();
     BaseSnapshot base =
-        new BaseSnapshot(
-            detail.layout(),
-            detail.textIds(),
-            detail.recoverSchema(),
-            assigned.parts(),
-            artifact.partCount(),
-            assigned.rankOfCell());
-    boolean normalizesIds = detail.normalizesIds() || Boolean.TRUE.equals(request.normalizeIds());
+        openBase(
+            detail,
+            context.getReader().openArtifact(stage.artifactId()),
+            context.assignCells(stage.artifactId(), cellCosts, CellAssigner.Order.CONTIGUOUS));
     SnapshotDeriver.Result result =
-        SnapshotDeriver.deriveSnapshot(
-            worker, memory, base, request.withField("normalize_ids", normalizesIds), node);
-    result.sharedParts().stream()
-        .filter(part -> part % exchange.getWorkerCount() == exchange.getRank())
-        .forEach(part -> context.sharePart(worker, artifact, part));
+        SnapshotDeriver.deriveSnapshot(worker, memory, base, inheritNormalization(detail, request), node);
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new LoadDetail(

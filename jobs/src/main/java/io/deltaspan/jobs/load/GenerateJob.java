@@ -28,7 +28,7 @@ public final class GenerateJob extends SnapshotJob<GenerateRequest> {
         submission,
         request.name(),
         generator.estimateEdgeCount(),
-        new LoadSpec(null, request, null, null));
+        new LoadSpec(null, request, null, null, null));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.deltaspan.jobs.load;
 
+import io.deltaspan.ingest.derive.ChangeSurvey;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
@@ -20,19 +22,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importVersions see {@code LoadFingerprint.digestVersions}; as of the submission
  * @param inputRules those of the release that accepted the job; absent before version 3
+ * @param survey present for a derivation that runs on few nodes
  */
 @JsonIgnoreProperties("base_schema")
 public record LoadSpec(
     @Nullable LoadRequest files,
     @Nullable GenerateRequest generator,
     @Nullable Map<String, String> importVersions,
-    @Nullable InputRules inputRules) {
+    @Nullable InputRules inputRules,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ChangeSurvey survey) {
   public static LoadSpec forFiles(LoadRequest request, ImportDirectories imports) {
     return new LoadSpec(
-        request, null, LoadFingerprint.digestVersions(request, imports), InputRules.CURRENT);
+        request, null, LoadFingerprint.digestVersions(request, imports), InputRules.CURRENT, null);
   }
 
-  static LoadSpec decode(JobRequest request) {
+  public LoadSpec withSurvey(@Nullable ChangeSurvey newSurvey) {
+    return new LoadSpec(files, generator, importVersions, inputRules, newSurvey);
+  }
+
+  public static LoadSpec decode(JobRequest request) {
     return request.spec().unpackStrictly(LoadSpec.class);
   }
 

@@ -122,7 +122,7 @@ public abstract class SnapshotJob<R extends JobSubmission> implements JobType<R>
               store.getSpilledBytes());
         }
         return new StageProgram.Outcome(
-            detail, WorkCounters.collectTraffic(worker.getExchange()), true);
+            detail, WorkCounters.collectTraffic(worker.getExchange()), context.getPlan().output() != StagePlan.Output.CONVERSION);
       }
     };
   }

@@ -183,7 +183,7 @@ public final class UploadService {
   }
 
   /** Returns a thread-safe reader of the chunks' content. */
-  UploadedFile.UploadReader createReader(Map<Integer, StorageNode> readableNodes) {
+  public UploadedFile.UploadReader createReader(Map<Integer, StorageNode> readableNodes) {
     UploadedFile.UploadReader stored = createStoredReader(readableNodes);
     Queue<EncodedUpload.Decoder> idleDecoders = new ConcurrentLinkedQueue<>();
     return (chunk, offset, target) -> {

@@ -179,11 +179,16 @@ public final class StageContext {
   public AssignedSnapshot assignSnapshot(CellAssigner.Order order) {
     SnapshotLayout layout = LoadDetail.decodeLayout(getSnapshot());
     long artifactId = getSnapshot().load().artifactId();
+    long[] cellCosts = Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
+    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), assignCells(artifactId, cellCosts, order));
+  }
+
+  /** Returns the rank of each cell, preferably on a replica node of its part of an input. */
+  public int[] assignCells(long artifactId, long[] cellCosts, CellAssigner.Order order) {
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
-    int[] rankOfCell =
-        CellAssigner.assignCells(
-            Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray(),
+    return CellAssigner.assignCells(
+            cellCosts,
             cell ->
                 Arrays.stream(getReplicaNodeIds(artifactId, cell))
                     .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
@@ -191,7 +196,6 @@ public final class StageContext {
                     .toArray(),
             assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
             order);
-    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), rankOfCell);
   }
 
   private int[] getReplicaNodeIds(long artifactId, int partIndex) {

@@ -66,7 +66,7 @@ class IndexJobTest {
     JobRecord build =
         new IndexJob(directory)
             .submitReindex(
-                new SubmissionServices(control, null, null, null, null),
+                new SubmissionServices(control, null, null, null, null, null),
                 new Caller("ana", "key", null, Priority.HIGH),
                 new ReindexRequest("roads", load.artifactId(), null),
                 _ -> {});

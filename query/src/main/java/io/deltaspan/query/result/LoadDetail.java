@@ -1,5 +1,6 @@
 package io.deltaspan.query.result;
 
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
@@ -68,6 +69,14 @@ public record LoadDetail(
     return derivation != null
         ? derivation.normalizesIds()
         : fingerprint != null && fingerprint.options().containsKey("normalize_ids");
+  }
+
+  /** Returns the description of the same snapshot, which a conversion has stored in layers. */
+  public LoadDetail convertToLayers(SnapshotLayout converted) {
+    return new LoadDetail(
+        converted,
+        textIds == null ? null : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
+        notes, fingerprint, columnNames, derivation, schema);
   }
 
   public static LoadDetail decode(SnapshotRecord snapshot) {

@@ -54,6 +54,24 @@ public final class ExchangeGroup implements AutoCloseable {
     Arrays.setAll(workers, index -> new WorkerExchange(this, barrier, topology, tuning, index));
   }
 
+  /** Returns a group of one worker, which has {@code memoryBytes} and needs no network. */
+  public static ExchangeGroup openLocalGroup(long memoryBytes) {
+    List<GroupMember> members = List.of(new GroupMember("local", 1));
+    return new ExchangeGroup(
+        members,
+        0,
+        ExchangeTuning.forMembers(members, memoryBytes, 1),
+        new Link() {
+          @Override
+          public void sendMessage(int member, GroupMessage message) {
+            throw new IllegalStateException("a local group has no member " + member);
+          }
+
+          @Override
+          public void close() {}
+        });
+  }
+
   /** Returns the exchange of the local worker {@code threadIndex}. */
   public Exchange getExchange(int threadIndex) {
     return workers[threadIndex];

@@ -1,0 +1,124 @@
+package io.deltaspan.ingest.derive;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.EdgeEntries;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.ingest.input.BaseSnapshot;
+import io.deltaspan.ingest.input.ChangeReader;
+import io.deltaspan.ingest.input.ChangeTable;
+import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.ingest.records.RowPartitions;
+import io.deltaspan.runtime.Worker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The size of a small derivation, from a bounded number of reads before it is admitted. Only its
+ * nodes and its reservations depend on it, and no result.
+ *
+ * @param sampledCells ascending cells that it is known to change
+ * @param cellCount the estimated number of all cells that it changes
+ * @param shardCount the directory shards that it reads
+ * @param addedRowCount the added edges and the other new vertices
+ */
+public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, int addedRowCount) {
+  /** For a change that fails before it reads a cell. */
+  public static final ChangeSurvey NONE = new ChangeSurvey(new int[0], 0, 0, 0);
+
+  /** The most edge shards, and the most vertices, that are looked up. */
+  private static final int MAX_SAMPLE_COUNT = 12;
+
+  /** The cells of some sampled keys, and an estimate of the further cells of all keys. */
+  private record Sample(int[] cells, long furtherCellCount) {}
+
+  /**
+   * Parses the files of {@code request} on a single worker. Returns nothing if the derivation reads
+   * every cell.
+   *
+   * @param base assigns no cell to the worker
+   */
+  public static Optional<ChangeSurvey> surveyChange(
+      Worker worker, LoadMemory memory, BaseSnapshot base, LoadRequest request, InputReader.NodeContext context) {
+    List<ChangeTable> tables =
+        new ChangeReader(worker, context, memory, base, new ArrayList<>()).readTables(request);
+    if (!FormatSelector.create(base, request, tables).keepsFormat()) {
+      return Optional.empty();
+    }
+    long[] vertexIds = tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
+    if (base.textIds() != null
+        && base.mayHaveOtherSpellings(vertexIds, Boolean.TRUE.equals(request.normalizeIds()))) {
+      return Optional.empty();
+    }
+    EdgeDirectory directory =
+        EdgeDirectory.open(base.parts(), Objects.requireNonNull(base.layout().layers()));
+    long[] edgeIds =
+        tables.stream()
+            .flatMap(table -> table.rows.stream())
+            .flatMapToLong(rows -> Arrays.stream(rows.edgeIds().readLongs()))
+            .sorted()
+            .toArray();
+    List<int[]> ranges = new ArrayList<>();
+    RowPartitions.Sender collector = (shard, _, start, end) -> ranges.add(new int[] {shard, start, end});
+    collector.sendRanges(directory.shardFirstIds(), new long[][] {edgeIds});
+    Sample edges =
+        sampleCells(
+            ranges.size(),
+            index -> {
+              int[] range = ranges.get(index);
+              EdgeEntries entries =
+                  directory.findEntries(range[0], Arrays.copyOfRange(edgeIds, range[1], range[2]));
+              return IntStream.concat(Arrays.stream(entries.firstCells()), Arrays.stream(entries.secondCells()));
+            });
+    Sample vertices =
+        sampleCells(
+            vertexIds.length,
+            index -> IntStream.of(VertexAddress.getCellIndex(base.findAddress(vertexIds[index]))));
+    int[] cells =
+        IntStream.concat(Arrays.stream(edges.cells), Arrays.stream(vertices.cells)).distinct().sorted().toArray();
+    long cellCount = Math.max(1, cells.length + edges.furtherCellCount + vertices.furtherCellCount);
+    return Optional.of(
+        new ChangeSurvey(
+            cells,
+            (int) Math.min(base.layout().countCells(), cellCount),
+            ranges.size() + Math.min(vertexIds.length, base.layout().directoryShardCount()),
+            tables.stream()
+                .filter(table -> table.change == Change.ADD_EDGES)
+                .mapToInt(table -> Math.toIntExact(table.rowCount + table.skippedEndpoints.size()))
+                .sum()));
+  }
+
+  private static LongStream streamVertexIds(ChangeTable table) {
+    return LongStream.concat(table.skippedEndpoints.longStream(), EdgeRouter.streamEndpointIds(table.addedEdges));
+  }
+
+  /**
+   * Looks up evenly spaced keys, whose negative cells are unknown. By the Good-Turing estimate, each
+   * further key finds as many new cells as a sampled key finds cells that no other one has.
+   */
+  private static Sample sampleCells(int keyCount, IntFunction<IntStream> cellsOfKey) {
+    int sampleCount = Math.min(keyCount, MAX_SAMPLE_COUNT);
+    SortedMap<Integer, Integer> keyCountOfCell = new TreeMap<>();
+    for (long sample = 0; sample < sampleCount; sample++) {
+      cellsOfKey
+          .apply((int) (sample * keyCount / sampleCount))
+          .filter(cell -> cell >= 0)
+          .distinct()
+          .forEach(cell -> keyCountOfCell.merge(cell, 1, Integer::sum));
+    }
+    long singletonCount = keyCountOfCell.values().stream().filter(count -> count == 1).count();
+    return new Sample(
+        keyCountOfCell.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        singletonCount * (keyCount - sampleCount) / Math.max(1, sampleCount));
+  }
+}
