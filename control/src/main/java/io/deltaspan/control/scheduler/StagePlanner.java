@@ -98,8 +98,9 @@ public final class StagePlanner {
     SnapshotRecord snapshot = catalog.findSnapshot(request).orElse(null);
     List<Long> inputIds =
         new ArrayList<>(snapshot == null ? List.of() : catalog.listInputIds(request, snapshot));
+    // A conversion is both the snapshot's and a checkpoint of the job that made it.
     job.details().checkpoints().forEach(checkpoint -> inputIds.add(checkpoint.artifactId()));
-    return new Inputs(snapshot, catalog.getArtifacts(inputIds));
+    return new Inputs(snapshot, catalog.getArtifacts(inputIds.stream().distinct().toList()));
   }
 
   /** Fails, with the reason, if the stage cannot run now. */
