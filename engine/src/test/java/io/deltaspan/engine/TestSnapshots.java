@@ -55,7 +55,10 @@ public final class TestSnapshots {
       CellRows rows = SnapshotReader.open(parts).readRows(cellIndex);
       CellTopology topology = rows.topology();
       long[] weights = rows.weights().weights();
-      int[] order = IntStream.range(0, weights.length).filter(row -> !rows.weights().closed().get(row)).toArray();
+      int[] order =
+          IntStream.range(0, weights.length)
+              .filter(row -> !rows.weights().closed().get(row))
+              .toArray();
       IntArrays.mergeSort(order, (left, right) -> Long.compare(weights[left], weights[right]));
       return new SortedCell(
           topology.layout(),

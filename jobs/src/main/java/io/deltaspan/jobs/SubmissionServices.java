@@ -1,11 +1,11 @@
 package io.deltaspan.jobs;
 
-import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.api.SnapshotQuery;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.input.ImportDirectories;
+import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.legacy.WideCellSurvey;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;

@@ -45,6 +45,7 @@ abstract class DerivingReleaseChecks extends ReleasedClusterChecks {
     cluster
         .run("load", directory.resolve("inputs/one-way.csv"), "--name=uploaded", "--directed")
         .requireSuccess();
+    convertedSnapshots.add("one-way");
     cluster
         .run(
             "snapshot",

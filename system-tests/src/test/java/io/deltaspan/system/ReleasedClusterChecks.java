@@ -25,9 +25,11 @@ import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -148,6 +150,9 @@ abstract class ReleasedClusterChecks {
             .toArray());
   }
 
+  /** The bases of derivations, whose conversion has built their index again. */
+  final Set<String> convertedSnapshots = new HashSet<>();
+
   Job awaitCompletion(String jobId) {
     return ada.awaitCompletion(ada.getJob(jobId), ProgressListener.NONE);
   }
@@ -206,6 +211,8 @@ abstract class ReleasedClusterChecks {
       if (name.equals("no-index")) {
         // Its cancelled index may be built again.
         released.withObject("").remove(List.of("index_state", "index_job_id", "index_size_bytes"));
+      } else if (convertedSnapshots.contains(name)) {
+        released.withObject("").remove(List.of("index_job_id", "index_size_bytes"));
       }
       assertFields(runJson("snapshot", "show", name), released, name);
     }
@@ -308,6 +315,7 @@ abstract class ReleasedClusterChecks {
   void derivesFromAnOldSnapshot() throws IOException {
     DerivedSnapshotTest.ChangedGraph changed =
         new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
+    convertedSnapshots.add("roads");
     changed.assertResults(cluster, changed.deriveSnapshot(cluster, "roads", 2));
   }
 

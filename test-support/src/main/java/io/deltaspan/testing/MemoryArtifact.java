@@ -1,6 +1,5 @@
 package io.deltaspan.testing;
 
-import java.util.Set;
 import io.deltaspan.common.PartId;
 import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
@@ -84,7 +83,9 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
     int start = Math.min(offset, content.length);
     int readLength = Math.min(length, content.length - start);
     readBytes.merge(partId, (long) readLength, Long::sum);
-    return readLength == content.length ? content : Arrays.copyOfRange(content, start, start + readLength);
+    return readLength == content.length
+        ? content
+        : Arrays.copyOfRange(content, start, start + readLength);
   }
 
   @Override

@@ -21,7 +21,8 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   private static final PartSource.Decoder<EdgeEntries> OVERLAY =
       new PartSource.Decoder<>(EdgeEntries::decode, entries -> 16L * entries.getEntryCount());
 
-  private static final PartSource.DerivedKey<PageTable> PAGE_TABLE = new PartSource.DerivedKey<>() {};
+  private static final PartSource.DerivedKey<PageTable> PAGE_TABLE =
+      new PartSource.DerivedKey<>() {};
 
   /** Has the offset of each page in its part, and then the end of the last. */
   private record PageTable(int partId, long[] firstIds, int[] offsets) {}

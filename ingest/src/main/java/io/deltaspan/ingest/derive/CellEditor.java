@@ -1,12 +1,12 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.format.snapshot.SnapshotReader;
-import io.deltaspan.format.snapshot.CellWeights;
-import io.deltaspan.format.snapshot.CellTopology;
-import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.format.snapshot.VertexNames;
@@ -31,8 +31,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Builds one cell of a derived snapshot from the rows that it keeps, closed ones included, and
- * its additions.
+ * Builds one cell of a derived snapshot from the rows that it keeps, closed ones included, and its
+ * additions.
  *
  * <p>Other cells name a boundary vertex by its address, so the boundary keeps its local indexes. A
  * vertex that joins it swaps its index with the first interior one. Mirrors and ghosts without a
@@ -172,8 +172,7 @@ final class CellEditor {
     CellTopology old = SnapshotReader.open(base.parts()).readTopology(cellIndex);
     for (int row = 0; row < old.getRowCount(); row++) {
       int index = Math.min(old.sources()[row], old.targets()[row]);
-      int ghost =
-          Math.max(old.sources()[row], old.targets()[row]) - old.layout().getFirstGhost();
+      int ghost = Math.max(old.sources()[row], old.targets()[row]) - old.layout().getFirstGhost();
       long vertexId = old.vertexIds()[index];
       if (ghost >= 0
           && (promotions.hasVertex(vertexId)
@@ -246,7 +245,8 @@ final class CellEditor {
                     : indexOfGhost.applyAsInt(addressOfGhost.get(vertex.vertexId()));
     streamEndpoints()
         .forEach(vertex -> ids[indexOfEndpoint.applyAsInt(vertex)] = vertex.vertexId());
-    return mergeRows(edited, Arrays.copyOf(keptRows, keptCount), layout, ids, newIndexes, indexOfEndpoint);
+    return mergeRows(
+        edited, Arrays.copyOf(keptRows, keptCount), layout, ids, newIndexes, indexOfEndpoint);
   }
 
   /** Returns the positions in the new {@code cell} of the rows whose cells may have changed. */
@@ -353,13 +353,16 @@ final class CellEditor {
     int[] sources = new int[rowCount];
     int[] targets = new int[rowCount];
     long[] weights = new long[rowCount];
-    boolean hasCodes = oldCodes != null || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
+    boolean hasCodes =
+        oldCodes != null || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
     long[] codes = hasCodes ? new long[rowCount] : null;
     BitSet closed = new BitSet();
     for (int position = 0, addedCount = 0; position < rowCount; position++) {
       int row = position - addedCount < keptRows.length ? keptRows[position - addedCount] : -1;
       long code;
-      if (row < 0 || (addedCount < addedEdges.size() && addedEdges.get(addedCount).edgeId() < oldIds[row])) {
+      if (row < 0
+          || (addedCount < addedEdges.size()
+              && addedEdges.get(addedCount).edgeId() < oldIds[row])) {
         AddedEdge edge = addedEdges.get(addedCount++);
         edgeIds[position] = edge.edgeId();
         sources[position] = indexOfEndpoint.applyAsInt(edge.source());

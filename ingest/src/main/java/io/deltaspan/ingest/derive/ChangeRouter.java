@@ -43,7 +43,8 @@ final class ChangeRouter {
   private final EdgeDirectory directory;
   private final RowViolations violations;
 
-  ChangeRouter(Worker worker, BaseSnapshot base, EdgeDirectory directory, RowViolations violations) {
+  ChangeRouter(
+      Worker worker, BaseSnapshot base, EdgeDirectory directory, RowViolations violations) {
     this.worker = worker;
     this.base = base;
     this.directory = directory;
@@ -83,7 +84,9 @@ final class ChangeRouter {
             rowsOfShard.releasePartition(shard);
           }
         });
-    tables.stream().filter(table -> table.change == Change.ADD_EDGES).forEach(this::findRepeatedIds);
+    tables.stream()
+        .filter(table -> table.change == Change.ADD_EDGES)
+        .forEach(this::findRepeatedIds);
     return rowsOfCell;
   }
 
@@ -151,7 +154,9 @@ final class ChangeRouter {
       }
     }
     long[][] grouped =
-        Arrays.stream(columns).map(column -> RadixSort.permute(column, order)).toArray(long[][]::new);
+        Arrays.stream(columns)
+            .map(column -> RadixSort.permute(column, order))
+            .toArray(long[][]::new);
     for (int cell = 0; cell + 1 < offsets.length; cell++) {
       sender.sendRows(cell, grouped, offsets[cell], offsets[cell + 1]);
     }

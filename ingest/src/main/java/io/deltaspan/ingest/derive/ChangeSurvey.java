@@ -49,13 +49,18 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
    * @param base assigns no cell to the worker
    */
   public static Optional<ChangeSurvey> surveyChange(
-      Worker worker, LoadMemory memory, BaseSnapshot base, LoadRequest request, InputReader.NodeContext context) {
+      Worker worker,
+      LoadMemory memory,
+      BaseSnapshot base,
+      LoadRequest request,
+      InputReader.NodeContext context) {
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, new ArrayList<>()).readTables(request);
     if (!FormatSelector.create(base, request, tables).keepsFormat()) {
       return Optional.empty();
     }
-    long[] vertexIds = tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
+    long[] vertexIds =
+        tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
     if (base.textIds() != null
         && base.mayHaveOtherSpellings(vertexIds, Boolean.TRUE.equals(request.normalizeIds()))) {
       return Optional.empty();
@@ -69,7 +74,8 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
             .sorted()
             .toArray();
     List<int[]> ranges = new ArrayList<>();
-    RowPartitions.Sender collector = (shard, _, start, end) -> ranges.add(new int[] {shard, start, end});
+    RowPartitions.Sender collector =
+        (shard, _, start, end) -> ranges.add(new int[] {shard, start, end});
     collector.sendRanges(directory.shardFirstIds(), new long[][] {edgeIds});
     Sample edges =
         sampleCells(
@@ -78,14 +84,18 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
               int[] range = ranges.get(index);
               EdgeEntries entries =
                   directory.findEntries(range[0], Arrays.copyOfRange(edgeIds, range[1], range[2]));
-              return IntStream.concat(Arrays.stream(entries.firstCells()), Arrays.stream(entries.secondCells()));
+              return IntStream.concat(
+                  Arrays.stream(entries.firstCells()), Arrays.stream(entries.secondCells()));
             });
     Sample vertices =
         sampleCells(
             vertexIds.length,
             index -> IntStream.of(VertexAddress.getCellIndex(base.findAddress(vertexIds[index]))));
     int[] cells =
-        IntStream.concat(Arrays.stream(edges.cells), Arrays.stream(vertices.cells)).distinct().sorted().toArray();
+        IntStream.concat(Arrays.stream(edges.cells), Arrays.stream(vertices.cells))
+            .distinct()
+            .sorted()
+            .toArray();
     long cellCount = Math.max(1, cells.length + edges.furtherCellCount + vertices.furtherCellCount);
     return Optional.of(
         new ChangeSurvey(
@@ -99,12 +109,13 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
   }
 
   private static LongStream streamVertexIds(ChangeTable table) {
-    return LongStream.concat(table.skippedEndpoints.longStream(), EdgeRouter.streamEndpointIds(table.addedEdges));
+    return LongStream.concat(
+        table.skippedEndpoints.longStream(), EdgeRouter.streamEndpointIds(table.addedEdges));
   }
 
   /**
-   * Looks up evenly spaced keys, whose negative cells are unknown. By the Good-Turing estimate, each
-   * further key finds as many new cells as a sampled key finds cells that no other one has.
+   * Looks up evenly spaced keys, whose negative cells are unknown. By the Good-Turing estimate,
+   * each further key finds as many new cells as a sampled key finds cells that no other one has.
    */
   private static Sample sampleCells(int keyCount, IntFunction<IntStream> cellsOfKey) {
     int sampleCount = Math.min(keyCount, MAX_SAMPLE_COUNT);

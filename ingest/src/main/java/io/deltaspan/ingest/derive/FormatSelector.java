@@ -1,9 +1,9 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.api.LoadRequest;
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
 
 import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
@@ -73,7 +73,10 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
       ownMaxima[0] = Math.max(ownMaxima[0], findMaxWeight(rows.weights()));
       ownMaxima[1] = Math.max(ownMaxima[1], findMaxWeight(kept));
       IntStream.range(0, 2 * kept.weights().length)
-          .filter(arc -> kept.getArcWeight(arc) != NO_ARC && !isDouble(kept.getArcWeight(arc), powerOfFive))
+          .filter(
+              arc ->
+                  kept.getArcWeight(arc) != NO_ARC
+                      && !isDouble(kept.getArcWeight(arc), powerOfFive))
           .findFirst()
           .ifPresent(
               arc ->
@@ -124,7 +127,8 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
   }
 
   private BigDecimal findLimit(boolean needsHeadroom, int decimalCount) {
-    return BigDecimal.valueOf(WeightRange.findMaxMantissa(needsHeadroom, countEdges()), decimalCount);
+    return BigDecimal.valueOf(
+        WeightRange.findMaxMantissa(needsHeadroom, countEdges()), decimalCount);
   }
 
   private long countEdges() {

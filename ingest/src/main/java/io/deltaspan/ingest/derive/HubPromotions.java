@@ -1,8 +1,8 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.format.snapshot.SnapshotReader;
-import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.derive.AddedEdge.Endpoint;
 import io.deltaspan.ingest.input.BaseSnapshot;

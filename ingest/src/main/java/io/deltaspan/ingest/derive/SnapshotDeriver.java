@@ -83,7 +83,11 @@ public final class SnapshotDeriver {
   private int writtenCellCount;
 
   private SnapshotDeriver(
-      Worker worker, LoadMemory memory, BaseSnapshot base, List<ChangeTable> tables, List<String> notes) {
+      Worker worker,
+      LoadMemory memory,
+      BaseSnapshot base,
+      List<ChangeTable> tables,
+      List<String> notes) {
     this.worker = worker;
     this.memory = memory;
     this.base = base;
@@ -130,13 +134,14 @@ public final class SnapshotDeriver {
         new ChangeRouter(worker, base, edgeDirectory, violations).routeRows(tables, memory);
     WeightEditor weights =
         new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), rowsOfCell, violations);
-    WeightFormat format =
-        formats.selectFormat(exchange, base, weights, violations);
+    WeightFormat format = formats.selectFormat(exchange, base, weights, violations);
     long maxEdgeId =
         Reductions.maxValue(
             exchange,
             exchange.getRank() == 0
-                ? Math.max(edgeDirectory.findMaxEdgeId(), Objects.requireNonNullElse(schema.maxEdgeId(), -1L))
+                ? Math.max(
+                    edgeDirectory.findMaxEdgeId(),
+                    Objects.requireNonNullElse(schema.maxEdgeId(), -1L))
                 : -1);
     ChangeTable additions = findTable(Change.ADD_EDGES);
     if (additions != null) {
@@ -180,7 +185,8 @@ public final class SnapshotDeriver {
   }
 
   /** Collective: writes this worker's changed cells, unless it finds an invalid row. */
-  private LayoutBuilder writeCells(RowPartitions rowsOfCell, WeightEditor weights, WeightFormat format) {
+  private LayoutBuilder writeCells(
+      RowPartitions rowsOfCell, WeightEditor weights, WeightFormat format) {
     boolean keepsEncoding = format.hasEncodingOf(base.layout().weightFormat());
     if (!keepsEncoding) {
       notes.add(
@@ -232,7 +238,8 @@ public final class SnapshotDeriver {
     ChangeTable removals = findTable(Change.REMOVE_EDGES);
     long closedCount = layers.closedEdgeCount() + (removals == null ? 0 : removals.rowCount);
     return closedCount > base.layout().edgeCount() / EDGES_PER_CLOSED_EDGE
-        && Reductions.sumValue(exchange, rowsOfCell.listPartitions().length) > layers.cellCount() / 2;
+        && Reductions.sumValue(exchange, rowsOfCell.listPartitions().length)
+            > layers.cellCount() / 2;
   }
 
   /** Writes a cell whose topology has changed, with its names and its directory entries. */
@@ -273,7 +280,8 @@ public final class SnapshotDeriver {
     }
     if (exchange.getRank() == 0) {
       byte[] cellTable = LayoutBuilder.encodeCellTable(layout, shardFirstIds);
-      if (!Arrays.equals(cellTable, LayoutBuilder.encodeCellTable(old, edgeDirectory.shardFirstIds()))) {
+      if (!Arrays.equals(
+          cellTable, LayoutBuilder.encodeCellTable(old, edgeDirectory.shardFirstIds()))) {
         worker.writePart(layers.cellTablePart(), cellTable);
       }
     }

@@ -27,7 +27,8 @@ final class WeightConverter {
       return weight ->
           weight == NO_ARC
               ? NO_ARC
-              : Double.doubleToRawLongBits(WeightColumn.convertToDouble(weight, from.decimalCount()));
+              : Double.doubleToRawLongBits(
+                  WeightColumn.convertToDouble(weight, from.decimalCount()));
     }
     long factor = Math.powExact(10L, to.decimalCount() - from.decimalCount());
     long limit = WeightFormat.OVERFLOW / factor;
@@ -44,7 +45,8 @@ final class WeightConverter {
   }
 
   /** Converts the rows of a cell or an {@link EdgeBatch} in place. */
-  static void convertRows(long[] weights, long @Nullable [] codes, WeightFormat from, WeightFormat to) {
+  static void convertRows(
+      long[] weights, long @Nullable [] codes, WeightFormat from, WeightFormat to) {
     if (from.hasEncodingOf(to)) {
       return;
     }

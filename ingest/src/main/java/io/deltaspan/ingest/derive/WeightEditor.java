@@ -125,7 +125,10 @@ final class WeightEditor {
           violations.addViolation(Kind.REPEATED_ID, ids[row]);
         } else if (isStored && !closed.get(position)) {
           isMatched[position] = true;
-          applyRow(position, values[row], reverseValues == null ? ChangeTable.UNCHANGED : reverseValues[row]);
+          applyRow(
+              position,
+              values[row],
+              reverseValues == null ? ChangeTable.UNCHANGED : reverseValues[row]);
         } else if (ChangeTable.requiresEdge(values[row])) {
           violations.addViolation(Kind.UNKNOWN_ID, ids[row]);
         } else if (isStored && values[row] == ChangeTable.ADDED) {

@@ -1,6 +1,5 @@
 package io.deltaspan.ingest.input;
 
-import java.util.Arrays;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -11,6 +10,7 @@ import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +79,8 @@ public record BaseSnapshot(
     InputSchema.Options options = schema.options();
     return keys.length > 0
         && (options == null || !options.normalizeIds())
-        && (normalized || keys.length > MAX_LOOKUP_COUNT || !Arrays.stream(keys).allMatch(this::hasVertex));
+        && (normalized
+            || keys.length > MAX_LOOKUP_COUNT
+            || !Arrays.stream(keys).allMatch(this::hasVertex));
   }
 }

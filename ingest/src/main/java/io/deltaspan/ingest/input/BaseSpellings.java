@@ -1,11 +1,11 @@
 package io.deltaspan.ingest.input;
 
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.values.IdSpellings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

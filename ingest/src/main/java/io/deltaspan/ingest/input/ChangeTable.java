@@ -1,6 +1,5 @@
 package io.deltaspan.ingest.input;
 
-import java.math.BigDecimal;
 import io.deltaspan.api.Change;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.EdgeBatch;
@@ -12,6 +11,7 @@ import io.deltaspan.tables.schema.ColumnRole;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.common.PartId;
-import java.util.Objects;
 import static io.deltaspan.api.Change.ADD_EDGES;
 import static io.deltaspan.api.Change.REMOVE_EDGES;
 import static io.deltaspan.api.Change.UPDATE_WEIGHTS;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.deltaspan.api.Change;
+import io.deltaspan.common.PartId;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.ingest.derive.StoredSnapshot.Row;
@@ -20,6 +19,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -51,7 +51,9 @@ class SnapshotDeriverTest {
     private final List<Long> removedIds = new ArrayList<>();
     private final List<Long> lastRemovedIds = new ArrayList<>();
 
-    /** Whether the rows have an id column, whose ids are sparse and may be those of removed rows. */
+    /**
+     * Whether the rows have an id column, whose ids are sparse and may be those of removed rows.
+     */
     private final boolean hasEdgeIds;
 
     private long nextEdgeId;
@@ -86,7 +88,9 @@ class SnapshotDeriverTest {
       idLimit += newVertexCount;
       StringBuilder text =
           new StringBuilder(
-              (hasEdgeIds ? "edge_id," : "") + "source,target," + formatWeights(new Row("", "", "cost", "reverse_cost")));
+              (hasEdgeIds ? "edge_id," : "")
+                  + "source,target,"
+                  + formatWeights(new Row("", "", "cost", "reverse_cost")));
       for (int index = 0; index < count; index++) {
         int source = addsHub ? idLimit - 1 : random.nextInt(random.nextInt(8) == 0 ? 3 : idLimit);
         int target =
@@ -120,7 +124,12 @@ class SnapshotDeriverTest {
                   : random.nextLong(Long.MAX_VALUE);
       rows.put(edgeId, row);
       vertices.addAll(List.of(row.source(), row.target()));
-      return (hasEdgeIds ? edgeId + "," : "") + row.source() + "," + row.target() + "," + formatWeights(row);
+      return (hasEdgeIds ? edgeId + "," : "")
+          + row.source()
+          + ","
+          + row.target()
+          + ","
+          + formatWeights(row);
     }
 
     Map<Change, String> changeRows(boolean changesAll) {
@@ -270,10 +279,14 @@ class SnapshotDeriverTest {
                         + "\n")
             .collect(Collectors.joining());
     StoredSnapshot updated = derive(base, UPDATE_WEIGHTS, updates);
-    assertThat(updated.writtenParts()).hasSizeBetween(1, 2).allMatch(part -> PartId.getLayer(part) == 0);
-    assertThat(derive(base, REMOVE_EDGES, "edge_id\n7\n").writtenParts()).isEqualTo(updated.writtenParts());
+    assertThat(updated.writtenParts())
+        .hasSizeBetween(1, 2)
+        .allMatch(part -> PartId.getLayer(part) == 0);
+    assertThat(derive(base, REMOVE_EDGES, "edge_id\n7\n").writtenParts())
+        .isEqualTo(updated.writtenParts());
     // A new vertex changes both parts of a cell, its names, the cell table and the two overlays.
-    assertThat(derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n").writtenParts()).hasSize(6);
+    assertThat(derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n").writtenParts())
+        .hasSize(6);
   }
 
   /** The counts are bounds for a cut edge, and do not depend on the size of the graph. */
@@ -288,7 +301,8 @@ class SnapshotDeriverTest {
       17 | REMOVE_EDGES   | 20000                            | 8
       2  | ADD_EDGES      | source,target,weight;ID7,ID8,0.5 | 12
       """)
-  void readsOnlyTheChangedCellsAndDirectoryPages(int decimalCount, Change change, String text, int maxPartCount) {
+  void readsOnlyTheChangedCellsAndDirectoryPages(
+      int decimalCount, Change change, String text, int maxPartCount) {
     for (int seed : new int[] {1, 4}) {
       Model model = new Model(seed);
       model.decimalCount = decimalCount;
@@ -298,7 +312,8 @@ class SnapshotDeriverTest {
       assertThat(base.layout().countCells()).isGreaterThan(2 * maxPartCount);
       var _ = base.parts().takeReadBytes();
       var _ = derive(base, change, text.replace("ID", model.idPrefix).replace(';', '\n') + "\n");
-      assertThat(base.parts().takeReadBytes()).hasSizeLessThanOrEqualTo(maxPartCount + (seed == 1 ? 2 : 0));
+      assertThat(base.parts().takeReadBytes())
+          .hasSizeLessThanOrEqualTo(maxPartCount + (seed == 1 ? 2 : 0));
     }
   }
 
@@ -306,7 +321,8 @@ class SnapshotDeriverTest {
   void dropsClosedRowsOnlyInALargeDerivation() {
     Model model = new Model(4);
     StoredSnapshot snapshot =
-        StoredSnapshot.loadText(directory, model.addRows(320, 0, false), 25, 15, Map.of("directed", false));
+        StoredSnapshot.loadText(
+            directory, model.addRows(320, 0, false), 25, 15, Map.of("directed", false));
     for (int edgeId = 1; edgeId <= 30; edgeId++) {
       snapshot = derive(snapshot, REMOVE_EDGES, edgeId + "\n");
       model.rows.remove((long) edgeId);

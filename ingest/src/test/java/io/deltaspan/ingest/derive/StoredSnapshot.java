@@ -1,16 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import io.deltaspan.format.PartSource;
-import io.deltaspan.format.WeightSpan;
-import java.util.Set;
-import io.deltaspan.ingest.legacy.SnapshotConverter;
-import io.deltaspan.format.snapshot.EdgeEntries;
-import io.deltaspan.format.snapshot.EdgeDirectory;
-import io.deltaspan.format.snapshot.SnapshotLayers;
-import io.deltaspan.format.snapshot.SnapshotReader;
-import io.deltaspan.format.snapshot.CellTable;
-import io.deltaspan.format.snapshot.CellTopology;
-import io.deltaspan.format.snapshot.CellRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Change;
@@ -18,9 +7,17 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTable;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.EdgeEntries;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.format.snapshot.VertexNames;
@@ -32,6 +29,7 @@ import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.input.LoadedEdges;
 import io.deltaspan.ingest.input.NameDictionary;
 import io.deltaspan.ingest.input.SpillDirectory;
+import io.deltaspan.ingest.legacy.SnapshotConverter;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
@@ -47,6 +45,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -74,36 +73,38 @@ record StoredSnapshot(
     LoadRequest request = createRequest(List.of(writeFile(directory, "edges.csv", text)), options);
     MemoryArtifact parts = new MemoryArtifact();
     return runWorkers(
-        directory,
-        parts,
-        1 << 30,
-        (worker, memory) -> {
-          LoadedEdges edges =
-              InputReader.readEdges(worker, request, createContext(directory), memory);
-          NameDictionary names = edges.names();
-          SnapshotLayout layout =
-              new SnapshotBuilder(
-                      worker,
-                      memory,
-                      edges.chunks(),
-                      edges.skippedRows(),
-                      edges.declaredVertices(),
-                      edges.directed(),
-                      edges.weightFormat(),
-                      names == null ? _ -> {} : names::addCell)
-                  .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
-          TextIds textIds =
-              names == null
-                  ? null
-                  : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
-          return new StoredSnapshot(
-              directory,
-              layout,
-              textIds,
-              Objects.requireNonNull(edges.schema()),
-              parts,
-              Set.of());
-        }).convertSnapshot();
+            directory,
+            parts,
+            1 << 30,
+            (worker, memory) -> {
+              LoadedEdges edges =
+                  InputReader.readEdges(worker, request, createContext(directory), memory);
+              NameDictionary names = edges.names();
+              SnapshotLayout layout =
+                  new SnapshotBuilder(
+                          worker,
+                          memory,
+                          edges.chunks(),
+                          edges.skippedRows(),
+                          edges.declaredVertices(),
+                          edges.directed(),
+                          edges.weightFormat(),
+                          names == null ? _ -> {} : names::addCell)
+                      .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
+              TextIds textIds =
+                  names == null
+                      ? null
+                      : names.writeNames(
+                          worker, layout.countCells() + layout.directoryShardCount());
+              return new StoredSnapshot(
+                  directory,
+                  layout,
+                  textIds,
+                  Objects.requireNonNull(edges.schema()),
+                  parts,
+                  Set.of());
+            })
+        .convertSnapshot();
   }
 
   private StoredSnapshot convertSnapshot() {
@@ -115,10 +116,23 @@ record StoredSnapshot(
             1 << 30,
             (worker, memory) ->
                 SnapshotConverter.convertSnapshot(
-                    worker, memory.store(), layout, textIds != null, parts,
-                    IntStream.range(0, layout.countCells()).filter(cell -> cell % WORKER_COUNT == worker.getExchange().getRank()).toArray()));
+                    worker,
+                    memory.store(),
+                    layout,
+                    textIds != null,
+                    parts,
+                    IntStream.range(0, layout.countCells())
+                        .filter(cell -> cell % WORKER_COUNT == worker.getExchange().getRank())
+                        .toArray()));
     return new StoredSnapshot(
-        directory, converted, textIds == null ? null : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())), schema, output, Set.of());
+        directory,
+        converted,
+        textIds == null
+            ? null
+            : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
+        schema,
+        output,
+        Set.of());
   }
 
   StoredSnapshot withSchema(InputSchema newSchema) {
@@ -193,7 +207,11 @@ record StoredSnapshot(
           cellRows.weights().getArcWeight(2 * edge), cellRows.weights().getArcWeight(2 * edge + 1)
         };
         Row row =
-            new Row(names.get(source), names.get(target), formatWeight(weights[0]), formatWeight(weights[1]));
+            new Row(
+                names.get(source),
+                names.get(target),
+                formatWeight(weights[0]),
+                formatWeight(weights[1]));
         if (Math.max(source, target) >= firstGhost) {
           assertThat(Math.min(source, target)).isLessThan(cell.layout().boundaryCount());
           (source < target ? outgoingCopies : incomingCopies).put(edgeId, row);
@@ -242,9 +260,12 @@ record StoredSnapshot(
     EdgeDirectory edges = EdgeDirectory.open(parts, layers);
     Map<Long, List<Integer>> listed = new HashMap<>();
     for (int shard = 0; shard <= edges.countShards(); shard++) {
-      EdgeEntries entries = shard < edges.countShards() ? edges.readShard(shard) : edges.readOverlay();
+      EdgeEntries entries =
+          shard < edges.countShards() ? edges.readShard(shard) : edges.readOverlay();
       for (int entry = 0; entry < entries.getEntryCount(); entry++) {
-        listed.put(entries.edgeIds()[entry], List.of(entries.firstCells()[entry], entries.secondCells()[entry]));
+        listed.put(
+            entries.edgeIds()[entry],
+            List.of(entries.firstCells()[entry], entries.secondCells()[entry]));
       }
     }
     listed.keySet().retainAll(cellsOfEdge.keySet());

@@ -44,15 +44,18 @@ final class ChangeSurveyor {
   }
 
   /** Returns nothing if the change needs all nodes, or its size remains unknown. */
-  Optional<ChangeSurvey> surveyChange(BaseSnapshot base, LoadRequest request, List<NodeRecord> nodes) {
+  Optional<ChangeSurvey> surveyChange(
+      BaseSnapshot base, LoadRequest request, List<NodeRecord> nodes) {
     InputReader.NodeContext context =
         new InputReader.NodeContext(
             inputs.spillDirectory(),
-            inputs.uploads().createReader(
-                nodes.stream()
-                    .filter(node -> node.state() != NodeRecord.State.DOWN)
-                    .map(NodeRecord::node)
-                    .collect(Collectors.toMap(StorageNode::id, node -> node))),
+            inputs
+                .uploads()
+                .createReader(
+                    nodes.stream()
+                        .filter(node -> node.state() != NodeRecord.State.DOWN)
+                        .map(NodeRecord::node)
+                        .collect(Collectors.toMap(StorageNode::id, node -> node))),
             inputs.imports(),
             new int[1]);
     // Closing the group stops a survey that has timed out, at its next collective call.

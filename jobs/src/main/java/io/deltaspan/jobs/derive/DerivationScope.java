@@ -45,9 +45,12 @@ record DerivationScope(SnapshotLayout layout, ChangeSurvey survey) {
   long[] estimateCellCosts() {
     int sampledCount = survey.sampledCells().length;
     double probability =
-        (double) (survey.cellCount() - sampledCount) / Math.max(1, layout.countCells() - sampledCount);
+        (double) (survey.cellCount() - sampledCount)
+            / Math.max(1, layout.countCells() - sampledCount);
     long[] costs =
-        Arrays.stream(layout.cellEdgeCounts()).mapToLong(rows -> 1 + (long) (probability * rows)).toArray();
+        Arrays.stream(layout.cellEdgeCounts())
+            .mapToLong(rows -> 1 + (long) (probability * rows))
+            .toArray();
     for (int cell : survey.sampledCells()) {
       costs[cell] = 1L + layout.cellEdgeCounts()[cell];
     }

@@ -1,55 +1,55 @@
 package io.deltaspan.jobs.derive;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.Arrays;
-import io.deltaspan.query.result.StageOutput;
-import io.deltaspan.jobs.stage.CellAssigner;
-import io.deltaspan.jobs.ResourceEstimate;
-import io.deltaspan.ingest.legacy.SnapshotConverter;
-import io.deltaspan.ingest.derive.ChangeSurvey;
-import io.deltaspan.format.snapshot.SnapshotLayers;
-import io.deltaspan.format.PartSource;
-import io.deltaspan.control.model.LayerPlan;
-import io.deltaspan.control.model.JobRecord;
-import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
+import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.AssignedSnapshot;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.ingest.derive.ChangeSurvey;
 import io.deltaspan.ingest.derive.SnapshotDeriver;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputScanner;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
+import io.deltaspan.ingest.legacy.SnapshotConverter;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.jobs.Repetition;
+import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.jobs.index.IndexJob;
 import io.deltaspan.jobs.load.LoadInputs;
 import io.deltaspan.jobs.load.LoadJob;
 import io.deltaspan.jobs.load.LoadSpec;
+import io.deltaspan.jobs.stage.CellAssigner;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives a snapshot from a base and files of changes, in one stage: on few nodes if the change is
- * small. A base from before 0.3.0 is converted in a stage before it. The catalog and the API show
- * a derivation as a job of the kind {@code load} that reads a snapshot.
+ * small. A base from before 0.3.0 is converted in a stage before it. The catalog and the API show a
+ * derivation as a job of the kind {@code load} that reads a snapshot.
  */
 public final class DeriveJob extends LoadJob {
   /** An edge id and a weight in a compressed file. */
@@ -110,7 +110,9 @@ public final class DeriveJob extends LoadJob {
     long addedRowCount =
         survey != null
             ? survey.addedRowCount()
-            : LoadRequestValidator.measureInputBytes(request.selectChange(Change.ADD_EDGES), services.imports()) / ESTIMATED_ROW_BYTES;
+            : LoadRequestValidator.measureInputBytes(
+                    request.selectChange(Change.ADD_EDGES), services.imports())
+                / ESTIMATED_ROW_BYTES;
     return prepareBuild(
         submission,
         request.name(),
@@ -150,13 +152,14 @@ public final class DeriveJob extends LoadJob {
         estimateResources(changedEdgeCount + addedRowCount).memoryBytes(),
         0,
         (long) ((1 - topologyShare) * weightBytes)
-            + estimateResources((long) (topologyShare * layout.edgeCount()) + addedRowCount).diskBytes());
+            + estimateResources((long) (topologyShare * layout.edgeCount()) + addedRowCount)
+                .diskBytes());
   }
 
   /**
    * Returns the share of the cells that changes of {@code inputBytes} are expected to rewrite, if
-   * they were not surveyed: those that as many adjacent edges fill, and two for each doubling of the
-   * rows. A change that is scattered more widely is measured while it is written.
+   * they were not surveyed: those that as many adjacent edges fill, and two for each doubling of
+   * the rows. A change that is scattered more widely is measured while it is written.
    */
   static double estimateChangedShare(long inputBytes, long edgeCount, int cellCount) {
     double rowCount = (double) inputBytes / CHANGE_ROW_BYTES;
@@ -190,7 +193,9 @@ public final class DeriveJob extends LoadJob {
   public StagePlan planStage(StageContext draft) {
     CommittedStage base = findLayeredBase(draft.getSnapshot());
     if (base == null) {
-      return draft.getPlan().withOutput(StagePlan.Output.CONVERSION)
+      return draft
+          .getPlan()
+          .withOutput(StagePlan.Output.CONVERSION)
           .withLayers(Collections.nCopies(SnapshotLayers.LAYER_COUNT, LayerPlan.NEW));
     }
     ArtifactRecord artifact =
@@ -205,11 +210,13 @@ public final class DeriveJob extends LoadJob {
         .withScope(
             survey == null
                 ? null
-                : new DerivationScope(LoadDetail.decodeLayout(draft.getSnapshot()), survey).createScope());
+                : new DerivationScope(LoadDetail.decodeLayout(draft.getSnapshot()), survey)
+                    .createScope());
   }
 
   private static BaseSnapshot openBase(LoadDetail detail, PartSource parts, int[] rankOfCell) {
-    return new BaseSnapshot(detail.layout(), detail.textIds(), detail.recoverSchema(), parts, rankOfCell);
+    return new BaseSnapshot(
+        detail.layout(), detail.textIds(), detail.recoverSchema(), parts, rankOfCell);
   }
 
   private static LoadRequest inheritNormalization(LoadDetail base, LoadRequest request) {
@@ -241,12 +248,15 @@ public final class DeriveJob extends LoadJob {
       return convertBase(context, worker, memory);
     }
     LoadRequest request = Objects.requireNonNull(spec.files());
-    LoadFingerprint fingerprint = InputScanner.computeFingerprint(worker.getExchange(), request, node);
+    LoadFingerprint fingerprint =
+        InputScanner.computeFingerprint(worker.getExchange(), request, node);
     CommittedStage stage = Objects.requireNonNull(findLayeredBase(context.getSnapshot()));
     LoadDetail detail = StageOutput.decodeDetail(stage, LoadDetail.class);
     long[] cellCosts =
         spec.survey() == null
-            ? Arrays.stream(detail.layout().cellEdgeCounts()).mapToLong(rowCount -> rowCount + 1L).toArray()
+            ? Arrays.stream(detail.layout().cellEdgeCounts())
+                .mapToLong(rowCount -> rowCount + 1L)
+                .toArray()
             : new DerivationScope(detail.layout(), spec.survey()).estimateCellCosts();
     BaseSnapshot base =
         openBase(
@@ -254,7 +264,8 @@ public final class DeriveJob extends LoadJob {
             context.getReader().openArtifact(stage.artifactId()),
             context.assignCells(stage.artifactId(), cellCosts, CellAssigner.Order.CONTIGUOUS));
     SnapshotDeriver.Result result =
-        SnapshotDeriver.deriveSnapshot(worker, memory, base, inheritNormalization(detail, request), node);
+        SnapshotDeriver.deriveSnapshot(
+            worker, memory, base, inheritNormalization(detail, request), node);
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new LoadDetail(

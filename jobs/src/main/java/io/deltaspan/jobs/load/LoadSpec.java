@@ -1,14 +1,14 @@
 package io.deltaspan.jobs.load;
 
-import io.deltaspan.ingest.derive.ChangeSurvey;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.ingest.derive.ChangeSurvey;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.tables.schema.InputRules;

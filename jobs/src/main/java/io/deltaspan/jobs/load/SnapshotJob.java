@@ -122,7 +122,9 @@ public abstract class SnapshotJob<R extends JobSubmission> implements JobType<R>
               store.getSpilledBytes());
         }
         return new StageProgram.Outcome(
-            detail, WorkCounters.collectTraffic(worker.getExchange()), context.getPlan().output() != StagePlan.Output.CONVERSION);
+            detail,
+            WorkCounters.collectTraffic(worker.getExchange()),
+            context.getPlan().output() != StagePlan.Output.CONVERSION);
       }
     };
   }

@@ -179,8 +179,10 @@ public final class StageContext {
   public AssignedSnapshot assignSnapshot(CellAssigner.Order order) {
     SnapshotLayout layout = LoadDetail.decodeLayout(getSnapshot());
     long artifactId = getSnapshot().load().artifactId();
-    long[] cellCosts = Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
-    return new AssignedSnapshot(layout, reader.openArtifact(artifactId), assignCells(artifactId, cellCosts, order));
+    long[] cellCosts =
+        Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
+    return new AssignedSnapshot(
+        layout, reader.openArtifact(artifactId), assignCells(artifactId, cellCosts, order));
   }
 
   /** Returns the rank of each cell, preferably on a replica node of its part of an input. */
@@ -188,14 +190,14 @@ public final class StageContext {
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
     return CellAssigner.assignCells(
-            cellCosts,
-            cell ->
-                Arrays.stream(getReplicaNodeIds(artifactId, cell))
-                    .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
-                    .filter(index -> index >= 0)
-                    .toArray(),
-            assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
-            order);
+        cellCosts,
+        cell ->
+            Arrays.stream(getReplicaNodeIds(artifactId, cell))
+                .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
+                .filter(index -> index >= 0)
+                .toArray(),
+        assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
+        order);
   }
 
   private int[] getReplicaNodeIds(long artifactId, int partIndex) {

@@ -1,7 +1,7 @@
 package io.deltaspan.query.result;
 
-import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.InputSchema;
@@ -75,8 +75,14 @@ public record LoadDetail(
   public LoadDetail convertToLayers(SnapshotLayout converted) {
     return new LoadDetail(
         converted,
-        textIds == null ? null : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
-        notes, fingerprint, columnNames, derivation, schema);
+        textIds == null
+            ? null
+            : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
+        notes,
+        fingerprint,
+        columnNames,
+        derivation,
+        schema);
   }
 
   public static LoadDetail decode(SnapshotRecord snapshot) {
