@@ -80,15 +80,15 @@ final class NumberRowDecoder {
 
   /** Prints up to eight digits: {@code paddedCount} of them, unless that is negative. */
   private int printDigits(int offset, long number, int paddedCount) {
-    long highQuad = number * 109_951_163 >>> 40;
+    long highQuad = (number * 109_951_163) >>> 40;
     long quads = highQuad | (number - highQuad * 10_000) << 32;
-    long highPairs = quads * 10_486 >>> 20 & 0x0000007f0000007fL;
+    long highPairs = ((quads * 10_486) >>> 20) & 0x0000007f0000007fL;
     long pairs = highPairs | (quads - highPairs * 100) << 16;
-    long tens = pairs * 103 >>> 10 & 0x000f000f000f000fL;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
     long digits = tens | (pairs - tens * 10) << 8;
     int naturalCount = Long.BYTES - (Long.numberOfTrailingZeros(digits | 1L << 56) >>> 3);
     int count = paddedCount < 0 ? naturalCount : paddedCount;
-    LittleEndian.LONG.set(text, offset, (digits | '0' * ONE_PER_BYTE) >>> (-Byte.SIZE * count));
+    LittleEndian.LONG.set(text, offset, (digits | ('0' * ONE_PER_BYTE)) >>> (-Byte.SIZE * count));
     return offset + count;
   }
 }

@@ -41,7 +41,7 @@ final class NumberRowEncoder {
   private static long[] createDigitMasks() {
     long[] masks = new long[2 * (MAX_DIGIT_COUNT + 1)];
     for (int count = 1; count <= MAX_DIGIT_COUNT; count++) {
-      long mask = 0x0f * ONE_PER_BYTE << (-Byte.SIZE * count);
+      long mask = (0x0f * ONE_PER_BYTE) << (-Byte.SIZE * count);
       masks[2 * count] = count > Long.BYTES ? mask : 0;
       masks[2 * count + 1] = count > Long.BYTES ? 0x0f * ONE_PER_BYTE : mask;
     }
@@ -120,7 +120,7 @@ final class NumberRowEncoder {
   private static long findDigits(long word) {
     long values = word ^ ('0' * ONE_PER_BYTE);
     long others = values | ((values & 0x7f * ONE_PER_BYTE) + 0x76 * ONE_PER_BYTE);
-    return (~others & ONE_PER_BYTE << 7) * 0x0002040810204081L >>> 56;
+    return ((~others & ONE_PER_BYTE << 7) * 0x0002040810204081L) >>> 56;
   }
 
   private void splitTokens(int boundaryCount) {

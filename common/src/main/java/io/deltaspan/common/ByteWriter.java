@@ -102,6 +102,13 @@ public final class ByteWriter {
     return this;
   }
 
+  public ByteWriter putZeros(int count) {
+    ensureRemaining(count);
+    Arrays.fill(bytes, size, size + count, (byte) 0);
+    size += count;
+    return this;
+  }
+
   /** Writes the length of {@code values}, then its bytes. */
   public ByteWriter putByteArray(byte[] values) {
     return putVarLong(values.length).putBytes(values, 0, values.length);

@@ -259,6 +259,28 @@ public final class ParsedChunk {
     lineCount++;
   }
 
+  /**
+   * Adds {@code count} rows of one line each. The column of each of {@code roles} has non-negative
+   * integers, and starts {@code stride} values after the one before it.
+   */
+  public void addIntegerRows(List<ColumnRole> roles, long[] values, int stride, int count) {
+    int endRow = sources.size() + count;
+    for (int column = 0; column < roles.size(); column++) {
+      ColumnRole role = roles.get(column);
+      if (role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT) {
+        getWeightReader(role).markNotation(WeightReader.Notation.INTEGER);
+        getWeightReader(role).getColumn().addIntegers(values, column * stride, count);
+      } else {
+        LongArrayList ids =
+            role == ColumnRole.EDGE_ID ? edgeIds.getValues() : endpoints.getColumn(role);
+        ids.addElements(ids.size(), values, column * stride, count);
+      }
+    }
+    sources.size(endRow);
+    targets.size(endRow);
+    lineCount += count;
+  }
+
   /** Completes the columns after the last row, and returns this chunk. */
   public ParsedChunk finishRows() {
     // The Parquet reader adds no endpoints for a table of changes.

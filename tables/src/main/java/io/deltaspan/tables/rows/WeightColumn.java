@@ -2,9 +2,7 @@ package io.deltaspan.tables.rows;
 
 import static io.deltaspan.format.EdgeBatch.NO_ARC;
 
-import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.PackedColumn;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.WeightFormat;
@@ -14,7 +12,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +78,18 @@ public final class WeightColumn {
       digits /= 10;
     }
     append(digits, count);
+  }
+
+  /** Adds {@code count} non-negative integers from {@code values[start]} on. */
+  void addIntegers(long[] values, int start, int count) {
+    for (int row = 0; row < count; row++) {
+      if (values[start + row] > maxMantissas[0]) {
+        maxMantissas[0] = values[start + row];
+        maxMantissaRows[0] = mantissas.size() + row;
+      }
+    }
+    mantissas.addElements(mantissas.size(), values, start, count);
+    decimalCounts.putZeros(count);
   }
 
   public void addWeight(BigDecimal weight) {
@@ -173,10 +182,9 @@ public final class WeightColumn {
 
   void moveToStore(SpillStore store) {
     mantissaColumn.moveToStore(store);
-    byte[] counts = decimalCounts.getArray();
-    storedDecimalCounts =
-        store.storeBytes(
-            new ByteWriter().putPackedColumn(decimalCounts.getSize(), row -> counts[row]));
+    if (Arrays.stream(maxMantissas).skip(1).anyMatch(mantissa -> mantissa != ABSENT)) {
+      storedDecimalCounts = store.storeBytes(decimalCounts);
+    }
     decimalCounts = new ByteWriter(0);
   }
 
@@ -185,24 +193,21 @@ public final class WeightColumn {
     var _ = takeDecimalCounts();
   }
 
-  private IntUnaryOperator takeDecimalCounts() {
-    if (storedDecimalCounts == null) {
-      return row -> decimalCounts.getArray()[row];
-    }
-    PackedColumn counts = new ByteReader(storedDecimalCounts.takeBytes()).getPackedView();
-    return row -> (int) counts.getValue(row);
+  /** Returns an empty array if the column is in a store and has only integers. */
+  private byte[] takeDecimalCounts() {
+    return storedDecimalCounts == null ? decimalCounts.getArray() : storedDecimalCounts.takeBytes();
   }
 
   /** Removes the weights and returns them in {@code format}, which must fit all of them. */
   public long[] encodeWeights(WeightFormat format) {
     long[] weights = mantissaColumn.takeValues();
-    IntUnaryOperator decimalCountOfRow = takeDecimalCounts();
+    byte[] counts = takeDecimalCounts();
     if (!format.equals(WeightFormat.INTEGER)) {
       for (int row = 0; row < weights.length; row++) {
         if (weights[row] == NO_ARC) {
           continue;
         }
-        int decimalCount = decimalCountOfRow.applyAsInt(row);
+        int decimalCount = counts.length == 0 ? 0 : counts[row];
         weights[row] =
             format.float64()
                 ? Double.doubleToRawLongBits(convertToDouble(weights[row], decimalCount))
@@ -219,8 +224,17 @@ public final class WeightColumn {
       return Double.longBitsToDouble(mantissa);
     }
     // Both operands are exact doubles up to 2^53 and 10^22, so the quotient is rounded once.
-    return mantissa <= 1L << 53
-        ? (double) mantissa / (double) POWERS_OF_TEN[decimalCount]
+    double power = (double) POWERS_OF_TEN[decimalCount];
+    double high = (double) mantissa;
+    double quotient = high / power;
+    if (mantissa <= 1L << 53) {
+      return quotient;
+    }
+    // The remainder of a division is a double, so the correction has a relative error of 2^-52.
+    double correction = (Math.fma(-quotient, power, high) + (mantissa - (long) high)) / power;
+    double result = quotient + correction * (1 + 0x1p-40);
+    return mantissa < 1L << 62 && result == quotient + correction * (1 - 0x1p-40)
+        ? result
         : BigDecimal.valueOf(mantissa, decimalCount).doubleValue();
   }
 

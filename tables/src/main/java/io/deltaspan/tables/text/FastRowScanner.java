@@ -1,6 +1,9 @@
 package io.deltaspan.tables.text;
 
 import static io.deltaspan.tables.rows.WeightColumn.POWERS_OF_TEN;
+import static io.deltaspan.tables.text.Digits.ONE_PER_BYTE;
+import static io.deltaspan.tables.text.Digits.combineDigits;
+import static io.deltaspan.tables.text.Digits.countDigits;
 
 import io.deltaspan.common.LittleEndian;
 import io.deltaspan.format.EdgeBatch;
@@ -11,7 +14,6 @@ import io.deltaspan.tables.rows.WeightReader.Notation;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.DeclinedColumn;
 import io.deltaspan.tables.schema.FileLayout;
-import io.deltaspan.tables.schema.TableKind;
 import io.deltaspan.tables.values.Direction;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.NullMarkers;
@@ -25,14 +27,13 @@ import org.jspecify.annotations.Nullable;
  * RecordParser} accepts, with the same result, and declines every other line without judging it.
  */
 final class FastRowScanner {
-  private static final long ONE_PER_BYTE = 0x0101010101010101L;
 
   /** Numbers of this many digits fit an unsigned long, so an overflow shows in the sign. */
   private static final int MAX_DIGIT_COUNT = 19;
 
   private static final int DECLINED = -1;
 
-  /** The rows that the general loop reads before the loop for plain rows is tried again. */
+  /** The rows that the general loop reads before {@link #integerRows} is tried again. */
   private static final int GENERAL_RUN_ROW_COUNT = 16;
 
   private final byte[] bytes;
@@ -40,7 +41,7 @@ final class FastRowScanner {
   private final byte separator;
   private final boolean whitespace;
   private final boolean dimacs;
-  private final boolean plainLayout;
+  private final IntegerRowScanner integerRows;
   private final boolean allowsNames;
   private final boolean hasWeights;
   private final boolean hasReverseWeights;
@@ -94,7 +95,7 @@ final class FastRowScanner {
     whitespace = layout.separator() == Separator.WHITESPACE;
     dimacs = layout.dialect() == FileLayout.Dialect.DIMACS;
     allowsNames = !layout.isGraphFormat();
-    plainLayout = !dimacs && layout.roles().equals(TableKind.EDGES.defaultRoles());
+    integerRows = new IntegerRowScanner(bytes, layout, output);
     hasWeights = layout.hasColumn(ColumnRole.WEIGHT);
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT);
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
@@ -121,7 +122,7 @@ final class FastRowScanner {
   int scanRows(int start) {
     int offset = start;
     while (true) {
-      offset = plainLayout ? scanPlainRows(offset) : offset;
+      offset = integerRows.scanRows(offset);
       for (int i = 0; i < GENERAL_RUN_ROW_COUNT; i++) {
         int next = scanRow(offset);
         if (next == DECLINED) {
@@ -140,43 +141,6 @@ final class FastRowScanner {
         offset = next;
       }
     }
-  }
-
-  /**
-   * Adds rows of exactly a source, a target and an integer weight of up to eight digits each. With
-   * no branch that depends on a length, it is the fastest path; see journal/edge-list-parsing.md.
-   */
-  private int scanPlainRows(int start) {
-    WeightColumn weights = output.getWeights();
-    int offset = start;
-    while (offset < bytes.length - 4 * Long.BYTES) {
-      long sourceDigits = readDigits(offset);
-      int sourceLength = countDigits(sourceDigits);
-      int targetStart = offset + sourceLength + 1;
-      long targetDigits = readDigits(targetStart);
-      int targetLength = countDigits(targetDigits);
-      int weightStart = targetStart + targetLength + 1;
-      long weightDigits = readDigits(weightStart);
-      int weightLength = countDigits(weightDigits);
-      int end = weightStart + weightLength;
-      end += bytes[end] == '\r' ? 1 : 0;
-      if (bytes[targetStart - 1] != separator
-          || bytes[weightStart - 1] != separator
-          || bytes[end] != '\n'
-          || !isValidId(offset, sourceLength)
-          || !isValidId(targetStart, targetLength)
-          || weightLength == 0) {
-        break;
-      }
-      output.addRow(
-          combineDigits(sourceDigits, sourceLength), combineDigits(targetDigits, targetLength), 0);
-      weights.addWeight(combineDigits(weightDigits, weightLength), 0);
-      offset = end + 1;
-    }
-    if (offset > start) {
-      weight.reader.markNotation(Notation.INTEGER);
-    }
-    return offset;
   }
 
   private boolean isValidId(int start, int digitCount) {
@@ -409,21 +373,7 @@ final class FastRowScanner {
 
   /** Reads eight bytes, lowest first, mapping the characters 0 to 9 to their values. */
   private long readDigits(int offset) {
-    return readWord(bytes, offset) ^ ('0' * ONE_PER_BYTE);
-  }
-
-  private static int countDigits(long word) {
-    // A carry only leaves a byte that is no digit, so it cannot hide the first of them.
-    long nonDigits = (word | (word + 0x76 * ONE_PER_BYTE)) & (ONE_PER_BYTE << 7);
-    return Long.numberOfTrailingZeros(nonDigits) >>> 3;
-  }
-
-  /** Returns the number that the first {@code count} digits of {@code word} form, 1 to 8. */
-  private static long combineDigits(long word, int count) {
-    long digits = word << (Long.SIZE - Byte.SIZE * count);
-    long pairs = (digits * 10 + (digits >>> 8)) & 0x00ff00ff00ff00ffL;
-    long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000ffff0000ffffL;
-    return (quads * 10_000 + (quads >>> 32)) & 0xffffffffL;
+    return Digits.convertCharacters(readWord(bytes, offset));
   }
 
   /** Skips a field of text. One that could start a comment is left to the record parser. */

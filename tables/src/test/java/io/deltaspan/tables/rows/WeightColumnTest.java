@@ -37,4 +37,21 @@ class WeightColumnTest {
       assertThat(actual.getRoundedCount()).isEqualTo(expected.getRoundedCount());
     }
   }
+
+  /** Half of the mantissas lie next to the midpoint of two doubles. */
+  @Test
+  void convertsLongMantissasToTheNearestDouble() {
+    SplittableRandom random = new SplittableRandom(5);
+    for (int trial = 0; trial < 200_000; trial++) {
+      int decimalCount = random.nextInt(trial % 4 == 0 ? 3 : WeightColumn.MAX_DECIMAL_COUNT + 1);
+      long mantissa = random.nextLong() >>> random.nextInt(2, 12);
+      if (trial % 2 == 0) {
+        double near = BigDecimal.valueOf(mantissa, decimalCount).doubleValue();
+        BigDecimal midpoint = new BigDecimal(near).add(new BigDecimal(Math.ulp(near) / 2));
+        mantissa = midpoint.movePointRight(decimalCount).longValue() + random.nextInt(2);
+      }
+      assertThat(WeightColumn.convertToDouble(mantissa, decimalCount))
+          .isEqualTo(Double.parseDouble(mantissa + "e-" + decimalCount));
+    }
+  }
 }

@@ -24,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FastRowScannerTest {
   /** A line without a line feed bypasses the fast path, so the two parsers can be compared. */
@@ -118,6 +120,57 @@ class FastRowScannerTest {
       assertThat(describeChunk(fast)).as("%s in %s", line, layout).isEqualTo(describeChunk(slow));
     }
     assertThat(acceptedCount).isBetween(10_000, 35_000);
+  }
+
+  /** Row 600 has an id with a leading zero, and row 900 a weight with decimals. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EDGE_ID",
+        "WEIGHT EDGE_ID",
+        "SOURCE TARGET WEIGHT",
+        "EDGE_ID TARGET SOURCE REVERSE_WEIGHT WEIGHT"
+      })
+  void readsBatchesOfIntegerRowsLikeTheOtherParsers(String roleNames) {
+    SplittableRandom random = new SplittableRandom(3);
+    List<ColumnRole> roles = Stream.of(roleNames.split(" ", -1)).map(ColumnRole::valueOf).toList();
+    StringBuilder text = new StringBuilder();
+    for (int row = 0; row < 3000; row++) {
+      for (ColumnRole role : roles) {
+        text.append(row == 600 && role == ColumnRole.SOURCE ? "0" : "");
+        text.append(random.nextLong() >>> random.nextInt(row % 700 == 0 ? 1 : 11, Long.SIZE));
+        text.append(row == 900 && role == ColumnRole.WEIGHT ? ".5" : "");
+        text.append(role != roles.getLast() ? "," : row % 7 == 0 ? "\r\n" : "\n");
+      }
+    }
+    FileLayout layout =
+        new FileLayout(
+            FileLayout.Dialect.EDGE_LIST,
+            Separator.COMMA,
+            roles,
+            Map.of(),
+            List.of(),
+            false,
+            0,
+            0,
+            FileLayout.UNDECLARED,
+            FileLayout.UNDECLARED,
+            List.of());
+    // No row of integers starts with a space.
+    List<ParsedChunk> chunks =
+        Stream.of(text.toString(), text.toString().replaceAll("(?m)^(?=[0-9])", " "))
+            .map(
+                rows ->
+                    new ChunkParser(rows.getBytes(UTF_8), true, layout, ValueOptions.DEFAULT)
+                        .parseChunk())
+            .toList();
+
+    assertThat(chunks.getFirst().getRowCount()).isEqualTo(3000);
+    assertThat(chunks.getFirst().getWeights().getMaxMantissaRow(0))
+        .isEqualTo(chunks.getLast().getWeights().getMaxMantissaRow(0));
+    assertThat(chunks.getFirst().takeBatch(WeightFormat.FLOAT64, 0))
+        .usingRecursiveComparison()
+        .isEqualTo(chunks.getLast().takeBatch(WeightFormat.FLOAT64, 0));
   }
 
   @Test
