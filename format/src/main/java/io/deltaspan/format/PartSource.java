@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public interface PartSource {
-  /** Derives an immutable value from a part's bytes; also the cache key, so keep it constant. */
-  record Decoder<T>(Function<byte[], T> function, ToLongFunction<T> sizeInBytes) {}
+  /**
+   * Derives an immutable value from a part's bytes; also the cache key, so keep it constant. {@link
+   * #getComposed} with that key fills the same entry from other bytes.
+   */
+  record Decoder<T>(Function<byte[], T> function, ToLongFunction<T> sizeInBytes)
+      implements DerivedKey<T> {}
 
   /** Identifies, by {@code equals}, a cached value of type T that no single part determines. */
   @SuppressWarnings("UnusedTypeParameter")

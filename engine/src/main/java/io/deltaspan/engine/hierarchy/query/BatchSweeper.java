@@ -8,7 +8,6 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.EntryProgram;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.format.result.TargetTable;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +33,7 @@ final class BatchSweeper {
   private final DistanceLayout layout;
   private final CellSweeper sweeper;
   private final DistanceRows coreRows;
+  private final DistanceRows blockRows;
 
   private final RowCodec codec = new RowCodec();
 
@@ -44,6 +44,7 @@ final class BatchSweeper {
     this.layout = layout;
     sweeper = new CellSweeper(layout);
     coreRows = new DistanceRows(layout);
+    blockRows = new DistanceRows(layout);
   }
 
   /** Returns the calling thread's instance. */
@@ -163,128 +164,116 @@ final class BatchSweeper {
     return new SweptGroup(memberRows, summaries);
   }
 
-  /** Like the other overload, for a batch that stores the first level and no table. */
-  byte[] sweepCell(
-      SweepProgram program,
-      List<byte[]> blocks,
-      List<UpwardSearch> searches,
-      long memoryBudgetBytes,
-      Runnable checkCancelled) {
-    return sweepCell(program, blocks, searches, 0, new int[0], memoryBudgetBytes, checkCancelled);
-  }
-
   /**
-   * Computes every distance in a cell, and returns its part, whose trailer has the totals.
-   *
-   * @param blocks the cell's encoded rows, for {@link DistanceRows#BLOCK_WIDTH} sources each
-   * @param searches of each source of the batch
-   * @param targetVertices the ascending local indexes of the cell's {@link TargetTable}
+   * Computes every distance in a cell, and returns its part for a batch that stores the first level
+   * and no table. The parameters are those of {@link CellSweep}.
    */
   byte[] sweepCell(
       SweepProgram program,
       List<byte[]> blocks,
       List<UpwardSearch> searches,
-      int storedLevel,
-      int[] targetVertices,
       long memoryBudgetBytes,
       Runnable checkCancelled) {
-    TargetTable table =
-        new TargetTable(targetVertices, new long[targetVertices.length][searches.size()]);
-    SweepSummary[] summaries =
-        summarizeCell(program, blocks, searches, table, memoryBudgetBytes, checkCancelled);
-    SourceBatchPart part =
-        SourceBatchPart.createWithPreamble(
-            summaries.length,
-            CellPreamble.encode(storedLevel, targetVertices.length == 0 ? null : table));
-    SweepTotals totals = new SweepTotals(summaries.length);
-    for (int source = 0; source < summaries.length; source++) {
-      SweepSummary summary = summaries[source];
-      totals.addSummary(source, summary.reachedCount(), summary.maxDistance(), summary.sum());
-      StoredColumn.appendColumn(
-          layout, part, new SweepInput(new long[0], searches.get(source)), summary);
-    }
-    return part.toByteArray(totals.encode());
+    CellSweep cell = CellSweep.create(blocks, searches, new int[0]);
+    sweepCell(program, cell, memoryBudgetBytes, checkCancelled);
+    return cell.encodePart(layout, 0);
   }
 
-  /** Sweeps one pass of a cell, and stores the targets' distances for {@code sources}. */
-  private List<SweepSummary> sweepPass(
-      SweepProgram program,
-      DistanceRows inputRows,
-      List<UpwardSearch> seeds,
-      int[] sources,
-      TargetTable table) {
-    SweepTargets targets = SweepTargets.create(program, table.localIndexes());
-    DistanceRows targetRows = new DistanceRows(layout);
-    targetRows.resize(targets.positions().length, sources.length);
-    List<SweepSummary> summaries =
-        sweeper.sweepRows(program, inputRows, seeds, targets.positions(), targetRows);
-    for (int target = 0; target < table.rows().length; target++) {
-      int start = targets.rows()[target] * sources.length;
-      for (int lane = 0; lane < sources.length; lane++) {
-        table.rows()[target][sources[lane]] =
-            layout.roundDistance(targetRows.getArray(), start + lane);
-      }
-    }
-    return summaries;
-  }
-
-  /** With an entry program, the few sources inside the cell are repeated in a pass of their own. */
-  private SweepSummary[] summarizeCell(
-      SweepProgram program,
-      List<byte[]> blocks,
-      List<UpwardSearch> searches,
-      TargetTable table,
-      long memoryBudgetBytes,
-      Runnable checkCancelled) {
-    int sourceCount = searches.size();
-
+  /**
+   * Computes every distance of the cell's pending sources. With an entry program, the few sources
+   * inside the cell are repeated in a pass of their own.
+   */
+  void sweepCell(
+      SweepProgram program, CellSweep cell, long memoryBudgetBytes, Runnable checkCancelled) {
+    int[] sources = cell.listPendingSources();
+    List<UpwardSearch> searches = cell.searches();
     int[] insideSources =
-        IntStream.range(0, sourceCount)
+        Arrays.stream(sources)
             .filter(source -> searches.get(source).positions().length > 0)
             .toArray();
     EntryProgram entry =
-        insideSources.length <= sourceCount / MIN_SOURCES_PER_INSIDE_SOURCE
+        insideSources.length <= sources.length / MIN_SOURCES_PER_INSIDE_SOURCE
             ? program.entry()
             : null;
-    SweepProgram sweep = entry == null ? program : entry.program();
-    List<UpwardSearch> seeds =
-        entry == null ? searches : Collections.nCopies(sourceCount, UpwardSearch.EMPTY);
-    int[] repeatedSources = entry == null ? new int[0] : insideSources;
-    DistanceRows repeatedRows = new DistanceRows(layout);
-    repeatedRows.resize(program.inputCount(), repeatedSources.length);
-    List<SweepSummary> summaries = new ArrayList<>();
-    int passWidth = CellSweeper.choosePassWidth(sweep, memoryBudgetBytes);
-    for (int first = 0, index = 0; first < sourceCount; first += passWidth) {
+    if (entry != null) {
+      List<UpwardSearch> noSeeds = Collections.nCopies(searches.size(), UpwardSearch.EMPTY);
+      sweepSources(entry.program(), cell, noSeeds, sources, memoryBudgetBytes, checkCancelled);
+    }
+    sweepSources(
+        program,
+        cell,
+        searches,
+        entry == null ? sources : insideSources,
+        memoryBudgetBytes,
+        checkCancelled);
+  }
+
+  private void sweepSources(
+      SweepProgram program,
+      CellSweep cell,
+      List<UpwardSearch> seeds,
+      int[] sources,
+      long memoryBudgetBytes,
+      Runnable checkCancelled) {
+    if (sources.length == 0) {
+      return;
+    }
+    SweepTargets targets = SweepTargets.create(program, cell.table().localIndexes());
+    DistanceRows targetRows = new DistanceRows(layout);
+    int passWidth = CellSweeper.choosePassWidth(program, memoryBudgetBytes);
+    for (int first = 0; first < sources.length; first += passWidth) {
       checkCancelled.run();
-      int end = Math.min(sourceCount, first + passWidth);
-      coreRows.resize(program.inputCount(), end - first);
+      int[] lanes = Arrays.copyOfRange(sources, first, Math.min(sources.length, first + passWidth));
+      loadCoreRows(cell, program.inputCount(), lanes);
+      targetRows.resize(targets.positions().length, lanes.length);
+      List<SweepSummary> summaries =
+          sweeper.sweepRows(
+              program,
+              coreRows,
+              Arrays.stream(lanes).mapToObj(seeds::get).toList(),
+              targets.positions(),
+              targetRows);
+      for (int lane = 0; lane < lanes.length; lane++) {
+        cell.summaries()[lanes[lane]] = summaries.get(lane);
+      }
+      for (int target = 0; target < targets.rows().length; target++) {
+        int start = targets.rows()[target] * lanes.length;
+        for (int lane = 0; lane < lanes.length; lane++) {
+          cell.table().rows()[target][lanes[lane]] =
+              layout.roundDistance(targetRows.getArray(), start + lane);
+        }
+      }
+    }
+  }
+
+  /** Fills {@link #coreRows} with the columns of the ascending {@code sources}. */
+  private void loadCoreRows(CellSweep cell, int rowCount, int[] sources) {
+    coreRows.resize(rowCount, sources.length);
+    int sourceCount = cell.searches().size();
+    int end = sources[sources.length - 1] + 1;
+    if (sources[0] % BLOCK_WIDTH == 0
+        && end - sources[0] == sources.length
+        && (end % BLOCK_WIDTH == 0 || end == sourceCount)) {
       RowCodec.decodeBlocks(
-          blocks.subList(first / BLOCK_WIDTH, Math.ceilDiv(end, BLOCK_WIDTH)),
+          cell.blocks().subList(sources[0] / BLOCK_WIDTH, Math.ceilDiv(end, BLOCK_WIDTH)),
           BLOCK_WIDTH,
           coreRows);
-      summaries.addAll(
-          sweepPass(
-              sweep,
-              coreRows,
-              seeds.subList(first, end),
-              IntStream.range(first, end).toArray(),
-              table));
-      for (; index < repeatedSources.length && repeatedSources[index] < end; index++) {
-        repeatedRows.setColumn(index, coreRows.copyColumn(repeatedSources[index] - first));
+      return;
+    }
+    for (int lane = 0, endLane = 0; lane < sources.length; lane = endLane) {
+      int first = sources[lane] / BLOCK_WIDTH * BLOCK_WIDTH;
+      while (endLane < sources.length && sources[endLane] < first + BLOCK_WIDTH) {
+        endLane++;
+      }
+      blockRows.resize(rowCount, Math.min(BLOCK_WIDTH, sourceCount - first));
+      RowCodec.decodeBlocks(
+          List.of(cell.blocks().get(first / BLOCK_WIDTH)), BLOCK_WIDTH, blockRows);
+      for (int row = 0; row < rowCount; row++) {
+        int start = row * blockRows.getWidth() - first;
+        for (int index = lane; index < endLane; index++) {
+          coreRows.setDistance(row, index, blockRows.getArray(), start + sources[index]);
+        }
       }
     }
-    if (repeatedSources.length > 0) {
-      List<SweepSummary> repeated =
-          sweepPass(
-              program,
-              repeatedRows,
-              Arrays.stream(repeatedSources).mapToObj(searches::get).toList(),
-              repeatedSources,
-              table);
-      for (int index = 0; index < repeatedSources.length; index++) {
-        summaries.set(repeatedSources[index], repeated.get(index));
-      }
-    }
-    return summaries.toArray(SweepSummary[]::new);
   }
 }

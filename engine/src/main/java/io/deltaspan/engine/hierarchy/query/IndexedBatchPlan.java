@@ -60,7 +60,10 @@ public record IndexedBatchPlan(
   private static final int SWEEP_BYTES_PER_EDGE = 35;
 
   /** The node that sweeps a cell fetches its rows, and two more compute them if one is late. */
-  private static final int CELL_ROW_COPY_COUNT = 3;
+  private static final int HEDGED_COPY_COUNT = 2;
+
+  /** With more workers, the nodes that stand in for a late one each hold less of its rows. */
+  private static final int MAX_FULLY_HEDGED_WORKER_COUNT = 16;
 
   /** The cores of cells have at least this many arcs per vertex. */
   private static final int MIN_CORE_DEGREE = 8;
@@ -71,8 +74,8 @@ public record IndexedBatchPlan(
   /** Sweeps may take this fraction of the memory. */
   private static final int SWEEP_MEMORY_DIVISOR = 3;
 
-  /** So may the sources' rows and searches. A small heap loses the rest to fragmentation. */
-  private static final int SOURCE_MEMORY_DIVISOR = 3;
+  /** A worker with less memory loses much of it to the heap's fragmentation. */
+  private static final long LARGE_WORKER_BYTES = 512 << 20;
 
   /** An upward search reaches this many times the root of a cell's vertices or a group's arcs. */
   private static final int SEARCH_SIZE_FACTOR = 3;
@@ -149,7 +152,8 @@ public record IndexedBatchPlan(
         Math.min(
             1,
             Math.max(
-                SOURCE_MEMORY_DIVISOR * sourceShare, (mergeShare + groupShare) / MAX_MERGE_SHARE));
+                getSourceMemoryDivisor(workerMemoryBytes) * sourceShare,
+                (mergeShare + groupShare) / MAX_MERGE_SHARE));
     double cellBytes = (double) estimateLargestCellBytes(layout);
     double sweepShare = cellBytes / (double) workerMemoryBytes;
     double searchShare =
@@ -228,7 +232,7 @@ public record IndexedBatchPlan(
     }
     long memoryWidth =
         memoryBytes
-            / SOURCE_MEMORY_DIVISOR
+            / getSourceMemoryDivisor(workerMemoryBytes)
             / estimateSourceBytesWithCopies(layout, summary, sourceAddresses, workerCount);
     long partWidth =
         StoredLevels.chooseLevel(summary, wordCount) == 0
@@ -244,11 +248,18 @@ public record IndexedBatchPlan(
     int wordCount = GraphShape.countWords(layout);
     // The searches of one cell's sources are all on one node.
     double skew = Math.max(1, workerCount * findLargestCellShare(sourceAddresses));
-    long copyBytes =
-        CELL_ROW_COPY_COUNT
-            * estimateCoreVertexCount(layout, summary.levels.getFirst())
-            * getRowBytes(wordCount);
-    return estimateSourceBytes(layout, summary, skew) + copyBytes;
+    double copyCount =
+        1 + HEDGED_COPY_COUNT * Math.min(1, (double) MAX_FULLY_HEDGED_WORKER_COUNT / workerCount);
+    long rowBytes =
+        estimateCoreVertexCount(layout, summary.levels.getFirst()) * getRowBytes(wordCount);
+    return estimateSourceBytes(layout, summary, skew) + (long) (copyCount * (double) rowBytes);
+  }
+
+  /**
+   * Returns the inverse of the share of the memory that the sources' rows and searches may take.
+   */
+  private static int getSourceMemoryDivisor(long workerMemoryBytes) {
+    return workerMemoryBytes < LARGE_WORKER_BYTES ? 3 : 2;
   }
 
   /**
@@ -301,15 +312,20 @@ public record IndexedBatchPlan(
   }
 
   /**
-   * The index does not record it. Pruning makes it much smaller than the snapshot's boundary. One
-   * or two groups leave few vertices, so a group's arcs count too.
+   * The index does not record it. Pruning makes it much smaller than the snapshot's boundary. The
+   * borders of n regions of a planar graph grow with the root of n, less 1. One or two groups leave
+   * few vertices, so a group's arcs count too.
    */
   private static long estimateCoreVertexCount(SnapshotLayout layout, IndexLevel first) {
     long maxGroupArcCount = Arrays.stream(first.groupArcCounts()).max().orElse(0);
+    double borderRatio =
+        Math.sqrt(layout.countCells()) / Math.max(0.1, Math.sqrt(first.groups().countGroups()) - 1);
+    long scaledCount =
+        (long) (Math.min(8, 1.25 * borderRatio) * (double) first.remainingVertexCount());
     return Math.max(
         first.remainingVertexCount(),
         Math.min(
             layout.boundaryVertexCount(),
-            Math.max(8 * first.remainingVertexCount(), maxGroupArcCount / MIN_CORE_DEGREE)));
+            Math.max(scaledCount, maxGroupArcCount / MIN_CORE_DEGREE)));
   }
 }

@@ -3,7 +3,6 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.engine.strategy.BatchReader;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -41,7 +40,7 @@ public final class IndexedBatchReader implements BatchReader {
     StoredColumns column = StoredColumns.read(layout, batchParts, cellIndex, new int[] {source});
     SweepInput input =
         new SweepInput(
-            readCoreDistances(cellIndex, program, source, batchParts::getDerived),
+            findGroup(cellIndex).readMemberColumn(cellIndex, source, batchParts::getDerived),
             column.searches().getFirst());
     long[] words = ScalarSweep.computeDistances(layout, program, input);
 
@@ -106,16 +105,7 @@ public final class IndexedBatchReader implements BatchReader {
         layout,
         LazySweep.Links.load(indexParts, cellIndex, program),
         StoredColumns.read(layout, batchParts, cellIndex, new int[] {source}).searches().getFirst(),
-        readCoreDistances(cellIndex, program, source, cache));
-  }
-
-  private long[] readCoreDistances(
-      int cellIndex, SweepProgram program, int source, SweepCache cache) {
-    byte[] inputs = findGroup(cellIndex).readMemberRows(cellIndex, new int[] {source}, cache);
-    DistanceRows rows = new DistanceRows(layout);
-    rows.resize(program.inputCount(), 1);
-    RowCodec.decodeBlocks(List.of(inputs), 1, rows);
-    return rows.getArray();
+        findGroup(cellIndex).readMemberColumn(cellIndex, source, cache));
   }
 
   private StoredGroup findGroup(int cellIndex) {

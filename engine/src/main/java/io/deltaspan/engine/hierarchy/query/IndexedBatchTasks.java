@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -22,7 +23,14 @@ import java.util.concurrent.atomic.LongAdder;
  * checksums of all distances are stored; a read repeats the sweeps that it needs.
  */
 public final class IndexedBatchTasks implements TaskSet {
+  /**
+   * A narrower batch, such as an analyst's single source, must not displace a depot run's sweep.
+   */
+  private static final int MIN_MEMOIZED_SOURCE_COUNT = 32;
+
   private final SnapshotLayout snapshot;
+  private final PartSource indexParts;
+  private final IndexSummary summary;
 
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
@@ -55,11 +63,12 @@ public final class IndexedBatchTasks implements TaskSet {
       long[] targetAddresses) {
     this.snapshot = snapshot;
 
+    this.indexParts = indexParts;
     this.plan = plan;
+    summary = IndexSummary.load(indexParts, snapshot.countCells());
     dataflow = new LevelDataflow(node, snapshot, indexParts, plan);
     targets = new CellTargets(targetAddresses, snapshot, plan);
-    StoredLevels levels =
-        new StoredLevels(IndexSummary.load(indexParts, snapshot.countCells()), plan.storedLevel());
+    StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
     int sourceCount = plan.sourceAddresses().length;
     for (int level = plan.storedLevel(); level >= 0; level--) {
       int width = Math.min(sourceCount, levels.getPartWidth(level));
@@ -152,21 +161,33 @@ public final class IndexedBatchTasks implements TaskSet {
   /** Holds the program only while the task runs, so an index may be larger than the caches. */
   private byte[] sweepCell(
       int cell, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
-    SweepProgram program = dataflow.loadCell(cell);
-    sweptArcCount.add((long) program.inArcs().getArcCount() * searches.size());
-    return dataflow.callTraced(
-        "sweep",
-        LevelDataflow.CELL_LEVEL,
-        () ->
-            BatchSweeper.getInstance(snapshot.weightFormat().toDistanceLayout())
-                .sweepCell(
-                    program,
-                    rows,
-                    searches,
-                    plan.storedLevel(),
-                    targets.listVertices(cell),
-                    plan.workerMemoryBytes(),
-                    context::checkCancelled));
+    long startNanos = System.nanoTime();
+    DistanceLayout layout = snapshot.weightFormat().toDistanceLayout();
+    CellSweep sweep = CellSweep.create(rows, searches, targets.listVertices(cell));
+    SweepMemo.Entry entry = new SweepMemo.Entry(summary, plan.sourceAddresses(), sweep);
+    SweepMemo memo =
+        searches.size() < MIN_MEMOIZED_SOURCE_COUNT
+            ? null
+            : SweepMemo.load(indexParts, cell, sweep);
+    if (memo != null) {
+      memo.copyResults(entry, layout.getWordCount());
+    }
+    int sweptCount = sweep.listPendingSources().length;
+    if (sweptCount > 0) {
+      SweepProgram program = dataflow.loadCell(cell);
+      sweptArcCount.add((long) program.inArcs().getArcCount() * sweptCount);
+      startNanos = System.nanoTime();
+      BatchSweeper.getInstance(layout)
+          .sweepCell(program, sweep, plan.workerMemoryBytes(), context::checkCancelled);
+    }
+    if (memo != null) {
+      memo.offerEntry(entry, sweptCount);
+    }
+    byte[] part = sweep.encodePart(layout, plan.storedLevel());
+    String cause =
+        sweptCount == 0 ? "reuse" : sweptCount < searches.size() ? "partly reuse" : "sweep";
+    dataflow.recordPhase(cause, LevelDataflow.CELL_LEVEL, startNanos);
+    return part;
   }
 
   @Override

@@ -77,9 +77,6 @@ final class LevelDataflow implements ValueFetcher.Values {
     }
   }
 
-  /** The cache key of a group that was read in stripes. */
-  private record StripedGroup(int level, int group) implements PartSource.DerivedKey<GroupIndex> {}
-
   private final StageNode node;
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
@@ -206,23 +203,22 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenApply(outputs -> outputs.get(key.output()));
   }
 
-  /** Names a phase of the trace, in which the cells are level 0. */
-  private String namePhase(String cause, int level) {
-    return cause + (level == topLevel ? " top" : " level " + (level + 1));
+  /** Adds a step to the trace, in which the cells are level 0. */
+  void recordPhase(String cause, int level, long startNanos) {
+    node.recordPhase(cause + (level == topLevel ? " top" : " level " + (level + 1)), startNanos);
   }
 
-  <T> T callTraced(String cause, int level, Supplier<T> function) {
+  private <T> T callTraced(String cause, int level, Supplier<T> function) {
     long startNanos = System.nanoTime();
     T result = function.get();
-    node.recordPhase(namePhase(cause, level), startNanos);
+    recordPhase(cause, level, startNanos);
     return result;
   }
 
   /** Adds the arrival of {@code inputs} to the trace. */
   private <T> CompletableFuture<T> traceArrival(
       String cause, int level, CompletableFuture<T> inputs) {
-    return inputs.whenComplete(
-        (_, _) -> node.recordPhase(namePhase(cause, level), System.nanoTime()));
+    return inputs.whenComplete((_, _) -> recordPhase(cause, level, System.nanoTime()));
   }
 
   private int findGroup(int level, int source) {
@@ -283,8 +279,9 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (PartStripes.COUNT * blockWidth > IndexedBatchPlan.FULL_WIDTH) {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
-    return indexParts.getDerived(
-        new StripedGroup(level, group),
+    return indexParts.getComposed(
+        summary.levels.get(level).firstPart() + group,
+        GroupIndex.DECODER,
         () -> {
           List<byte[]> content =
               Futures.awaitResult(
@@ -350,7 +347,7 @@ final class LevelDataflow implements ValueFetcher.Values {
                 int localIndex = VertexAddress.getLocalIndex(plan.sourceAddresses()[source]);
                 searchesBySource.put(source, UpwardSearch.runSearch(layout, program, localIndex));
               });
-          node.recordPhase(namePhase("search", CELL_LEVEL), startNanos);
+          recordPhase("search", CELL_LEVEL, startNanos);
           return searchesBySource;
         });
   }

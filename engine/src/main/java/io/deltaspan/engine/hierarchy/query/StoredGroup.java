@@ -7,6 +7,8 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.SweepProgram;
+import io.deltaspan.format.result.DistanceChecksum;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -27,6 +29,9 @@ record StoredGroup(
     int groupIndex) {
   private record SweepKey(int level, int groupIndex, IntList sources)
       implements PartSource.DerivedKey<List<byte[]>> {}
+
+  private record ColumnKey(int level, int groupIndex, int source)
+      implements PartSource.DerivedKey<long[]> {}
 
   /** Cuts {@code sources} into blocks for {@link #readMemberRows}. */
   static List<int[]> cutBlocks(int[] sources) {
@@ -67,23 +72,63 @@ record StoredGroup(
         coreRows);
   }
 
+  /** Returns one source's distances to the core of a member. */
+  long[] readMemberColumn(int childIndex, int source, SweepCache cache) {
+    GroupIndex index = loadIndex();
+    long[] distances =
+        cache.getValue(
+            new ColumnKey(level, groupIndex, source),
+            () -> sweepSource(index.program(), source, cache),
+            column -> (long) Long.BYTES * column.length);
+    int[] localIndexes = index.program().localIndexes();
+    int[] vertices = index.memberPositions().get(findMember(childIndex)).clone();
+    for (int core = 0; core < vertices.length; core++) {
+      if (vertices[core] < localIndexes.length) {
+        vertices[core] = localIndexes[vertices[core]];
+      }
+    }
+    return layout.selectDistances(distances, vertices);
+  }
+
+  /** Returns the distances by local index, and then those of the mirrors. */
+  private long[] sweepSource(SweepProgram program, int source, SweepCache cache) {
+    DistanceRows storedRows = new DistanceRows(layout);
+    StoredColumns column = readColumns(new int[] {source}, program.inputCount(), storedRows);
+    StoredGroup parent = findParent();
+    long[] inputs =
+        parent == null ? storedRows.getArray() : parent.readMemberColumn(groupIndex, source, cache);
+    long[] owned =
+        ScalarSweep.computeDistances(
+            layout, program, new SweepInput(inputs, column.searches().getFirst()));
+    DistanceChecksum.verifyChecksum(
+        layout.roundDistances(owned, program.getPositionCount()),
+        column.checksums()[0],
+        levels.findPartIndex(level, groupIndex, source),
+        source);
+    int firstMirror = program.ownedCoreCount() * layout.getWordCount();
+    int mirrorLength = program.countInputWords() - firstMirror;
+    long[] distances = Arrays.copyOf(owned, owned.length + mirrorLength);
+    System.arraycopy(inputs, firstMirror, distances, owned.length, mirrorLength);
+    return distances;
+  }
+
   /** Returns the encoded core rows of a member, for one block of sources. */
-  byte[] readMemberRows(int childIndex, int[] sources, SweepCache cache) {
-    return cache
-        .getValue(
+  byte[] readMemberRows(int childIndex, int[] sources) {
+    return batchParts
+        .getDerived(
             new SweepKey(level, groupIndex, IntArrayList.wrap(sources.clone())),
-            () -> sweepBlock(sources, cache),
+            () -> sweepBlock(sources),
             rows -> rows.stream().mapToLong(content -> content.length).sum())
         .get(findMember(childIndex));
   }
 
-  private List<byte[]> sweepBlock(int[] sources, SweepCache cache) {
+  private List<byte[]> sweepBlock(int[] sources) {
     GroupIndex index = loadIndex();
     DistanceRows storedRows = new DistanceRows(layout);
     StoredColumns columns = readColumns(sources, index.program().inputCount(), storedRows);
     StoredGroup parent = findParent();
     // The parent's sweep uses the same buffers, so it must end before this one begins.
-    byte[] inputs = parent == null ? null : parent.readMemberRows(groupIndex, sources, cache);
+    byte[] inputs = parent == null ? null : parent.readMemberRows(groupIndex, sources);
     BatchSweeper.SweptGroup swept =
         BatchSweeper.getInstance(layout)
             .sweepGroup(

@@ -23,7 +23,7 @@ record StoredLevels(IndexSummary summary, int storedLevel) {
   private static final double MAX_KEPT_SHARE = 0.8;
 
   /** Bounds the arcs of the upper groups that a read of one distance sweeps, and so its latency. */
-  private static final long MAX_READ_ARC_COUNT = 8_000_000;
+  private static final long MAX_READ_ARC_COUNT = 12_000_000;
 
   static int chooseLevel(IndexSummary summary, int wordCount) {
     List<IndexLevel> levels = summary.levels;

@@ -88,7 +88,7 @@ final class TableSweep {
     }
 
     long[][] sweepBlock(int[] block) {
-      byte[] inputs = group.readMemberRows(cellIndex, block, group.batchParts()::getDerived);
+      byte[] inputs = group.readMemberRows(cellIndex, block);
       coreRows.resize(inputCount, block.length);
       RowCodec.decodeBlocks(List.of(inputs), DistanceRows.BLOCK_WIDTH, coreRows);
       StoredColumns stored =

@@ -135,6 +135,54 @@ public final class RowCodec {
     fromArray(LONGS, input, index).reinterpretAsBytes().intoArray(output, offset);
   }
 
+  /**
+   * Returns, for each of the {@code width} sources of two encodings of equally many rows, whether
+   * any of its distances differs. Equal differences imply equal distances, so nothing is decoded.
+   */
+  public static boolean[] findChangedSources(byte[] left, byte[] right, int width, int wordCount) {
+    boolean[] isChanged = new boolean[width];
+    if (Arrays.equals(left, right)) {
+      return isChanged;
+    }
+    int length = width * wordCount;
+    // By byte count: the bits that differ in any row. Those beyond the row's end are ignored.
+    long[][] changedBits = new long[Long.BYTES + 1][length];
+    for (int leftStart = 0, rightStart = 0; leftStart < left.length - Long.BYTES; ) {
+      int leftCount = left[leftStart++];
+      int rightCount = right[rightStart++];
+      if (leftCount == rightCount) {
+        long[] bits = changedBits[leftCount];
+        for (int index = 0; index * Long.BYTES < length * leftCount; index++) {
+          bits[index] |=
+              readWord(left, leftStart + index * Long.BYTES, Long.BYTES)
+                  ^ readWord(right, rightStart + index * Long.BYTES, Long.BYTES);
+        }
+      } else {
+        for (int index = 0; index < length; index++) {
+          changedBits[Long.BYTES][index] |=
+              readWord(left, leftStart + index * leftCount, leftCount)
+                  ^ readWord(right, rightStart + index * rightCount, rightCount);
+        }
+      }
+      leftStart += length * leftCount;
+      rightStart += length * rightCount;
+    }
+    for (int byteCount = Short.BYTES; byteCount <= Long.BYTES; byteCount *= 2) {
+      for (int index = 0; index < length; index++) {
+        long bits = changedBits[byteCount][index * byteCount / Long.BYTES];
+        int shift = Byte.SIZE * (index * byteCount % Long.BYTES);
+        isChanged[index / wordCount] |= bits >>> shift << (Long.SIZE - Byte.SIZE * byteCount) != 0;
+      }
+    }
+    return isChanged;
+  }
+
+  /** Reads a signed word of {@code byteCount} bytes. */
+  private static long readWord(byte[] input, int position, int byteCount) {
+    int shift = Long.SIZE - Byte.SIZE * byteCount;
+    return (long) LittleEndian.LONG.get(input, position) << shift >> shift;
+  }
+
   /** Fills {@code output} from encodings of {@code blockWidth} sources; the last may have fewer. */
   public static void decodeBlocks(List<byte[]> blocks, int blockWidth, DistanceRows output) {
     int wordCount = output.getWordCount();
@@ -166,10 +214,8 @@ public final class RowCodec {
       }
       storeDistances(codes, index, output, start + index);
     }
-    int shift = Long.SIZE - Byte.SIZE * byteCount;
     for (int index = vectorEnd; index < codes.length; index++) {
-      long word = (long) LittleEndian.LONG.get(input, position + 1 + index * byteCount);
-      codes[index] += word << shift >> shift;
+      codes[index] += readWord(input, position + 1 + index * byteCount, byteCount);
       output[start + index] = (codes[index] - 1) & Long.MAX_VALUE;
     }
     return position + 1 + codes.length * byteCount;

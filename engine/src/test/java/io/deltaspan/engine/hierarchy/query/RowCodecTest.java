@@ -13,6 +13,33 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RowCodecTest {
+  /** The changes are of every size, so some also change the byte count of their rows. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "3, 1", "52, 1", "64, 1", "64, 2", "7, 3"})
+  void findsExactlyTheChangedSources(int width, int wordCount) {
+    SplittableRandom random = new SplittableRandom(width);
+    DistanceRows rows =
+        new DistanceRows(
+            wordCount == 1 ? DistanceLayout.FIXED_POINT : DistanceLayout.ofExactSums(wordCount, 0));
+    int[] selected = IntStream.range(0, 9).toArray();
+    rows.resize(selected.length, width);
+    long[] words = rows.getArray();
+    for (int trial = 0; trial < 500; trial++) {
+      long limit = 2L << random.nextInt(60);
+      Arrays.setAll(words, _ -> random.nextLong(limit));
+      byte[] before = new RowCodec().encodeRows(rows, selected);
+      boolean[] expected = new boolean[width];
+      for (int index :
+          random.ints(trial % 4, 0, selected.length * width * wordCount).distinct().toArray()) {
+        words[index] ^= 1L << random.nextInt(62);
+        expected[index / wordCount % width] = true;
+      }
+
+      byte[] after = new RowCodec().encodeRows(rows, selected);
+      assertThat(RowCodec.findChangedSources(before, after, width, wordCount)).isEqualTo(expected);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 1", "3, 1", "52, 1", "64, 1", "64, 2", "7, 3"})
   void decodesTheSelectedRows(int width, int wordCount) {
