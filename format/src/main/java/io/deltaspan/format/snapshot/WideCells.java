@@ -2,7 +2,6 @@ package io.deltaspan.format.snapshot;
 
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import java.util.BitSet;
 
 /**
  * The total size of the cells that have an integer weight of 2^31 or more. A search needs more
@@ -37,21 +36,6 @@ public record WideCells(long edgeCount, long arcCount) {
       }
     }
     return isWide ? new WideCells(edgeCount, arcCount) : NONE;
-  }
-
-  /** Returns the size of {@code cell}, or {@link #NONE}. */
-  public static WideCells measureCell(Cell cell, boolean directed, WeightFormat format) {
-    return measureCell(
-        new CellRows(
-            new CellTopology(
-                cell.layout(),
-                cell.vertexIds(),
-                cell.edgeIds(),
-                cell.edgeSources(),
-                cell.edgeTargets()),
-            new CellWeights(cell.weights(), cell.arcCodes(), new BitSet())),
-        directed,
-        format);
   }
 
   public WideCells add(WideCells other) {

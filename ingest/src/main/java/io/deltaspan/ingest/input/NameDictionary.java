@@ -7,7 +7,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
@@ -190,7 +190,7 @@ public final class NameDictionary {
   }
 
   /** Notes a cell that this worker writes. */
-  public void addCell(Cell cell) {
+  public void addCell(CellTopology cell) {
     keysOfCell.put(cell.layout().cellIndex(), store.storeLongs(cell.vertexIds()));
   }
 

@@ -3,8 +3,8 @@ package io.deltaspan.ingest.partition;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.ingest.records.RecordFormat;
 import io.deltaspan.ingest.records.RecordStore;
@@ -98,15 +98,16 @@ final class CellBuilder {
   }
 
   /** Builds the cell and releases the builder's records. */
-  Cell buildCell(HubTable hubs, EdgeSorter sorter, InteriorOrder interiorOrder) {
+  CellRows buildCell(HubTable hubs, boolean hasArcCodes, InteriorOrder interiorOrder) {
     long[][] ghosts = Objects.requireNonNull(ghostRecords).takeColumns();
     int[] ghostOrder = RadixSort.sortRows(ghosts[ADDRESS]);
     long[] handles = ownedColumns.get(0).takeLongs();
     int firstHub = handles.length;
     int provisionalHub = firstHub + ghostOrder.length;
+    CellEdges edges = new CellEdges(Math.toIntExact(edgeRecords.getRecordCount()), hasArcCodes);
     int[] hubIndexes =
         listHubs(
-            decodeEdges(handles, RadixSort.permute(ghosts[HANDLE], ghostOrder), sorter),
+            decodeEdges(handles, RadixSort.permute(ghosts[HANDLE], ghostOrder), edges),
             hubs.getHubCount());
     long[] boundary = ownedColumns.get(2).takeLongs();
     int ownedHubCount = Math.max(0, Math.ceilDiv(hubs.getHubCount() - cellIndex, cellCount));
@@ -119,11 +120,10 @@ final class CellBuilder {
             hubIndexes,
             RadixSort.permute(ghosts[ADDRESS], ghostOrder));
     long[] ids = new long[layout.getLocalCount()];
-    Cell cell = sorter.createCell(layout, ids);
+    CellRows cell = edges.createRows(layout, ids);
 
     int[] localIndexes = new int[provisionalHub + hubs.getHubCount()];
-    interiorOrder.numberVertices(
-        cell.edgeSources(), cell.edgeTargets(), firstHub, boundary, localIndexes);
+    interiorOrder.numberVertices(cell, firstHub, boundary, localIndexes);
     Arrays.setAll(
         localIndexes,
         vertex -> vertex < firstHub ? localIndexes[vertex] : vertex + hubIndexes.length);
@@ -138,22 +138,22 @@ final class CellBuilder {
       localIndexes[provisionalHub + hubIndexes[position]] = firstHub + position;
       ids[firstHub + position] = hubs.getVertexId(hubIndexes[position]);
     }
-    replaceIndexes(cell.edgeSources(), localIndexes);
-    replaceIndexes(cell.edgeTargets(), localIndexes);
+    replaceIndexes(cell.topology().sources(), localIndexes);
+    replaceIndexes(cell.topology().targets(), localIndexes);
     return cell;
   }
 
   /**
-   * Moves the edges to {@code sorter} with provisional indexes, and returns the hubs that they
+   * Moves the edges to {@code edges} with provisional indexes, and returns the hubs that they
    * touch.
    */
-  private BitSet decodeEdges(long[] ownedHandles, long[] ghostHandles, EdgeSorter sorter) {
+  private BitSet decodeEdges(long[] ownedHandles, long[] ghostHandles, CellEdges edges) {
     int provisionalHub = ownedHandles.length + ghostHandles.length;
     HandleMap indexOfHandle =
         new HandleMap(provisionalHub, vertexRecords.getFormat().getField(HANDLE).max());
     indexOfHandle.putKeys(ownedHandles, 0);
     indexOfHandle.putKeys(ghostHandles, ownedHandles.length);
-    sorter.startCell(Math.toIntExact(edgeRecords.getRecordCount()));
+
     BitSet usedHubs = new BitSet();
 
     int[][] ends = new int[2][RecordFormat.BATCH_LENGTH];
@@ -165,7 +165,7 @@ final class CellBuilder {
             indexOfHandle.findValues(column, shift + 1, count, ends[shift]);
             resolveHubs(column, shift, count, provisionalHub, usedHubs, ends[shift]);
           }
-          sorter.addEdges(columns, count, ends[0], ends[1]);
+          edges.addEdges(columns, count, ends[0], ends[1]);
         });
     return usedHubs;
   }

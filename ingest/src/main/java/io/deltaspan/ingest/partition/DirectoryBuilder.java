@@ -4,9 +4,10 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.records.RecordFormat;
 import io.deltaspan.ingest.records.RecordFormat.Field;
 import io.deltaspan.ingest.records.RecordSender;
@@ -46,23 +47,23 @@ final class DirectoryBuilder {
     return shardCount;
   }
 
-  void addCell(Cell cell) {
+  void addCell(CellTopology cell) {
     CellLayout layout = cell.layout();
     ownedIdsOfCell.put(
         layout.cellIndex(), store.storeLongs(Arrays.copyOf(cell.vertexIds(), layout.ownedCount())));
   }
 
-  /** Collective: writes shard {@code s} as the part after the cells' parts plus {@code s}. */
-  void writeShards(Field idField, int[] cellVertexCounts) {
+  /** Collective: writes the shards of the snapshot that has {@code layout}. */
+  void writeShards(Field idField, SnapshotLayout layout) {
     Exchange exchange = worker.getExchange();
     int workerCount = exchange.getWorkerCount();
-    int cellCount = cellVertexCounts.length;
+    int cellCount = layout.countCells();
     RecordFormat format =
         new RecordFormat(
             Field.upTo(shardCount / workerCount),
             idField,
             Field.upTo(cellCount - 1L),
-            Field.upTo(Arrays.stream(cellVertexCounts).max().orElseThrow() - 1L));
+            Field.upTo(Arrays.stream(layout.cellVertexCounts()).max().orElseThrow() - 1L));
     List<RecordStore> shards =
         RecordStore.createStores(
             store, format, Math.ceilDiv(shardCount - exchange.getRank(), workerCount));
@@ -75,7 +76,7 @@ final class DirectoryBuilder {
     ownedIdsOfCell.clear();
     for (int position = 0; position < shards.size(); position++) {
       worker.writePart(
-          cellCount + position * workerCount + exchange.getRank(),
+          layout.getDirectoryShardPart(position * workerCount + exchange.getRank()),
           buildShard(shards.get(position).takeColumns()).encode());
     }
   }

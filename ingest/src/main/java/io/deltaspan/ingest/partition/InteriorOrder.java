@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.partition;
 
+import io.deltaspan.common.Hashing;
+import io.deltaspan.format.snapshot.CellRows;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ final class InteriorOrder {
   private static final int UNNUMBERED = -1;
   private static final int QUEUED = -2;
   private static final int TILE_SIZE = 256;
+  private static final int BLOCK_LENGTH = 1024;
 
   /** A vertex has a row of its neighbor count and its first neighbors, in half a cache line. */
   private static final int ROW_LENGTH = 8;
@@ -21,16 +24,15 @@ final class InteriorOrder {
 
   /**
    * Stores the local index of each of {@code vertexCount} owned vertices, with {@code boundary}
-   * first. The edges are sorted by weight; ends of {@code vertexCount} or more are ignored.
+   * first. Ends of {@code vertexCount} or more are ignored.
    */
-  void numberVertices(
-      int[] sources, int[] targets, int vertexCount, long[] boundary, int[] localIndexes) {
+  void numberVertices(CellRows cell, int vertexCount, long[] boundary, int[] localIndexes) {
     Arrays.fill(localIndexes, UNNUMBERED);
     for (int position = 0; position < boundary.length; position++) {
       localIndexes[(int) boundary[position]] = position;
     }
     rows = IntArrays.grow(rows, ROW_LENGTH * vertexCount, 0);
-    listNearestNeighbors(sources, targets, vertexCount, rows);
+    listNearestNeighbors(cell, vertexCount, rows);
     int[] tile = new int[TILE_SIZE];
     int[] degrees = new int[TILE_SIZE];
     IntArrayList seeds = new IntArrayList();
@@ -77,19 +79,39 @@ final class InteriorOrder {
     return tileSize;
   }
 
-  private static void listNearestNeighbors(
-      int[] sources, int[] targets, int vertexCount, int[] rows) {
+  /** Lists the ends of the lightest three quarters of the edges first. */
+  private static void listNearestNeighbors(CellRows cell, int vertexCount, int[] rows) {
+    int[] sources = cell.topology().sources();
+    int[] targets = cell.topology().targets();
+    long[] weights = cell.weights().weights();
+    long threshold = estimateUpperQuartile(weights);
     // The counts are apart from the rows at first, so that no store waits for a cache miss.
     byte[] counts = new byte[vertexCount];
-    for (int edge = 0; edge < sources.length; edge++) {
-      if (sources[edge] < vertexCount && targets[edge] < vertexCount) {
-        addNeighbor(rows, counts, sources[edge], targets[edge]);
-        addNeighbor(rows, counts, targets[edge], sources[edge]);
+    int[] selected = new int[BLOCK_LENGTH];
+    for (int isHeavy = 0; isHeavy <= 1; isHeavy++) {
+      for (int start = 0; start < weights.length; start += BLOCK_LENGTH) {
+        int count = 0;
+        for (int edge = start; edge < Math.min(weights.length, start + BLOCK_LENGTH); edge++) {
+          selected[count] = edge;
+          int isOwned = (Math.max(sources[edge], targets[edge]) - vertexCount) >>> 31;
+          count += isOwned & ~((int) ((threshold - weights[edge]) >>> 63) ^ isHeavy);
+        }
+        for (int index = 0; index < count; index++) {
+          addNeighbor(rows, counts, sources[selected[index]], targets[selected[index]]);
+          addNeighbor(rows, counts, targets[selected[index]], sources[selected[index]]);
+        }
       }
     }
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       rows[ROW_LENGTH * vertex] = Math.min(ROW_LENGTH - 1, counts[vertex]);
     }
+  }
+
+  private static long estimateUpperQuartile(long[] weights) {
+    long[] sample = new long[Math.min(weights.length, BLOCK_LENGTH)];
+    Arrays.setAll(sample, index -> weights[Hashing.selectBucket(index, weights.length)]);
+    Arrays.sort(sample);
+    return sample.length == 0 ? 0 : sample[3 * sample.length / 4];
   }
 
   /** A neighbor beyond the row's length goes to its first slot, which the count overwrites. */

@@ -3,11 +3,11 @@ package io.deltaspan.ingest.partition;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
-import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexRange;
-import io.deltaspan.format.snapshot.WideCells;
+import io.deltaspan.ingest.directory.SnapshotAssembler;
 import io.deltaspan.ingest.records.RecordFormat.Field;
 import io.deltaspan.ingest.records.RecordStore;
 import io.deltaspan.runtime.Exchange;
@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distributed load: from each worker's share of the input edges to stored cells.
@@ -29,7 +30,7 @@ import java.util.function.Supplier;
  *   <li>Each edge moves to the owner of one of its ends.
  *   <li>The {@link Partitioner} assigns the other vertices to cells, from the topology alone.
  *   <li>Each edge moves on to the writer of its cell.
- *   <li>The writers number the vertices, sort the edges and fill the directory.
+ *   <li>The writers number the vertices, sort the edges and fill the directories.
  * </ol>
  *
  * <p>The output depends on the workers' shares, but not on the order in which messages arrive.
@@ -43,12 +44,7 @@ public final class SnapshotBuilder {
   }
 
   private record RoutedGraph(
-      long vertexCount,
-      long edgeCount,
-      Field idField,
-      HubTable hubs,
-      int cellCount,
-      Deque<CellBuilder> builders) {}
+      long vertexCount, Field idField, HubTable hubs, int cellCount, Deque<CellBuilder> builders) {}
 
   private final Worker worker;
   private final Exchange exchange;
@@ -58,13 +54,16 @@ public final class SnapshotBuilder {
   private final VertexRange declaredVertices;
   private final boolean directed;
   private final WeightFormat weightFormat;
-  private final Consumer<Cell> cellListener;
+  private final @Nullable Consumer<CellTopology> nameListener;
   private final boolean hasArcCodes;
 
   /**
    * Collective: prepares a build that consumes {@code chunks}, which are in the store of {@code
    * memory}. It also creates the endpoints of {@code skippedRows} and {@code declaredVertices},
-   * which need no edge, and passes each cell that this worker writes to {@code cellListener}.
+   * which need no edge.
+   *
+   * @param nameListener null for integer ids. It receives each cell that this worker writes, whose
+   *     names the caller must write
    */
   public SnapshotBuilder(
       Worker worker,
@@ -74,7 +73,7 @@ public final class SnapshotBuilder {
       VertexRange declaredVertices,
       boolean directed,
       WeightFormat weightFormat,
-      Consumer<Cell> cellListener) {
+      @Nullable Consumer<CellTopology> nameListener) {
     this.worker = worker;
     this.memory = memory;
     this.chunks = chunks;
@@ -82,7 +81,7 @@ public final class SnapshotBuilder {
     this.declaredVertices = declaredVertices;
     this.directed = directed;
     this.weightFormat = weightFormat;
-    this.cellListener = cellListener;
+    this.nameListener = nameListener;
     exchange = worker.getExchange();
     hasArcCodes =
         Reductions.matchAny(
@@ -108,7 +107,7 @@ public final class SnapshotBuilder {
       batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
       batches.clear();
       return new SnapshotBuilder(
-              worker, memory, chunks, List.of(), VertexRange.EMPTY, directed, weightFormat, _ -> {})
+              worker, memory, chunks, List.of(), VertexRange.EMPTY, directed, weightFormat, null)
           .partitionAndWrite(options, _ -> {});
     }
   }
@@ -175,7 +174,6 @@ public final class SnapshotBuilder {
     worker.reportProgress("moving edges", 0.65);
     return new RoutedGraph(
         input.vertexCount(),
-        input.edgeCount(),
         input.idField(),
         hubs,
         assignment.cellCount(),
@@ -183,56 +181,32 @@ public final class SnapshotBuilder {
   }
 
   private SnapshotLayout writeCells(RoutedGraph graph) {
-    int cellCount = graph.cellCount();
+
     DirectoryBuilder directory = new DirectoryBuilder(worker, memory.store(), graph.vertexCount());
-    long[] vertexCounts = new long[cellCount];
-    long[] edgeCounts = new long[cellCount];
-    long boundaryCount = 0;
-    WideCells wideCells = WideCells.NONE;
-    int maxWeightLength = 0;
-    EdgeSorter sorter = new EdgeSorter(hasArcCodes);
+    SnapshotAssembler assembler =
+        new SnapshotAssembler(
+            worker,
+            memory.store(),
+            directed,
+            weightFormat,
+            graph.cellCount(),
+            directory.getShardCount(),
+            nameListener != null);
     InteriorOrder interiorOrder = new InteriorOrder();
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
       exchange.checkAborted();
-      worker.reportProgress("writing cells", 0.78 + 0.17 * position / count);
-      Cell cell = graph.builders().removeFirst().buildCell(graph.hubs(), sorter, interiorOrder);
-      CellLayout layout = cell.layout();
-      worker.writePart(layout.cellIndex(), cell.encode());
-      directory.addCell(cell);
-      cellListener.accept(cell);
-      vertexCounts[layout.cellIndex()] = layout.ownedCount();
-      edgeCounts[layout.cellIndex()] = cell.getEdgeCount();
-      boundaryCount += layout.boundaryCount();
-      maxWeightLength = Math.max(maxWeightLength, cell.boundWeightLength(weightFormat));
-      wideCells = wideCells.add(WideCells.measureCell(cell, directed, weightFormat));
+      worker.reportProgress("writing cells", 0.78 + 0.15 * position / count);
+      CellRows cell =
+          graph.builders().removeFirst().buildCell(graph.hubs(), hasArcCodes, interiorOrder);
+      assembler.writeCell(cell);
+      directory.addCell(cell.topology());
+      if (nameListener != null) {
+        nameListener.accept(cell.topology());
+      }
     }
-    worker.reportProgress("writing the vertex directory", 0.95);
-    int[] cellVertexCounts = sumCounts(vertexCounts);
-    int[] cellEdgeCounts = sumCounts(edgeCounts);
-    directory.writeShards(graph.idField(), cellVertexCounts);
-    // Exactly the cut edges are stored twice.
-    long cutEdgeCount = Arrays.stream(cellEdgeCounts).asLongStream().sum() - graph.edgeCount();
-    return new SnapshotLayout(
-        directed,
-        weightFormat,
-        graph.vertexCount(),
-        graph.edgeCount(),
-        graph.hubs().getHubCount(),
-        Reductions.sumValue(exchange, boundaryCount),
-        cutEdgeCount,
-        directory.getShardCount(),
-        cellVertexCounts,
-        cellEdgeCounts,
-        0,
-        Reductions.reduceRecord(exchange, wideCells, Exchange.Reducer.SUM),
-        (int) Reductions.maxValue(exchange, maxWeightLength),
-        null,
-        false);
-  }
-
-  private int[] sumCounts(long[] counts) {
-    return Arrays.stream(exchange.allReduce(counts, Exchange.Reducer.SUM))
-        .mapToInt(Math::toIntExact)
-        .toArray();
+    worker.reportProgress("writing the directories", 0.93);
+    SnapshotLayout layout = assembler.finishSnapshot();
+    directory.writeShards(graph.idField(), layout);
+    return layout;
   }
 }

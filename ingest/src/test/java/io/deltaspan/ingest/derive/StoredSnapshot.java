@@ -2,9 +2,11 @@ package io.deltaspan.ingest.derive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.Json;
+import io.deltaspan.common.PartId;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightSpan;
@@ -35,6 +37,7 @@ import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.ingest.partition.SnapshotBuilder;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.testing.MemoryArtifact;
+import io.deltaspan.testing.ReleasedCells;
 import io.deltaspan.testing.TestWorkers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,7 +75,8 @@ record StoredSnapshot(
       Path directory, String text, int cellSize, int hubDegree, Map<String, Object> options) {
     LoadRequest request = createRequest(List.of(writeFile(directory, "edges.csv", text)), options);
     MemoryArtifact parts = new MemoryArtifact();
-    return runWorkers(
+    StoredSnapshot loaded =
+        runWorkers(
             directory,
             parts,
             1 << 30,
@@ -89,13 +93,13 @@ record StoredSnapshot(
                           edges.declaredVertices(),
                           edges.directed(),
                           edges.weightFormat(),
-                          names == null ? _ -> {} : names::addCell)
+                          names == null ? null : names::addCell)
                       .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
               TextIds textIds =
                   names == null
                       ? null
                       : names.writeNames(
-                          worker, layout.countCells() + layout.directoryShardCount());
+                          worker, layout.getDirectoryShardPart(layout.directoryShardCount()));
               return new StoredSnapshot(
                   directory,
                   layout,
@@ -103,11 +107,25 @@ record StoredSnapshot(
                   Objects.requireNonNull(edges.schema()),
                   parts,
                   Set.of());
-            })
-        .convertSnapshot();
+            });
+    // Half of the bases come from an earlier release.
+    return text.length() % 2 == 0 ? loaded : loaded.convertReleasedCopy();
   }
 
-  private StoredSnapshot convertSnapshot() {
+  /** Stores this snapshot as release 0.2.0 did, and returns the conversion of that copy. */
+  private StoredSnapshot convertReleasedCopy() {
+    MemoryArtifact released = new MemoryArtifact();
+    for (int index = 0; index < PartId.getIndex(layout.directoryOverlayPart()); index++) {
+      released.writePart(
+          index,
+          index < layout.countCells()
+              ? ReleasedCells.encodeCell(SnapshotReader.open(parts).readRows(index))
+              : parts.readPart(SnapshotLayers.getTopologyPart(index)));
+    }
+    ObjectNode fields = (ObjectNode) Json.toTree(layout);
+    SnapshotLayout releasedLayout =
+        Json.fromTree(
+            fields.put("directory_overlay_part", 0).without("layers"), SnapshotLayout.class);
     MemoryArtifact output = new MemoryArtifact();
     SnapshotLayout converted =
         runWorkers(
@@ -118,21 +136,14 @@ record StoredSnapshot(
                 SnapshotConverter.convertSnapshot(
                     worker,
                     memory.store(),
-                    layout,
+                    releasedLayout,
                     textIds != null,
-                    parts,
+                    released,
                     IntStream.range(0, layout.countCells())
                         .filter(cell -> cell % WORKER_COUNT == worker.getExchange().getRank())
                         .toArray()));
-    return new StoredSnapshot(
-        directory,
-        converted,
-        textIds == null
-            ? null
-            : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
-        schema,
-        output,
-        Set.of());
+    assertThat(Json.toTree(converted)).isEqualTo(Json.toTree(layout));
+    return new StoredSnapshot(directory, converted, textIds, schema, output, Set.of());
   }
 
   StoredSnapshot withSchema(InputSchema newSchema) {

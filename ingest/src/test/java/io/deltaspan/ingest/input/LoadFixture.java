@@ -11,8 +11,8 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.ingest.partition.EdgeChunk;
@@ -221,9 +221,7 @@ abstract class LoadFixture {
       return names;
     }
     CellLayout layout = new CellLayout(0, 0, keys.length, keys.length, new int[0], new long[0]);
-    loaded
-        .names()
-        .addCell(new Cell(layout, keys, new int[0], new int[0], new long[0], new long[0]));
+    loaded.names().addCell(new CellTopology(layout, keys, new long[0], new int[0], new int[0]));
     TextIds textIds = loaded.names().writeNames(worker, 0);
     VertexNames stored = VertexNames.decode(worker.parts().getFirst());
     for (int index = 0; index < keys.length; index++) {

@@ -6,10 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.format.EdgeBatch;
-import io.deltaspan.format.snapshot.Cell;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.TestGraph;
@@ -25,6 +29,9 @@ import java.util.stream.IntStream;
 
 /** The output of {@link SnapshotBuilder} for one graph, with a check of every stored invariant. */
 record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact parts) {
+  private static final PartSource.Decoder<CellTopology> DECODER =
+      new PartSource.Decoder<>(CellTopology::decode, CellTopology::getMemoryBytes);
+
   /** Loads {@code graph}. For a non-zero seed the shares are uneven, and some are empty. */
   static LoadedSnapshot loadGraph(
       TestGraph graph, int workerCount, long seed, PartitionOptions options) {
@@ -59,7 +66,7 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
     return new LoadedSnapshot(graph, layouts.getFirst(), parts);
   }
 
-  List<Cell> getCells() {
+  List<CellTopology> getCells() {
     return IntStream.range(0, layout.countCells()).mapToObj(this::getCell).toList();
   }
 
@@ -70,7 +77,8 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
   LoadedSnapshot checkInvariants() {
     assertThat(layout.directed()).isEqualTo(graph.directed());
     assertThat(layout.weightFormat()).isEqualTo(graph.weightFormat());
-    assertThat(parts.getPartCount()).isEqualTo(layout.countCells() + layout.directoryShardCount());
+    assertThat(parts.getPartCount())
+        .isEqualTo(layout.countCells() + layout.layers().countTopologyParts());
     checkVertices();
     getCells().forEach(this::checkHubsAndGhosts);
     getCells().forEach(LoadedSnapshot::checkLocalEdges);
@@ -80,20 +88,20 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
     return this;
   }
 
-  private Cell getCell(int cellIndex) {
-    return Cell.decodeRows(parts.readPart(cellIndex));
+  private CellTopology getCell(int cellIndex) {
+    return parts.getDecoded(SnapshotLayers.getTopologyPart(cellIndex), DECODER);
   }
 
   /** Every vertex has one owner, and the directory holds exactly the owners' addresses. */
   private void checkVertices() {
     LongArrayList directoryIds = new LongArrayList();
     for (int shardIndex = 0; shardIndex < layout.directoryShardCount(); shardIndex++) {
-      int part = layout.countCells() + shardIndex;
+      int part = layout.getDirectoryShardPart(shardIndex);
       DirectoryShard.Packed shard = DirectoryShard.open(parts.readPart(part));
       for (int entry = 0; entry < shard.vertexIds().getLength(); entry++) {
         long id = shard.vertexIds().getValue(entry);
         assertTrue(entry == 0 || shard.vertexIds().getValue(entry - 1) <= id, "ids are ascending");
-        Cell cell = getCell(VertexAddress.getCellIndex(shard.findAddress(id)));
+        CellTopology cell = getCell(VertexAddress.getCellIndex(shard.findAddress(id)));
         int localIndex = VertexAddress.getLocalIndex(shard.findAddress(id));
         assertTrue(layout.getDirectoryPart(id) == part, "vertex is in its directory shard");
         assertTrue(localIndex < cell.layout().ownedCount(), "address is an owned vertex");
@@ -111,7 +119,7 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
         .isEqualTo(IntStream.range(0, layout.countCells()).toArray());
   }
 
-  private void checkHubsAndGhosts(Cell cell) {
+  private void checkHubsAndGhosts(CellTopology cell) {
     CellLayout own = cell.layout();
     int cellCount = layout.countCells();
     int ownedHubCount = own.ownedCount() - own.firstHub();
@@ -125,13 +133,13 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
                 .toArray());
     assertThat(Arrays.copyOfRange(hubs, ownedHubCount, hubs.length)).isSorted();
     for (int position = 0; position < hubs.length; position++) {
-      Cell owner = getCell(hubs[position] % cellCount);
+      CellTopology owner = getCell(hubs[position] % cellCount);
       long ownerId = owner.vertexIds()[owner.layout().firstHub() + hubs[position] / cellCount];
       assertTrue(cell.vertexIds()[own.firstHub() + position] == ownerId, "mirror has hub's id");
     }
     assertThat(own.ghostAddresses()).isSorted();
     for (int ghost = 0; ghost < own.ghostAddresses().length; ghost++) {
-      Cell owner = getCell(VertexAddress.getCellIndex(own.ghostAddresses()[ghost]));
+      CellTopology owner = getCell(VertexAddress.getCellIndex(own.ghostAddresses()[ghost]));
       int localIndex = VertexAddress.getLocalIndex(own.ghostAddresses()[ghost]);
       assertTrue(localIndex < owner.layout().boundaryCount(), "ghost is a boundary vertex");
       assertTrue(
@@ -141,24 +149,20 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
   }
 
   /** Edges are sorted, the boundary is exact, and no mirror or ghost is unused. */
-  private static void checkLocalEdges(Cell cell) {
+  private static void checkLocalEdges(CellTopology cell) {
     CellLayout own = cell.layout();
     BitSet boundary = new BitSet();
     BitSet used = new BitSet();
-    for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
-      int low = Math.min(cell.edgeSources()[edge], cell.edgeTargets()[edge]);
-      int high = Math.max(cell.edgeSources()[edge], cell.edgeTargets()[edge]);
+    for (int edge = 0; edge < cell.getRowCount(); edge++) {
+      int low = Math.min(cell.sources()[edge], cell.targets()[edge]);
+      int high = Math.max(cell.sources()[edge], cell.targets()[edge]);
       used.set(low);
       used.set(high);
       if (high >= own.getFirstGhost()) {
         boundary.set(low);
       }
       assertTrue(
-          edge == 0
-              || cell.weights()[edge - 1] < cell.weights()[edge]
-              || (cell.weights()[edge - 1] == cell.weights()[edge]
-                  && cell.edgeIds()[edge - 1] < cell.edgeIds()[edge]),
-          "edges are sorted by weight and id");
+          edge == 0 || cell.edgeIds()[edge - 1] < cell.edgeIds()[edge], "edges are sorted by id");
     }
     assertThat(boundary.cardinality()).isEqualTo(boundary.length()).isEqualTo(own.boundaryCount());
     assertThat(own.boundaryCount()).isLessThanOrEqualTo(own.firstHub());
@@ -174,19 +178,20 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
     int[] primaryCounts = new int[input.getEdgeCount()];
     int[] ghostSourceCounts = new int[input.getEdgeCount()];
     int[] ghostTargetCounts = new int[input.getEdgeCount()];
-    for (Cell cell : getCells()) {
+    for (CellTopology cell : getCells()) {
       int firstGhost = cell.layout().getFirstGhost();
-      for (int edge = 0; edge < cell.getEdgeCount(); edge++) {
+      CellWeights weights = SnapshotReader.open(parts).readWeights(cell.layout().cellIndex());
+      for (int edge = 0; edge < cell.getRowCount(); edge++) {
         int row = rowOfId.getOrDefault(cell.edgeIds()[edge], -1);
-        int source = cell.edgeSources()[edge];
-        int target = cell.edgeTargets()[edge];
+        int source = cell.sources()[edge];
+        int target = cell.targets()[edge];
         assertTrue(
             cell.vertexIds()[source] == input.sources()[row]
                 && cell.vertexIds()[target] == input.targets()[row]
-                && cell.weights()[edge] == input.weights()[row]
+                && weights.weights()[edge] == input.weights()[row]
                 && (input.arcCodes() == null
-                    ? cell.arcCodes() == null
-                    : cell.arcCodes()[edge] == input.arcCodes()[row]),
+                    ? weights.arcCodes() == null
+                    : weights.arcCodes()[edge] == input.arcCodes()[row]),
             "stored edge equals the input edge");
         (source < firstGhost ? primaryCounts : ghostSourceCounts)[row]++;
         ghostTargetCounts[row] += target < firstGhost ? 0 : 1;
@@ -196,7 +201,7 @@ record LoadedSnapshot(TestGraph graph, SnapshotLayout layout, MemoryArtifact par
     assertThat(ghostSourceCounts).isEqualTo(ghostTargetCounts);
     assertThat(layout.cutEdgeCount()).isEqualTo(IntStream.of(ghostSourceCounts).sum());
     assertThat(layout.edgeCount()).isEqualTo(input.getEdgeCount());
-    assertThat(getCells().stream().mapToInt(Cell::getEdgeCount).toArray())
+    assertThat(getCells().stream().mapToInt(CellTopology::getRowCount).toArray())
         .isEqualTo(layout.cellEdgeCounts());
   }
 }

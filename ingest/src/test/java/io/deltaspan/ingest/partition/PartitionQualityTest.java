@@ -174,8 +174,9 @@ class PartitionQualityTest {
                   WeightFormat.INTEGER,
                   new PartitionOptions(PartitionOptions.AUTOMATIC, 3000)));
       outputs.add(
-          IntStream.range(0, parts.getPartCount())
-              .mapToObj(part -> java.util.HexFormat.of().formatHex(parts.readPart(part)))
+          parts.listPartIds().stream()
+              .sorted()
+              .map(part -> java.util.HexFormat.of().formatHex(parts.readPart(part)))
               .toList());
     }
     assertThat(outputs.stream().distinct().count()).isEqualTo(1);

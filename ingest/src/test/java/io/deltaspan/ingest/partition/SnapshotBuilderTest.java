@@ -154,7 +154,7 @@ class SnapshotBuilderTest {
                         VertexRange.EMPTY,
                         graph.directed(),
                         graph.weightFormat(),
-                        _ -> {}),
+                        null),
                     rank);
               }
             });

@@ -2,9 +2,11 @@ package io.deltaspan.jobs.load;
 
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.ingest.input.InputGenerator;
@@ -23,6 +25,7 @@ import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
+import java.util.Collections;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +77,7 @@ public final class ResumableLoad {
             && findCheckpoint(draft.job(), false) == null;
     return endsWithCheckpoint
         ? draft.plan().withCheckpoint(StagePlan.Execution.COLLECTIVE)
-        : draft.plan();
+        : draft.plan().withLayers(Collections.nCopies(SnapshotLayers.LAYER_COUNT, LayerPlan.NEW));
   }
 
   private static @Nullable Stored findCheckpoint(JobRecord job, boolean hasEdges) {
@@ -103,11 +106,13 @@ public final class ResumableLoad {
                 edges.declaredVertices(),
                 edges.directed(),
                 edges.weightFormat(),
-                names == null ? _ -> {} : names::addCell));
+                names == null ? null : names::addCell));
     TextIds textIds =
         names == null
             ? null
-            : names.writeNames(worker, layout.countCells() + layout.directoryShardCount());
+            : names.writeNames(
+                worker,
+                SnapshotLayers.getTopologyPart(layout.countCells() + layout.directoryShardCount()));
     return new LoadDetail(
         layout,
         textIds,

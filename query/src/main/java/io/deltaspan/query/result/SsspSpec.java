@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The distinct sources of a shortest-path job, in the order given.
  *
  * @param sourceNames each source as outputs print it
- * @param sourceIds each source's value in {@code Cell.vertexIds}
+ * @param sourceIds each source's value in {@code CellTopology.vertexIds}
  * @param delta an encoded weight, or 0 for automatic
  * @param indexMissing whether the job was to start without an index that would have helped
  * @param plan at the submission; null in a job of release 0.1.0

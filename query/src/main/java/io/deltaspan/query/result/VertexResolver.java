@@ -35,7 +35,8 @@ public final class VertexResolver {
    * Distinct vertices in the order of their first mention.
    *
    * @param names each id as the user wrote it, and as outputs print it
-   * @param keys each vertex's value in {@code Cell.vertexIds}: the id, or the key of a text id
+   * @param keys each vertex's value in {@code CellTopology.vertexIds}: the id, or the key of a text
+   *     id
    * @param addresses each vertex's {@link VertexAddress}
    */
   public record Vertices(List<String> names, long[] keys, long[] addresses) {}
@@ -131,7 +132,8 @@ public final class VertexResolver {
   }
 
   /**
-   * Returns the snapshot's text ids, or null if {@code Cell.vertexIds} holds the ids themselves.
+   * Returns the snapshot's text ids, or null if {@code CellTopology.vertexIds} holds the ids
+   * themselves.
    */
   public @Nullable NameSource openNames(SnapshotRecord snapshot) {
     TextIds textIds = decodeDetail(snapshot).textIds();

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.Cell;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.WideCells;
 import io.deltaspan.query.ReadResources;
@@ -18,6 +18,7 @@ import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.BlobStore;
 import io.deltaspan.testing.MemoryNetwork;
+import io.deltaspan.testing.ReleasedCells;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,15 +45,15 @@ class WideCellSurveyTest {
             new long[] {1, 2},
             new long[] {reverseWeight, cell % 2 == 0 ? 2 : EdgeBatch.NO_ARC},
             new long[] {2L * cell, 2L * cell + 1});
-    return new Cell(
+    return ReleasedCells.encodeCell(
+        CellRows.sortByEdgeId(
             new CellLayout(cell, 0, 2, 2, new int[0], new long[0]),
             new long[] {2L * cell, 2L * cell + 1},
+            rows.edgeIds(),
             new int[] {0, 0},
             new int[] {1, 1},
             rows.weights(),
-            rows.edgeIds(),
-            rows.arcCodes())
-        .encode();
+            rows.arcCodes()));
   }
 
   private WideCellSurvey startNode(String address, BlobStore store, ReadResources resources) {
