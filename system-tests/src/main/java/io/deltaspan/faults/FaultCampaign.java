@@ -74,7 +74,9 @@ record FaultCampaign(
     SplittableRandom waveRandom = random.split();
     tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
     RecordingClient derivingClient = createClient.apply("deriver", "deriver");
-    tasks.add(() -> workload.runDerivingClient(derivingClient, new SplittableRandom(~seed)));
+    tasks.add(() -> workload.runDerivingClient(derivingClient, false, new SplittableRandom(~seed)));
+    RecordingClient rewiringClient = createClient.apply("rewirer", "rewirer");
+    tasks.add(() -> workload.runDerivingClient(rewiringClient, true, new SplittableRandom(-seed)));
     RecordingClient burstClient = createClient.apply("burst", "burst");
     tasks.add(() -> workload.runBurst(burstClient));
     RecordingClient keeper = createClient.apply("keeper", "keeper");

@@ -1,5 +1,7 @@
 package io.deltaspan.faults;
 
+import java.util.stream.Stream;
+import java.util.EnumMap;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
@@ -22,15 +24,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 
 /** The product's client, with every call recorded in a history. Thread-safe. */
 final class RecordingClient {
   /** A job that is unfinished for this long counts as stalled. */
   private static final Duration JOB_TIMEOUT = Duration.ofMinutes(5);
 
-  private interface InputWriter {
-    void writeFile(Path file) throws IOException;
+  private interface Load {
+    /** Writes its files into {@code directory}, and returns the complete job. */
+    Job runLoad(Path directory) throws IOException;
   }
 
   private final String actor;
@@ -57,36 +59,46 @@ final class RecordingClient {
     return recordLoad(
         name,
         spec,
-        graph::writeCsv,
-        files -> client.loadFiles(files, options, ProgressListener.NONE));
+        directory -> {
+          Path file = directory.resolve("edges.csv");
+          graph.writeCsv(file);
+          return client.loadFiles(List.of(file), options, ProgressListener.NONE);
+        });
   }
 
-  /** Derives the graph of {@code spec} from {@code base}, which has fewer zeroed rows. */
+  /** Derives the graph of {@code spec} from {@code base}; see {@link GraphSpec#formatChanges}. */
   Event deriveGraph(String name, String base, GraphSpec spec) {
     LoadOptions options = new LoadOptions(name, null);
     return recordLoad(
         name,
         spec,
-        file -> Files.writeString(file, spec.formatUpdates()),
-        files ->
-            client.deriveSnapshot(
-                base, Map.of(Change.UPDATE_WEIGHTS, files), options, ProgressListener.NONE));
+        directory -> {
+          Map<Change, List<Path>> files = new EnumMap<>(Change.class);
+          for (Map.Entry<Change, String> table : spec.formatChanges().entrySet()) {
+            Path file = directory.resolve(table.getKey() + ".csv");
+            files.put(table.getKey(), List.of(Files.writeString(file, table.getValue())));
+          }
+          return client.deriveSnapshot(base, files, options, ProgressListener.NONE);
+        });
   }
 
-  private Event recordLoad(
-      String name, GraphSpec spec, InputWriter writer, Function<List<Path>, Job> load) {
-    Path file = inputDirectory.resolve(name + ".csv");
+  private Event recordLoad(String name, GraphSpec spec, Load load) {
     return history.recordCall(
         actor,
         Operation.LOAD,
         name,
         spec,
         () -> {
-          writer.writeFile(file);
+          Path directory = Files.createDirectories(inputDirectory.resolve(name));
           try {
-            return load.apply(List.of(file));
+            return load.runLoad(directory);
           } finally {
-            Files.delete(file);
+            try (Stream<Path> files = Files.list(directory)) {
+              for (Path file : files.toList()) {
+                Files.delete(file);
+              }
+            }
+            Files.delete(directory);
           }
         });
   }

@@ -132,19 +132,24 @@ final class Workload {
   /**
    * Extends a chain of derived snapshots until {@link #stopClients} is called. It searches each at
    * some priority, often beside a reindex, reads routes and tables, and deletes the base.
+   *
+   * @param rewires whether each derivation removes and adds edges, and some refresh all weights
    */
-  void runDerivingClient(RecordingClient client, SplittableRandom random) {
+  void runDerivingClient(RecordingClient client, boolean rewires, SplittableRandom random) {
     long seed = random.nextLong();
-    LoadedGraph base = loadGraph(client, new GraphSpec(seed, 5000), random).orElse(null);
+    int maxVertexCount = rewires ? MEDIUM_VERTEX_COUNT : 5000;
+    LoadedGraph base = loadGraph(client, new GraphSpec(seed, maxVertexCount), random).orElse(null);
+    int derivedCount = 0;
     for (int rowCount = 1;
         base != null && pauseClient(random.nextLong(4L * BASE_PAUSE_MILLIS));
         rowCount++) {
       String name = createName("graph");
-      if (!client
-          .deriveGraph(name, base.name(), new GraphSpec(seed, 5000, rowCount))
-          .hasSucceeded()) {
+      GraphSpec spec =
+          new GraphSpec(seed, maxVertexCount, rewires ? 0 : rowCount, rewires ? derivedCount + 1 : 0);
+      if (!client.deriveGraph(name, base.name(), spec).hasSucceeded()) {
         continue;
       }
+      derivedCount++;
       List<String> vertexIds = base.sampleVertexIds();
       LoadedGraph graph = new LoadedGraph(name, vertexIds, base.vertexCount());
       liveGraphs.add(graph);
