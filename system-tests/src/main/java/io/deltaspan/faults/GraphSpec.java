@@ -1,15 +1,15 @@
 package io.deltaspan.faults;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import java.util.SplittableRandom;
-import java.util.Map;
-import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.api.Change;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Identifies a random graph, so that the checker can recreate it from a history.
@@ -66,12 +66,15 @@ public record GraphSpec(long seed, int maxVertexCount, int zeroedRowCount, int r
     IntFunction<String> updates = row -> edges.edgeIds()[row] + weights.apply(row);
     if (rewiringCount == 0) {
       return Map.of(
-          Change.UPDATE_WEIGHTS, formatTable("edge_id,weight", 0, Math.min(zeroedRowCount, count), updates));
+          Change.UPDATE_WEIGHTS,
+          formatTable("edge_id,weight", 0, Math.min(zeroedRowCount, count), updates));
     }
-    TestGraph base = new GraphSpec(seed, maxVertexCount, zeroedRowCount, rewiringCount - 1).createGraph();
+    TestGraph base =
+        new GraphSpec(seed, maxVertexCount, zeroedRowCount, rewiringCount - 1).createGraph();
     return Map.of(
         Change.UPDATE_WEIGHTS,
-        formatTable("edge_id,weight", 0, rewiringCount % REFRESH_PERIOD == 0 ? count - 2 : 0, updates),
+        formatTable(
+            "edge_id,weight", 0, rewiringCount % REFRESH_PERIOD == 0 ? count - 2 : 0, updates),
         Change.REMOVE_EDGES,
         "edge_id\n" + base.edges().edgeIds()[0] + "\n",
         Change.ADD_EDGES,
@@ -79,7 +82,13 @@ public record GraphSpec(long seed, int maxVertexCount, int zeroedRowCount, int r
             "edge_id,source,target,weight",
             count - 2,
             count,
-            row -> edges.edgeIds()[row] + "," + edges.sources()[row] + "," + edges.targets()[row] + weights.apply(row)));
+            row ->
+                edges.edgeIds()[row]
+                    + ","
+                    + edges.sources()[row]
+                    + ","
+                    + edges.targets()[row]
+                    + weights.apply(row)));
   }
 
   private static String formatTable(String header, int start, int end, IntFunction<String> rows) {

@@ -1,7 +1,5 @@
 package io.deltaspan.faults;
 
-import java.util.stream.Stream;
-import java.util.EnumMap;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
@@ -20,10 +18,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /** The product's client, with every call recorded in a history. Thread-safe. */
 final class RecordingClient {

@@ -145,7 +145,8 @@ final class Workload {
         rowCount++) {
       String name = createName("graph");
       GraphSpec spec =
-          new GraphSpec(seed, maxVertexCount, rewires ? 0 : rowCount, rewires ? derivedCount + 1 : 0);
+          new GraphSpec(
+              seed, maxVertexCount, rewires ? 0 : rowCount, rewires ? derivedCount + 1 : 0);
       if (!client.deriveGraph(name, base.name(), spec).hasSucceeded()) {
         continue;
       }
