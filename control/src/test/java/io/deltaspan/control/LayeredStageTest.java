@@ -277,6 +277,44 @@ class LayeredStageTest {
     waitUntilDisksHoldOnly();
   }
 
+  @Test
+  void buildsTheIndexOfADerivedSnapshotAfterThatOfItsBase() {
+    Set<Long> baseIndexInputs = ConcurrentHashMap.newKeySet();
+    Function<StageAssignment, StagePlan> planner =
+        draft -> {
+          if (draft.job().request().kind().createsSnapshot()) {
+            return narrowStage(draft, 0);
+          }
+          if (draft.job().request().snapshotName().equals("first")) {
+            waitUntil("the second snapshot's build waits", () -> isWaitingForIndex("second"));
+          } else {
+            baseIndexInputs.addAll(draft.plan().inputIds());
+          }
+          return draft.plan();
+        };
+    for (List<String> names : List.of(List.of("first", "base"), List.of("second", "first"))) {
+      builds.put(names.getFirst(), new Build(planner, 0));
+      JobRequest followUp = TestRequests.createIndexBuild();
+      assertComplete(
+          cluster.runJob(
+              createDerivation(names.getFirst(), names.getLast(), FakeTasks.USER, followUp)));
+    }
+    waitUntil("the index is built", () -> getControl().getSnapshot("second").index() != null);
+    SnapshotRecord first = getControl().getSnapshot("first");
+    assertThat(baseIndexInputs)
+        .contains(first.load().artifactId(), Objects.requireNonNull(first.index()).artifactId());
+  }
+
+  private boolean isWaitingForIndex(String name) {
+    return getControl().findSnapshotId(name).isPresent()
+        && getControl()
+            .getJob(Objects.requireNonNull(getControl().getSnapshot(name).indexJobId()))
+            .status()
+            .progress()
+            .phase()
+            .contains("the index of snapshot first");
+  }
+
   private static StagePlan inheritLayers(StageAssignment draft) {
     return draft
         .plan()

@@ -293,6 +293,32 @@ class TaskStageTest {
   }
 
   @Test
+  void writesOnlyTheLostCopiesAgainAfterTheLossOfTheLeaderAndAnotherNode() {
+    setHook(
+        (_, _, task, context) -> {
+          if (task == TASK_COUNT - 1) {
+            awaitCondition(context, released::get);
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil(
+        "all other tasks are durable",
+        () ->
+            countCopies().values().stream().filter(count -> count >= 3).count() == TASK_COUNT - 1);
+    Set<Integer> lostIndexes = Set.of(cluster.getLeaderIndex(), selectFollower());
+    lostIndexes.forEach(cluster::killNode);
+    int lostCount = countCopies().values().stream().mapToInt(count -> Math.max(0, 3 - count)).sum();
+    AtomicInteger writeCount = new AtomicInteger();
+    cluster.network.setDeliveryHook(
+        (_, method) -> writeCount.addAndGet(method.equals("blob.write") ? 1 : 0));
+    released.set(true);
+    assertCompleteInOneStage(job, lostIndexes);
+    System.out.println("WRITES " + writeCount + " lost " + lostCount);
+    // The last part, the manifest and the job's details are written too, and may be hedged.
+    assertThat(writeCount.get()).isBetween(lostCount, lostCount + 24);
+  }
+
+  @Test
   void adoptsAStageWhosePartsHaveTakenTheFreeDisk() {
     setHook(
         (assignment, _, _, context) -> {

@@ -64,13 +64,23 @@ public final class ArtifactWriter {
 
   /** Like {@link #writePart}; the result names the nodes on which the part became durable. */
   public CompletableFuture<PartPlacement> startWrite(int partId, byte[] content) {
-    List<StorageNode> nodes = replicasOfPart.apply(PartId.getIndex(partId));
+    return startWrite(partId, content, replicasOfPart.apply(PartId.getIndex(partId)), new int[0]);
+  }
+
+  /** Writes a part to those of {@code nodes} that are not among its {@code holderIds}. */
+  public CompletableFuture<PartPlacement> startWrite(
+      int partId, byte[] content, List<StorageNode> nodes, int[] holderIds) {
     // The minimum charge bounds the number of concurrent writes of small parts.
     int charge = Math.clamp(content.length, windowBytes / 32, windowBytes);
     acquireWindow(charge);
     CompletableFuture<PartPlacement> write =
         client.writeReplicas(
-            BlobId.forPart(artifactId, partId), content, nodes, spareNodes, BlobClient.TIMEOUT);
+            BlobId.forPart(artifactId, partId),
+            content,
+            nodes,
+            holderIds,
+            spareNodes,
+            BlobClient.TIMEOUT);
     pendingWrites.put(partId, write);
     return write.handle(
         (blob, failure) -> {

@@ -42,6 +42,7 @@ public final class BlobClient {
       new RpcMethod<>(
           "blob.read", RpcMethod.Codec.forJson(ReadRequest.class), RpcMethod.Codec.BYTES);
   private static final RpcMethod<byte[], byte[]> WRITE = RpcMethod.forBytes("blob.write");
+  private static final int[] NO_HOLDERS = {};
   static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration RANGE_READ_DELAY = Duration.ofMillis(50);
   private static final Duration BLOB_READ_DELAY = Duration.ofMillis(150);
@@ -88,8 +89,20 @@ public final class BlobClient {
       List<StorageNode> replicaNodes,
       List<StorageNode> spareNodes,
       Duration timeout) {
+    return writeReplicas(id, content, replicaNodes, NO_HOLDERS, spareNodes, timeout);
+  }
+
+  /** The same, but sends nothing to {@code holderIds}, which have a durable copy. */
+  CompletableFuture<PartPlacement> writeReplicas(
+      BlobId id,
+      byte[] content,
+      List<StorageNode> replicaNodes,
+      int[] holderIds,
+      List<StorageNode> spareNodes,
+      Duration timeout) {
     int sizeBytes = content.length;
-    CompletableFuture<int[]> copies = writeCopies(id, content, replicaNodes, spareNodes, timeout);
+    CompletableFuture<int[]> copies =
+        startCopies(id, content, replicaNodes, holderIds, spareNodes, timeout);
     long digest = Manifest.computeDigest(content);
     CompletableFuture<PartPlacement> placement =
         copies.thenApply(nodeIds -> new PartPlacement(id.partIndex(), sizeBytes, digest, nodeIds));
@@ -104,10 +117,21 @@ public final class BlobClient {
       List<StorageNode> replicaNodes,
       List<StorageNode> spareNodes,
       Duration timeout) {
+    return startCopies(id, content, replicaNodes, NO_HOLDERS, spareNodes, timeout);
+  }
+
+  private CompletableFuture<int[]> startCopies(
+      BlobId id,
+      byte[] content,
+      List<StorageNode> replicaNodes,
+      int[] holderIds,
+      List<StorageNode> spareNodes,
+      Duration timeout) {
     byte[] request = new WriteRequest(id, content).encode();
     return new ReplicatedWrite(endpoint, replicaNodes, spareNodes, content.length)
         .start(
             writes,
+            holderIds,
             node ->
                 endpoint.callProcess(node.address(), node.incarnation(), WRITE, request, timeout));
   }

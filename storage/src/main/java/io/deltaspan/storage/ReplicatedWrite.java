@@ -55,17 +55,23 @@ final class ReplicatedWrite {
     replicaNodes.forEach(replicaNode -> usedNodes.put(replicaNode.address(), replicaNode));
   }
 
-  /** Returns for each replica node the id of the node that has its copy. */
+  /**
+   * Returns for each replica node the id of the node that has its copy, as {@code holderIds} do.
+   */
   CompletableFuture<int[]> start(
-      HedgedCaller caller, Function<StorageNode, CompletableFuture<byte[]>> sender) {
+      HedgedCaller caller,
+      int[] holderIds,
+      Function<StorageNode, CompletableFuture<byte[]>> sender) {
     List<CompletableFuture<String>> copies =
         replicaNodes.stream()
             .map(
                 replicaNode ->
-                    caller.callInOrder(
-                        new Targets(replicaNode),
-                        address -> sendCopy(address, sender),
-                        this::adjustDelay))
+                    PlacementTable.containsNode(holderIds, replicaNode.id())
+                        ? CompletableFuture.completedFuture(replicaNode.address())
+                        : caller.callInOrder(
+                            new Targets(replicaNode),
+                            address -> sendCopy(address, sender),
+                            this::adjustDelay))
             .toList();
     CompletableFuture<int[]> nodeIds =
         CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))

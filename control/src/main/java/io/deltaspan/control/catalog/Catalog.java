@@ -399,6 +399,23 @@ public final class Catalog implements ReplicatedState {
         .isPresent();
   }
 
+  /**
+   * Returns the base of a snapshot without an index, while the base's index is being built for the
+   * first time in the current format.
+   */
+  public synchronized Optional<SnapshotRecord> findUnindexedBase(String snapshotName) {
+    return snapshots
+        .findSnapshot(snapshotName)
+        .filter(snapshot -> snapshot.index() == null)
+        .flatMap(snapshot -> snapshots.findByArtifact(snapshot.baseId()))
+        .filter(base -> jobIndex.isUnfinished(base.indexJobId()))
+        .filter(
+            base ->
+                base.index() == null
+                    || (base.conversion() != null
+                        && base.index().artifactId() < base.conversion().artifactId()));
+  }
+
   public synchronized Optional<ArtifactEntry> findArtifact(long artifactId) {
     return artifacts.findArtifact(artifactId);
   }

@@ -5,8 +5,10 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,12 @@ public record StageAssignment(
   /** Like {@link #selectReplicaNodes(int, int)}, but among {@code nodes}. */
   public List<StorageNode> selectReplicaNodes(
       List<StorageNode> nodes, int partIndex, int writerId) {
+    return selectReplicaNodes(nodes, partIndex, writerId, new int[0]);
+  }
+
+  /** The same, but prefers {@code holderIds}, which have a copy, to nodes that have none. */
+  public List<StorageNode> selectReplicaNodes(
+      List<StorageNode> nodes, int partIndex, int writerId, int[] holderIds) {
     PlacementTable table = findOutputTable();
     int group = table.findGroup(partIndex);
     int[] preferredIds =
@@ -97,6 +105,14 @@ public record StageAssignment(
             : movingGroups.getOrDefault(group, table.findReplicaNodeIds(partIndex));
     long key =
         table.id() << 32 | (group < table.countGroups() ? table.findFirstPart(group) : partIndex);
-    return ReplicaSelector.selectNodes(nodes, preferredIds, key, replicaCount);
+    int[] orderedIds =
+        Stream.of(
+                Arrays.stream(preferredIds)
+                    .filter(id -> PlacementTable.containsNode(holderIds, id)),
+                Arrays.stream(holderIds),
+                Arrays.stream(preferredIds))
+            .flatMapToInt(ids -> ids)
+            .toArray();
+    return ReplicaSelector.selectNodes(nodes, orderedIds, key, replicaCount);
   }
 }

@@ -13,30 +13,35 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a {@link StageAssignment} as two pieces of {@link SharedContent}: the job, which changes
- * with every stage, and the nodes and placements, which grow with the cluster but rarely change.
+ * Sends a {@link StageAssignment} as three pieces of {@link SharedContent}: the job, which changes
+ * with every stage; the inputs and the nodes; and the placement tables, which grow with the graph
+ * but are the same for all jobs on a snapshot and on its derivations.
  */
 public final class AssignmentCodec {
   /** An assignment on the wire. */
   public record Encoded(
-      long artifactId, SharedContent.Reference job, SharedContent.Reference inputs) {}
+      long artifactId,
+      SharedContent.Reference job,
+      SharedContent.Reference inputs,
+      SharedContent.Reference tables) {}
 
   record Stage(JobRecord job, StagePlan plan) {}
 
-  /** Everything but the job; each placement table is sent once, apart from its artifacts. */
+  /** The artifacts have empty tables. */
   record Inputs(
       @Nullable SnapshotRecord snapshot,
       @Nullable JobRecord inputJob,
-      List<PlacementTable> tables,
       List<ArtifactRecord> artifacts,
       Map<Integer, int[]> movingGroups,
       List<NodeRecord> participants,
@@ -44,14 +49,31 @@ public final class AssignmentCodec {
       List<StorageNode> readableNodes,
       int replicaCount) {}
 
-  private record DecodedInputs(
-      String digest,
-      Inputs inputs,
-      List<ArtifactRecord> artifacts,
-      List<StorageNode> writableNodes) {}
-
   private final SharedContent content;
-  private volatile @Nullable DecodedInputs latest;
+  private final LatestValues<List<PlacementTable>, byte[]> encodedTables = new LatestValues<>();
+  private final LatestValues<String, PlacementTable[]> decodedTables = new LatestValues<>();
+  private final LatestValues<String, Inputs> decodedInputs = new LatestValues<>();
+
+  /** Caches the few values that were used last. */
+  private static final class LatestValues<K, V> {
+    private static final int MAX_COUNT = 3;
+    private final SequencedMap<K, V> values = new LinkedHashMap<>();
+
+    V getValue(K key, Supplier<V> loader) {
+      V value;
+      synchronized (this) {
+        value = values.get(key);
+      }
+      value = Objects.requireNonNullElseGet(value, loader);
+      synchronized (this) {
+        values.putLast(key, value);
+        if (values.size() > MAX_COUNT) {
+          values.pollFirstEntry();
+        }
+      }
+      return value;
+    }
+  }
 
   public AssignmentCodec(RpcEndpoint endpoint, Duration fetchTimeout) {
     content = new SharedContent(endpoint, fetchTimeout);
@@ -66,7 +88,6 @@ public final class AssignmentCodec {
         new Inputs(
             assignment.snapshot(),
             assignment.inputJob(),
-            List.copyOf(tables.values()),
             assignment.artifacts().stream()
                 .map(each -> each.replaceTable(PlacementTable.createEmpty(each.table().id())))
                 .toList(),
@@ -77,13 +98,18 @@ public final class AssignmentCodec {
             assignment.replicaCount());
     List<String> addresses =
         assignment.participants().stream().map(record -> record.node().address()).toList();
+    // Tables are equal if they have the same arrays, which the catalog never copies.
+    List<PlacementTable> tableList = List.copyOf(tables.values());
+    byte[] tableBytes =
+        encodedTables.getValue(tableList, () -> PackedJson.pack(tableList).getDeflated());
     Encoded encoded =
         new Encoded(
             assignment.artifactId(),
             content.publishContent(
                 PackedJson.pack(new Stage(assignment.job(), assignment.plan())).getDeflated(),
                 addresses.size()),
-            content.publishContent(PackedJson.pack(inputs).getDeflated(), addresses.size()));
+            content.publishContent(PackedJson.pack(inputs).getDeflated(), addresses.size()),
+            content.publishContent(tableBytes, addresses.size()));
     return IntStream.range(0, addresses.size())
         .mapToObj(
             index ->
@@ -95,45 +121,39 @@ public final class AssignmentCodec {
   /** Blocks while it fetches what this node has not cached. */
   public StageAssignment decodeAssignment(NodeProtocol.StageRequest request) {
     Encoded encoded = request.assignment();
-    DecodedInputs decoded = latest;
-    if (decoded == null || !decoded.digest().equals(encoded.inputs().digest())) {
-      decoded = decodeInputs(encoded.inputs(), request.sourceAddresses());
-      latest = decoded;
+    Inputs inputs =
+        decodedInputs.getValue(
+            encoded.inputs().digest(), () -> fetchPiece(encoded.inputs(), request, Inputs.class));
+    Map<Long, PlacementTable> tables = new HashMap<>();
+    for (PlacementTable table :
+        decodedTables.getValue(
+            encoded.tables().digest(),
+            () -> fetchPiece(encoded.tables(), request, PlacementTable[].class))) {
+      tables.put(table.id(), table);
     }
-    Inputs inputs = decoded.inputs();
-    Stage stage =
-        PackedJson.wrapDeflated(content.getContent(encoded.job(), request.sourceAddresses()))
-            .unpack(Stage.class);
+    Map<Integer, StorageNode> nodes = new HashMap<>();
+    inputs.readableNodes().forEach(node -> nodes.put(node.id(), node));
+    inputs.participants().forEach(record -> nodes.put(record.node().id(), record.node()));
+    Stage stage = fetchPiece(encoded.job(), request, Stage.class);
     return new StageAssignment(
         encoded.artifactId(),
         stage.job(),
         stage.plan(),
         inputs.snapshot(),
         inputs.inputJob(),
-        decoded.artifacts(),
+        inputs.artifacts().stream()
+            .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
+            .toList(),
         inputs.movingGroups(),
         inputs.participants(),
-        decoded.writableNodes(),
+        Arrays.stream(inputs.writableIds()).mapToObj(nodes::get).toList(),
         inputs.readableNodes(),
         inputs.replicaCount());
   }
 
-  private DecodedInputs decodeInputs(
-      SharedContent.Reference reference, List<String> sourceAddresses) {
-    Inputs inputs =
-        PackedJson.wrapDeflated(content.getContent(reference, sourceAddresses))
-            .unpack(Inputs.class);
-    Map<Long, PlacementTable> tables =
-        inputs.tables().stream().collect(Collectors.toMap(PlacementTable::id, table -> table));
-    Map<Integer, StorageNode> nodes = new HashMap<>();
-    inputs.readableNodes().forEach(node -> nodes.put(node.id(), node));
-    inputs.participants().forEach(record -> nodes.put(record.node().id(), record.node()));
-    return new DecodedInputs(
-        reference.digest(),
-        inputs,
-        inputs.artifacts().stream()
-            .map(each -> each.replaceTable(Objects.requireNonNull(tables.get(each.table().id()))))
-            .toList(),
-        Arrays.stream(inputs.writableIds()).mapToObj(nodes::get).toList());
+  private <T> T fetchPiece(
+      SharedContent.Reference piece, NodeProtocol.StageRequest request, Class<T> type) {
+    return PackedJson.wrapDeflated(content.getContent(piece, request.sourceAddresses()))
+        .unpack(type);
   }
 }

@@ -39,8 +39,8 @@ public final class SharedContent {
   private static final int FAN_OUT = 32;
   private static final int MAX_ENTRY_COUNT = 32;
 
-  /** The two pieces of the latest assignment are kept whatever their size. */
-  private static final int MIN_ENTRY_COUNT = 2;
+  /** The pieces of the latest assignment are kept whatever their size. */
+  private static final int MIN_ENTRY_COUNT = 3;
 
   /** Leaves room for twice the long specifications that all unfinished jobs may have. */
   private static final int HEAP_DIVISOR = 8;

@@ -5,6 +5,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,14 @@ public final class TaskProtocol {
         new Report(0, Activity.BUSY, 0, List.of(), new int[0], null);
   }
 
-  /** Makes a node write its copies of {@code parts} again, to nodes other than the avoided ones. */
-  public record Rewrite(long artifactId, int[] parts, Set<Integer> avoidedIds) {}
+  /**
+   * Makes a node the writer of parts that it holds. It adds the copies that they lack, on nodes
+   * other than the avoided ones.
+   *
+   * @param holderIdsByPart the nodes that have reported a copy
+   */
+  public record Rewrite(
+      long artifactId, Map<Integer, int[]> holderIdsByPart, Set<Integer> avoidedIds) {}
 
   /**
    * Fails unless the process {@code incarnation} has a copy of each of {@code heldParts}, and wrote

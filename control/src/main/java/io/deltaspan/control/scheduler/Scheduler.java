@@ -10,6 +10,7 @@ import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
+import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
@@ -291,11 +292,11 @@ public final class Scheduler {
     Map<String, Priority> awaitedPriorities = new HashMap<>();
     for (JobEntry entry : entries) {
       JobRequest request = entry.job().request();
-      if (waitsForIndex(entry.job())) {
+      for (String name = findAwaitedIndex(entry.job());
+          name != null;
+          name = findUnindexedBase(name)) {
         awaitedPriorities.merge(
-            request.snapshotName(),
-            request.priority(),
-            BinaryOperator.maxBy(Comparator.<Priority>naturalOrder()));
+            name, request.priority(), BinaryOperator.maxBy(Comparator.<Priority>naturalOrder()));
       }
     }
     for (JobEntry entry : entries) {
@@ -380,18 +381,32 @@ public final class Scheduler {
     return entries.stream().sorted(Comparator.comparing(this::getScheduledJob, order)).toList();
   }
 
-  private boolean waitsForIndex(JobRecord job) {
+  /**
+   * Returns the snapshot whose index the job waits for. A derived snapshot's build waits for that
+   * of its base, most of which it shares.
+   */
+  private @Nullable String findAwaitedIndex(JobRecord job) {
     JobRequest request = job.request();
+    if (request.kind().buildsIndex()) {
+      return job.state() == JobState.QUEUED ? findUnindexedBase(request.snapshotName()) : null;
+    }
     return request.usesIndex()
-        && !request.kind().isBuild()
-        && job.steps().isEmpty()
-        && context.catalog().hasPendingIndex(request.snapshotName());
+            && !request.kind().isBuild()
+            && job.steps().isEmpty()
+            && context.catalog().hasPendingIndex(request.snapshotName())
+        ? request.snapshotName()
+        : null;
+  }
+
+  private @Nullable String findUnindexedBase(String snapshotName) {
+    return context.catalog().findUnindexedBase(snapshotName).map(SnapshotRecord::name).orElse(null);
   }
 
   private @Nullable String findWaitReason(
       JobRecord job, ScheduledJob scheduled, boolean expectsTasks, boolean memoryIsClaimed) {
-    if (waitsForIndex(job)) {
-      return "the index of snapshot %s is being built".formatted(job.request().snapshotName());
+    String indexedName = findAwaitedIndex(job);
+    if (indexedName != null) {
+      return "the index of snapshot %s is being built".formatted(indexedName);
     }
     if (!scheduled.retryPolicy.isDue()) {
       return "the last attempt failed because " + scheduled.restartCause;

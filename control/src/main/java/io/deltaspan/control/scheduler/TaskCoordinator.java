@@ -12,7 +12,6 @@ import io.deltaspan.control.protocol.TaskProtocol.Activity;
 import io.deltaspan.control.protocol.TaskProtocol.Report;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +26,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's side of an open task stage. The nodes run the tasks without it; it watches their
- * reports, has the parts that lack a copy written again, and gets all copies confirmed. If the
- * nodes stop with parts missing, it starts another generation for those. It has no state that the
- * next leader could not get from the nodes.
+ * reports, has the copies that parts lack written, and gets all copies confirmed. If the nodes stop
+ * with parts missing, it starts another generation for those. It has no state that the next leader
+ * could not get from the nodes.
  */
 final class TaskCoordinator {
   /** A request to a node to write a part again; it is repeated elsewhere after its deadline. */
@@ -200,7 +199,10 @@ final class TaskCoordinator {
     long settleNanos = poller.getWait().multipliedBy(2).plus(TaskPoller.TOLERANCE).toNanos();
     if (nowNanos - busyAtNanos > settleNanos) {
       restartStage(ledger, failures);
-    } else if (ledger.hasAllParts() && !awaitsLateNode(reports.keySet())) {
+    } else if (ledger.hasAllParts()
+        && !awaitsLateNode(reports.keySet())
+        // The parts of a writer that has yet to answer only seem to lack one.
+        && !reports.containsValue(Report.STARTING)) {
       Set<Integer> avoidedIds = poller.listNodeIds();
       avoidedIds.removeAll(reports.keySet());
       // Without a fault, the parts that are not yet durable are being written.
@@ -250,7 +252,7 @@ final class TaskCoordinator {
   private void requestRewrites(PartDurability ledger, Set<Integer> avoidedIds) {
     long nowNanos = context.getNanos();
     long deadlineNanos = nowNanos + Math.max(MIN_REWRITE_TIMEOUT.toNanos(), nowNanos - startNanos);
-    Map<Integer, List<Integer>> partsByNode = new HashMap<>();
+    Map<Integer, Map<Integer, int[]>> partsByNode = new HashMap<>();
     ledger
         .listRecoverableParts()
         .forEach(
@@ -265,20 +267,21 @@ final class TaskCoordinator {
                     replicaNodeIds.get(
                         (previous == null ? part : previousIndex + 1) % replicaNodeIds.size());
                 rewritesByPart.put(part, new Rewrite(nodeId, avoidedIds, deadlineNanos));
-                partsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(part);
+                partsByNode
+                    .computeIfAbsent(nodeId, _ -> new HashMap<>())
+                    .put(part, replicaNodeIds.stream().mapToInt(Integer::intValue).toArray());
               }
             });
     if (!partsByNode.isEmpty()) {
       busyAtNanos = nowNanos;
       LOG.info(
-          "stage {} writes {} parts again, without the nodes {}",
+          "stage {} completes the copies of {} parts, without the nodes {}",
           artifactId,
-          partsByNode.values().stream().mapToInt(List::size).sum(),
+          partsByNode.values().stream().mapToInt(Map::size).sum(),
           avoidedIds);
     }
     partsByNode.forEach(
         (nodeId, parts) -> {
-          int[] partIndexes = parts.stream().mapToInt(Integer::intValue).toArray();
           // A lost request is repeated after its deadline.
           var _ =
               context
@@ -286,7 +289,7 @@ final class TaskCoordinator {
                   .call(
                       poller.getAddress(nodeId),
                       TaskProtocol.REWRITE,
-                      new TaskProtocol.Rewrite(artifactId, partIndexes, avoidedIds),
+                      new TaskProtocol.Rewrite(artifactId, parts, avoidedIds),
                       context.timings().probeTimeout());
         });
   }

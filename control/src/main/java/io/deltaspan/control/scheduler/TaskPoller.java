@@ -25,6 +25,9 @@ final class TaskPoller {
   /** How late an answer may be in a small cluster. */
   static final Duration TOLERANCE = Duration.ofMillis(300);
 
+  /** The tolerance grows by this multiple of the median delay of the answers. */
+  private static final int DELAY_FACTOR = 4;
+
   /** Each node lengthens the polls, so that a stage costs the leader 500 per second at most. */
   private static final Duration POLL_SPACING = Duration.ofMillis(2);
 
@@ -39,11 +42,20 @@ final class TaskPoller {
     @Nullable Poll poll;
 
     long sentNanos;
+
+    /** By how much its latest answer exceeded the poll's wait. */
+    long delayNanos;
+
     boolean hasFailed;
     int rejectionCount;
 
     Peer(String address) {
       this.address = address;
+    }
+
+    /** Returns for how long its answer has been due, or 0. */
+    long measureOverdueNanos(long nowNanos) {
+      return poll == null ? 0 : Math.max(0, nowNanos - sentNanos - poll.waitMillis() * 1_000_000);
     }
   }
 
@@ -111,6 +123,7 @@ final class TaskPoller {
 
   private void recordAnswer(Peer peer, @Nullable Report report) {
     synchronized (this) {
+      peer.delayNanos = report == null ? 0 : peer.measureOverdueNanos(context.getNanos());
       peer.poll = null;
       peer.hasFailed = report == null;
       if (report != null) {
@@ -137,14 +150,12 @@ final class TaskPoller {
     Duration tolerance =
         TOLERANCE.plusMillis(peers.size() / 2).multipliedBy(context.endpoint().getTimeoutScale());
     long nowNanos = context.getNanos();
+    long toleranceNanos = tolerance.toNanos() + DELAY_FACTOR * measureMedianDelay(nowNanos);
     Map<Integer, Report> reports = new TreeMap<>();
     peers.forEach(
         (nodeId, peer) -> {
           Member member = members.get(nodeId);
-          Poll poll = peer.poll;
-          boolean isLate =
-              poll != null
-                  && nowNanos - peer.sentNanos > tolerance.plusMillis(poll.waitMillis()).toNanos();
+          boolean isLate = peer.measureOverdueNanos(nowNanos) > toleranceNanos;
           if (member != null
               && member.live()
               && !isLate
@@ -154,6 +165,16 @@ final class TaskPoller {
           }
         });
     return reports;
+  }
+
+  /** A delay that most nodes have is the leader's, or that of a busy cluster. */
+  private long measureMedianDelay(long nowNanos) {
+    return peers.values().stream()
+        .mapToLong(peer -> Math.max(peer.delayNanos, peer.measureOverdueNanos(nowNanos)))
+        .sorted()
+        .skip(Math.max(0, peers.size() - 1) / 2)
+        .findFirst()
+        .orElse(0);
   }
 
   synchronized Set<Integer> listNodeIds() {

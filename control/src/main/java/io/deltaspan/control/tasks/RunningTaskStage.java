@@ -184,7 +184,7 @@ final class RunningTaskStage {
           CompletableFuture<?> writes =
               CompletableFuture.completedFuture(request)
                   .thenComposeAsync(
-                      _ -> output.rewriteParts(request.parts(), request.avoidedIds()),
+                      _ -> output.rewriteParts(request.holderIdsByPart(), request.avoidedIds()),
                       Thread::startVirtualThread);
           var _ = writes.whenComplete((_, cause) -> postEvent(() -> finishRewrite(cause)));
         });

@@ -3,7 +3,6 @@ package io.deltaspan.control.tasks;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PartId;
-import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.storage.ArtifactWriter;
@@ -34,22 +33,31 @@ final class StagePartWriter {
     this.services = services;
     this.assignment = assignment;
     this.tasks = tasks;
-    var _ = addWriter(Set.of());
+    var _ = addWriter(assignment.writableNodes());
   }
 
   /** Blocks while too much content is not yet durable. */
   CompletableFuture<?> writePart(int partId, byte[] content) {
-    return writePart(writers.getFirst(), partId, content);
+    return recordWrite(partId, content, writers.getFirst().startWrite(partId, content));
   }
 
-  /** Writes local copies again. Their totals and digests are those of the content. Blocks. */
-  CompletableFuture<?> rewriteParts(int[] parts, Set<Integer> avoidedIds) {
-    ArtifactWriter writer = addWriter(avoidedIds);
+  /** Completes the copies of local parts, with the totals and digests of their content. Blocks. */
+  CompletableFuture<?> rewriteParts(Map<Integer, int[]> holderIdsByPart, Set<Integer> avoidedIds) {
+    List<StorageNode> nodes =
+        assignment.writableNodes().stream()
+            .filter(node -> !avoidedIds.contains(node.id()))
+            .toList();
+    ArtifactWriter writer = addWriter(nodes);
     List<CompletableFuture<?>> writes = new ArrayList<>();
-    for (int part : parts) {
-      byte[] content = services.store().readRange(getBlobId(part), 0, Integer.MAX_VALUE);
-      writes.add(writePart(writer, part, content));
-    }
+    holderIdsByPart.forEach(
+        (part, holderIds) -> {
+          byte[] content = services.store().readRange(getBlobId(part), 0, Integer.MAX_VALUE);
+          List<StorageNode> replicaNodes =
+              assignment.selectReplicaNodes(nodes, PartId.getIndex(part), 0, holderIds);
+          writes.add(
+              recordWrite(
+                  part, content, writer.startWrite(part, content, replicaNodes, holderIds)));
+        });
     return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
   }
 
@@ -95,19 +103,14 @@ final class StagePartWriter {
     writers.forEach(writer -> writer.abort(cause));
   }
 
-  private CompletableFuture<?> writePart(ArtifactWriter writer, int partId, byte[] content) {
-    CompletableFuture<PartPlacement> write = writer.startWrite(partId, content);
+  private CompletableFuture<?> recordWrite(
+      int partId, byte[] content, CompletableFuture<PartPlacement> write) {
     byte[] totals = tasks.readTotals(partId, content);
     return write.thenAccept(
         placement -> writtenParts.put(partId, new WrittenPart(placement, totals)));
   }
 
-  private ArtifactWriter addWriter(Set<Integer> avoidedIds) {
-    List<StorageNode> nodes =
-        assignment.participants().stream()
-            .map(NodeRecord::node)
-            .filter(node -> !avoidedIds.contains(node.id()))
-            .toList();
+  private ArtifactWriter addWriter(List<StorageNode> nodes) {
     ArtifactWriter writer =
         new ArtifactWriter(
             services.blobs(),

@@ -72,7 +72,7 @@ class FencingTest {
         host.runStep(
             new NodeProtocol.StageRequest(
                 new Fence(new Epoch(1, 5), List.of(7L)),
-                new AssignmentCodec.Encoded(7, null, null),
+                new AssignmentCodec.Encoded(7, null, null, null),
                 List.of(),
                 0));
     assertThat(outcome.failure())

@@ -59,7 +59,7 @@ class StageHostTest {
         host.runStep(
             new NodeProtocol.StageRequest(
                 new NodeProtocol.Fence(new NodeProtocol.Epoch(1, artifactId), List.of(artifactId)),
-                new AssignmentCodec.Encoded(artifactId, null, null),
+                new AssignmentCodec.Encoded(artifactId, null, null, null),
                 List.of(),
                 0));
     assertThat(outcome.result()).isEqualTo(RESULT);

@@ -23,11 +23,14 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -527,6 +530,88 @@ class CatalogTest {
     assertThat(table.countGroups()).isLessThan(parts.size());
     assertThat(parts)
         .allMatch(part -> Arrays.equals(part.nodeIds(), result.findReplicaNodeIds(part.partId())));
+  }
+
+  /** Pins the JSON of the commands of layers, and their effect. */
+  @Test
+  void replaysTheStoredCommandsOfLayers() {
+    SnapshotRecord base = loadSnapshot("base", null);
+    long baseId = base.load().artifactId();
+    int[] oldIds = catalog.getArtifact(baseId).findReplicaNodeIds(0);
+    String jobId =
+        submitJob(
+            new JobRequest(
+                JobKind.LOAD,
+                "ana",
+                "key",
+                0,
+                "derived",
+                baseId,
+                null,
+                null,
+                false,
+                false,
+                0,
+                0,
+                PackedJson.EMPTY_OBJECT));
+    Map<String, Object> values = new HashMap<>(Map.of("JOB", jobId, "BASE", baseId));
+    values.put("EMPTY", Json.toTree(PackedJson.EMPTY_OBJECT));
+    values.put("OLD", Arrays.toString(oldIds));
+    long id =
+        applyText(
+                values,
+                """
+                {"type": "open_stage", "job_id": "JOB", "plan": {
+                  "execution": "COLLECTIVE", "output": "RESULT", "input_ids": [BASE],
+                  "parameters": EMPTY, "memory_share": 0.01,
+                  "scope": {"home_parts": [1], "worker_count": 1, "worker_bytes": 10},
+                  "layers": [{"base_artifact_id": BASE, "part_count": 2},
+                             {"base_artifact_id": 0, "part_count": 0},
+                             {"base_artifact_id": 0, "part_count": 0}]}}
+                """)
+            .asLong();
+    values.put("STAGE", id);
+    applyText(
+        values,
+        """
+        {"type": "commit_layered_stage", "job_id": "JOB", "last_step": true,
+         "step": {"artifact_id": STAGE, "duration_millis": 1, "output": EMPTY},
+         "new_layers": [
+          {"layer": 0, "artifact": {
+            "table_id": BASE, "table_version": 0, "blob_count": 2, "has_manifest": false,
+            "size_bytes": 10, "exceptions": {}, "max_group_parts": 1,
+            "origins": {"part_ends": [1, 2], "artifact_ids": [BASE, 0]}}},
+          {"layer": 2, "artifact": {
+            "table_id": BASE, "table_version": 0, "blob_count": 1, "has_manifest": false,
+            "size_bytes": 10, "exceptions": {}, "max_group_parts": 1}}]}
+        """);
+    for (String newIds : List.of("[1, 4, 5]", "[2, 4, 5]")) {
+      applyText(
+          values,
+          """
+          {"type": "move_blobs", "moves": [
+            {"blob_id": {"artifact_id": BASE, "part_index": 0}, "old_ids": OLD, "new_ids": NEW}]}
+          """
+              .replace("NEW", newIds));
+    }
+    apply(new Command.DeleteSnapshot("first", "base"));
+
+    ArtifactRecord derived = catalog.getArtifact(id);
+    assertThat(derived.streamPartIds().mapToObj(derived::resolveBlob))
+        .containsExactly(new BlobId(baseId, 0), new BlobId(id, 1), new BlobId(id + 2, 0));
+    assertThat(derived.findReplicaNodeIds(0)).containsExactly(1, 4, 5);
+    assertThat(catalog.hasTombstone(id + 1)).isTrue();
+    assertThat(catalog.getSnapshot("derived").baseId()).isEqualTo(baseId);
+    apply(new Command.DeleteSnapshot("second", "derived"));
+    assertThat(catalog.countArtifacts()).isZero();
+  }
+
+  private JsonNode applyText(Map<String, Object> values, String template) {
+    String text = template;
+    for (Map.Entry<String, Object> value : values.entrySet()) {
+      text = text.replaceAll("\\b" + value.getKey() + "\\b", value.getValue().toString());
+    }
+    return apply(Json.decodeStrictly(text.getBytes(StandardCharsets.UTF_8), Command.class));
   }
 
   private void moveGroup(long tableId, long throughSequence, int... replicaNodeIds) {

@@ -53,7 +53,7 @@ class SharedContentTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10000, 32", "100000, 5", "600000, 2"})
+  @CsvSource({"10000, 32", "100000, 5", "600000, 3"})
   void boundsTheCachesOfPublisherAndRecipient(int contentBytes, int expectedEntryCount) {
     List<SharedContent.Reference> references = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
