@@ -313,7 +313,6 @@ class TaskStageTest {
         (_, method) -> writeCount.addAndGet(method.equals("blob.write") ? 1 : 0));
     released.set(true);
     assertCompleteInOneStage(job, lostIndexes);
-    System.out.println("WRITES " + writeCount + " lost " + lostCount);
     // The last part, the manifest and the job's details are written too, and may be hedged.
     assertThat(writeCount.get()).isBetween(lostCount, lostCount + 24);
   }

@@ -50,14 +50,20 @@ public final class AssignmentCodec {
       int replicaCount) {}
 
   private final SharedContent content;
-  private final LatestValues<List<PlacementTable>, byte[]> encodedTables = new LatestValues<>();
-  private final LatestValues<String, PlacementTable[]> decodedTables = new LatestValues<>();
-  private final LatestValues<String, Inputs> decodedInputs = new LatestValues<>();
+  private final LatestValues<List<PlacementTable>, byte[]> encodedTables = new LatestValues<>(3);
+  private final LatestValues<String, PlacementTable[]> decodedTables = new LatestValues<>(3);
+
+  /** An input job may have a long specification. */
+  private final LatestValues<String, Inputs> decodedInputs = new LatestValues<>(1);
 
   /** Caches the few values that were used last. */
   private static final class LatestValues<K, V> {
-    private static final int MAX_COUNT = 3;
+    private final int maxCount;
     private final SequencedMap<K, V> values = new LinkedHashMap<>();
+
+    LatestValues(int maxCount) {
+ this.maxCount = maxCount;
+ }
 
     V getValue(K key, Supplier<V> loader) {
       V value;
@@ -67,7 +73,7 @@ public final class AssignmentCodec {
       value = Objects.requireNonNullElseGet(value, loader);
       synchronized (this) {
         values.putLast(key, value);
-        if (values.size() > MAX_COUNT) {
+        if (values.size() > maxCount) {
           values.pollFirstEntry();
         }
       }
