@@ -10,7 +10,6 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.model.Upload;
-import io.deltaspan.jobs.stage.CopyVerifier;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageExecution;
 import io.deltaspan.jobs.stage.StageSequence;
@@ -46,7 +45,6 @@ public final class NodeStageDriver implements StageDriver {
   private final ExchangeService exchanges;
   private final BlobClient blobs;
   private final PartCache cache;
-  private final CopyVerifier verifier;
   private final JobTypes types;
   private final ObjLongConsumer<Exchange.Counters> workerListener;
 
@@ -75,7 +73,6 @@ public final class NodeStageDriver implements StageDriver {
     this.blobs = blobs;
     this.workerListener = workerListener;
     this.cache = cache;
-    verifier = new CopyVerifier(endpoint, blobs);
     this.types = types;
   }
 
@@ -166,8 +163,7 @@ public final class NodeStageDriver implements StageDriver {
             execution.setBudget(
                 share.usableBytes() >> type.countBudgetHalvings(assignment.plan()),
                 share.usableBytes() < budgetBytes);
-            execution.runProgram(
-                () -> type.createProgram(context), context::listSharedParts, threads);
+            execution.runProgram(() -> type.createProgram(context), threads);
           } finally {
             endPriority.run();
           }
@@ -176,7 +172,7 @@ public final class NodeStageDriver implements StageDriver {
   }
 
   private StageContext createContext(StageAssignment assignment) {
-    return new StageContext(assignment, blobs, cache, verifier);
+    return new StageContext(assignment, blobs, cache);
   }
 
   private ArtifactWriter createWriter(StageAssignment assignment, int selfId) {

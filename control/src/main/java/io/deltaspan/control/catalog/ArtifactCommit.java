@@ -5,10 +5,12 @@ import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,30 +38,42 @@ public record ArtifactCommit(
   /** Groups are the unit of balancing, so a node should hold at least about this many. */
   private static final int MIN_GROUPS_PER_NODE = 32;
 
-  /** Describes {@code blobs}, which are ordered by part index, relative to {@code table}. */
+  /** Describes an artifact that shares no part; {@code blobs} are ordered by part index. */
   public static ArtifactCommit describeBlobs(
       PlacementTable table, List<PartPlacement> blobs, boolean hasManifest) {
+    return describeLayer(table, blobs, blobs.size(), hasManifest, _ -> 0);
+  }
+
+  /** Describes the {@code written} blobs relative to {@code table}, and the origins of the rest. */
+  public static ArtifactCommit describeLayer(
+      PlacementTable table,
+      List<PartPlacement> written,
+      int blobCount,
+      boolean hasManifest,
+      IntToLongFunction originOfPart) {
     Map<Integer, int[]> exceptions = new TreeMap<>();
-    for (PartPlacement blob : blobs) {
-      if (!blob.sharesBlob()
-          && !PlacementTable.hasSameNodes(
-              blob.nodeIds(), table.findReplicaNodeIds(PartId.getIndex(blob.partId())))) {
-        exceptions.put(PartId.getIndex(blob.partId()), blob.nodeIds());
+    BitSet writtenParts = new BitSet();
+    for (PartPlacement blob : written) {
+      int index = PartId.getIndex(blob.partId());
+      writtenParts.set(index);
+      if (!PlacementTable.hasSameNodes(blob.nodeIds(), table.findReplicaNodeIds(index))) {
+        exceptions.put(index, blob.nodeIds());
       }
     }
     long nodeCount =
-        blobs.stream().flatMapToInt(blob -> Arrays.stream(blob.nodeIds())).distinct().count();
+        written.stream().flatMapToInt(blob -> Arrays.stream(blob.nodeIds())).distinct().count();
     return new ArtifactCommit(
-        blobs.isEmpty() ? PlacementTable.NO_ID : table.id(),
+        blobCount == 0 ? PlacementTable.NO_ID : table.id(),
         table.version(),
-        blobs.size(),
+        blobCount,
         hasManifest,
-        blobs.stream().mapToLong(PartPlacement::sizeBytes).sum(),
+        written.stream().mapToLong(PartPlacement::sizeBytes).sum(),
         exceptions,
-        (int) Math.max(1, blobs.size() / Math.max(1, MIN_GROUPS_PER_NODE * nodeCount)),
-        blobs.stream().anyMatch(PartPlacement::sharesBlob)
-            ? PartOrigins.collectRuns(blobs.size(), part -> blobs.get(part).originId())
-            : null);
+        (int) Math.max(1, written.size() / Math.max(1, MIN_GROUPS_PER_NODE * nodeCount)),
+        written.size() == blobCount
+            ? null
+            : PartOrigins.collectRuns(
+                blobCount, part -> writtenParts.get(part) ? 0 : originOfPart.applyAsLong(part)));
   }
 
   /** Returns the artifact that already stores the part, or 0 if the part was written. */

@@ -62,8 +62,8 @@ public final class AssignmentCodec {
     private final SequencedMap<K, V> values = new LinkedHashMap<>();
 
     LatestValues(int maxCount) {
- this.maxCount = maxCount;
- }
+      this.maxCount = maxCount;
+    }
 
     V getValue(K key, Supplier<V> loader) {
       V value;

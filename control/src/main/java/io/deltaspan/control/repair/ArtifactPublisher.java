@@ -123,15 +123,14 @@ public record ArtifactPublisher(
         participants.stream().map(member -> member.entry().toStorageNode()).toList();
     int[] preferredIds =
         allParts.stream()
-            .filter(part -> PartId.getIndex(part.partId()) == index && !part.sharesBlob())
+            .filter(part -> PartId.getIndex(part.partId()) == index)
             .map(PartPlacement::nodeIds)
             .findFirst()
             .orElseGet(
                 () -> listIds(assignment.selectReplicaNodes(nodes, index, nodes.getFirst().id())));
     return writeBlob(
         new BlobId(assignment.artifactId() + layer.layer(), index),
-        Manifest.describeParts(layer.parts().stream().filter(part -> !part.sharesBlob()).toList())
-            .encode(),
+        Manifest.describeParts(layer.parts()).encode(),
         nodes,
         preferredIds,
         assignment.artifactId());

@@ -7,11 +7,11 @@ import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.StageAssignment;
-import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,21 +81,11 @@ record WrittenLayer(
 
   /** Describes a new layer relative to {@code table}. */
   ArtifactCommit describeCommit(PlacementTable table, @Nullable PartPlacement manifest) {
-    List<PartPlacement> blobs = new ArrayList<>(partCount + 1);
-    for (PartPlacement part : parts) {
-      addSharedParts(blobs, PartId.getIndex(part.partId()));
-      blobs.add(part);
-    }
-    addSharedParts(blobs, partCount);
-    if (manifest != null) {
-      blobs.add(manifest);
-    }
-    return ArtifactCommit.describeBlobs(table, blobs, manifest != null);
-  }
-
-  private void addSharedParts(List<PartPlacement> blobs, int endIndex) {
-    while (blobs.size() < endIndex) {
-      blobs.add(PartPlacement.shareBlob(new BlobId(base.artifactId(), blobs.size())));
-    }
+    return ArtifactCommit.describeLayer(
+        table,
+        Stream.concat(parts.stream(), Stream.ofNullable(manifest)).toList(),
+        partCount + (manifest != null ? 1 : 0),
+        manifest != null,
+        _ -> base.artifactId());
   }
 }

@@ -94,13 +94,14 @@ final class ModelCluster {
             createDerivation(name, stored.artifactId()),
             stored.partCount(),
             part -> changedParts.contains(part) ? stored.findReplicaNodeIds(part) : new int[0]);
-    step.parts()
-        .replaceAll(
-            part ->
-                changedParts.contains(part.partId())
-                    ? part
-                    : PartPlacement.shareBlob(stored.resolveBlob(part.partId())));
-    commitStep(step);
+    commitStep(
+        step,
+        ArtifactCommit.describeLayer(
+            stored.table(),
+            step.parts().stream().filter(part -> changedParts.contains(part.partId())).toList(),
+            stored.partCount(),
+            false,
+            part -> stored.resolveBlob(part).artifactId()));
     return catalog.getSnapshot(name);
   }
 
@@ -124,12 +125,17 @@ final class ModelCluster {
   }
 
   void commitStep(Step step) {
+    commitStep(
+        step, ArtifactCommit.describeBlobs(catalog.getTable(step.tableId()), step.parts(), false));
+  }
+
+  private void commitStep(Step step, ArtifactCommit artifact) {
     applyCommand(
         new Command.CommitStage(
             step.jobId(),
             new CommittedStage(step.artifactId(), 0, PackedJson.EMPTY_OBJECT),
             true,
-            ArtifactCommit.describeBlobs(catalog.getTable(step.tableId()), step.parts(), false)));
+            artifact));
   }
 
   ReplicaView getView() {

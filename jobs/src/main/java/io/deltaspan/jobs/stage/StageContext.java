@@ -15,21 +15,14 @@ import io.deltaspan.query.artifact.ArtifactReader;
 import io.deltaspan.query.artifact.PartCache;
 import io.deltaspan.query.artifact.ReplicaLocator;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.runtime.Worker;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
-import io.deltaspan.storage.PartPlacement;
-import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,16 +33,8 @@ public final class StageContext {
   private final Map<Integer, StorageNode> readableNodes;
   private final List<StorageNode> participants;
   private final ArtifactReader reader;
-  private final CopyVerifier verifier;
 
-  /** Replica nodes that have failed to confirm a copy, and are not asked again. */
-  private final Set<StorageNode> unconfirmedNodes = ConcurrentHashMap.newKeySet();
-
-  private final Queue<PartPlacement> sharedParts = new ConcurrentLinkedQueue<>();
-
-  public StageContext(
-      StageAssignment assignment, BlobClient client, PartCache cache, CopyVerifier verifier) {
-    this.verifier = verifier;
+  public StageContext(StageAssignment assignment, BlobClient client, PartCache cache) {
     this.assignment = assignment;
     artifacts =
         assignment.artifacts().stream()
@@ -87,35 +72,6 @@ public final class StageContext {
   /** Returns the artifacts that the stage reads, the snapshot's first. */
   public List<ArtifactRecord> listInputs() {
     return assignment.artifacts();
-  }
-
-  /**
-   * Makes a part of {@code input} the output's part of the same index. It must survive as many
-   * losses as a new part, so it is written again unless f + 1 participants confirm their copies.
-   */
-  public void sharePart(Worker worker, ArtifactRecord input, int partIndex) {
-    worker.getExchange().checkAborted();
-    BlobId blob = input.resolveBlob(partIndex);
-    int[] replicaNodeIds = input.findReplicaNodeIds(partIndex);
-    List<StorageNode> replicaNodes =
-        participants.stream()
-            .filter(node -> PlacementTable.containsNode(replicaNodeIds, node.id()))
-            .filter(node -> !unconfirmedNodes.contains(node))
-            .toList();
-    if (replicaNodes.stream().map(StorageNode::machine).distinct().count()
-        >= assignment.replicaCount()) {
-      List<StorageNode> unconfirmed = verifier.listUnconfirmed(blob, replicaNodes);
-      if (unconfirmed.isEmpty()) {
-        sharedParts.add(PartPlacement.shareBlob(blob));
-        return;
-      }
-      unconfirmedNodes.addAll(unconfirmed);
-    }
-    worker.writePart(partIndex, reader.openArtifact(input.artifactId()).readPart(partIndex));
-  }
-
-  public List<PartPlacement> listSharedParts() {
-    return List.copyOf(sharedParts);
   }
 
   public StageAssignment getAssignment() {

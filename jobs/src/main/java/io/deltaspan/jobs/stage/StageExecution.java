@@ -14,7 +14,6 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
-import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.transport.exchange.ExchangeGroup;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +24,6 @@ import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,14 +77,8 @@ public final class StageExecution implements StageDriver.RunningStage {
     var _ = firstFailure.thenRun(action);
   }
 
-  /**
-   * Runs the program to its end. The result completes after all workers have stopped, and includes
-   * the {@code sharedParts} that they took over from the inputs.
-   */
-  public void runProgram(
-      Supplier<StageProgram> programFactory,
-      Supplier<List<PartPlacement>> sharedParts,
-      ExecutorService threads) {
+  /** Runs the program to its end. The result completes after all workers have stopped. */
+  public void runProgram(Supplier<StageProgram> programFactory, ExecutorService threads) {
     try {
       monitor.registerWorker(() -> false);
       StageProgram program = programFactory.get();
@@ -107,12 +99,7 @@ public final class StageExecution implements StageDriver.RunningStage {
       StageResult first = workers.getFirst().join();
       result.complete(
           new StageResult(
-              Stream.concat(
-                      stages.awaitWriter(lastStageIndex).awaitDurable().stream(),
-                      sharedParts.get().stream())
-                  .toList(),
-              first.output(),
-              first.lastStep()));
+              stages.awaitWriter(lastStageIndex).awaitDurable(), first.output(), first.lastStep()));
     } catch (RuntimeException | Error failure) {
       result.completeExceptionally(recordFailure(failure));
     } finally {
@@ -136,7 +123,7 @@ public final class StageExecution implements StageDriver.RunningStage {
       PackedJson output =
           worker.exchange.getRank() == 0
               ? StageOutput.encode(
-                  sizeBytes + program.countInheritedBytes(),
+                  sizeBytes,
                   trace.replaceTraffic(outcome.counters()),
                   trace.encode(),
                   outcome.detail())

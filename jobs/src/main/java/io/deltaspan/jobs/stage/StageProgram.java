@@ -9,9 +9,4 @@ public interface StageProgram {
   record Outcome(Object detail, WorkCounters counters, boolean lastStep) {}
 
   Outcome runWorker(Worker worker);
-
-  /** Returns the size of the parts that the output takes over from the job's own checkpoints. */
-  default long countInheritedBytes() {
-    return 0;
-  }
 }

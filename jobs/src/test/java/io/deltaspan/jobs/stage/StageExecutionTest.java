@@ -52,7 +52,6 @@ class StageExecutionTest {
                 action.accept(worker.getExchange());
                 throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the program has ended");
               },
-          List::of,
           threads);
     }
   }
