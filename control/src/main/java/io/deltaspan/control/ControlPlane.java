@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.model.Upload;
@@ -129,6 +130,9 @@ public interface ControlPlane {
 
   /** Ends the lease of an uploaded chunk, which deletes it unless an unfinished job owns it. */
   void releaseUpload(long artifactId);
+
+  /** Returns the nodes of {@link #getClusterView}, without its round of the log and its counts. */
+  List<NodeRecord> listNodes();
 
   ClusterView getClusterView();
 

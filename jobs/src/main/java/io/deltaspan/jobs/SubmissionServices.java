@@ -36,7 +36,7 @@ public record SubmissionServices(
       Function<SnapshotLayout, ResourceEstimate> estimator) {
     return ResourceEstimate.estimateWithSurvey(
         layout,
-        control.getClusterView().nodes(),
+        control.listNodes(),
         () -> wideCells.countDecodedEdges(snapshot.load().artifactId(), layout),
         estimator);
   }

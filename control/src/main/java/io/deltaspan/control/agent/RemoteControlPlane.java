@@ -19,6 +19,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.model.Upload;
@@ -271,6 +272,11 @@ public final class RemoteControlPlane implements ControlPlane {
   @Override
   public void releaseUpload(long artifactId) {
     leader.callLeader(LeaderProtocol.RELEASE_UPLOAD, artifactId);
+  }
+
+  @Override
+  public List<NodeRecord> listNodes() {
+    return List.of(leader.callLeader(LeaderProtocol.LIST_NODES, true));
   }
 
   @Override

@@ -134,7 +134,7 @@ public final class DeriveJob extends LoadJob {
         .surveyChange(
             openBase(detail, services.artifacts().openArtifact(base.artifactId()), new int[0]),
             inheritNormalization(detail, request),
-            services.control().getClusterView().nodes())
+            services.control().listNodes())
         .orElse(null);
   }
 

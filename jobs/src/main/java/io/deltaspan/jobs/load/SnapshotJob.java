@@ -59,8 +59,7 @@ public abstract class SnapshotJob<R extends JobSubmission> implements JobType<R>
         submission,
         name,
         0,
-        estimateResources(edgeCount)
-            .addNodeOverhead(submission.services().control().getClusterView().nodes()),
+        estimateResources(edgeCount).addNodeOverhead(submission.services().control().listNodes()),
         IndexJob.estimateResources(edgeCount),
         spec);
   }

@@ -74,7 +74,7 @@ public final class SsspJob implements JobType<SsspRequest> {
     VertexResolver.Vertices sources =
         services.resolver().resolveVertices(snapshot, "source", sourceNames);
     long[] targetAddresses = resolveTargets(services, snapshot, request.targets());
-    List<NodeRecord> nodes = control.getClusterView().nodes();
+    List<NodeRecord> nodes = control.listNodes();
     SearchPlan plan =
         SearchPlans.predictPlan(
             snapshot,

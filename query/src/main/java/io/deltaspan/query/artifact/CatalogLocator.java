@@ -115,7 +115,7 @@ public final class CatalogLocator implements ReplicaLocator {
         CompletableFuture.supplyAsync(
             () -> {
               artifacts.put(artifactId, fetchArtifact(artifactId));
-              nodes.put(NODES_KEY, indexNodes(control.getClusterView().nodes()));
+              nodes.put(NODES_KEY, indexNodes(control.listNodes()));
               return true;
             },
             Thread::startVirtualThread);

@@ -28,7 +28,7 @@ public final class CatalogViews {
 
   /** Returns a function that describes any number of snapshots with one view of the cluster. */
   public static Function<SnapshotRecord, Snapshot> createDescriber(ControlPlane control) {
-    int workerCount = SearchPlans.countWorkers(control.getClusterView().nodes());
+    int workerCount = SearchPlans.countWorkers(control.listNodes());
     return snapshot -> describeSnapshot(snapshot, control, workerCount);
   }
 
