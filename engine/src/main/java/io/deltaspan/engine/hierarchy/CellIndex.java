@@ -5,6 +5,7 @@ import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.hierarchy.build.CellContractor;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.engine.hierarchy.build.ContractionOptions;
+import io.deltaspan.engine.hierarchy.build.EntryCompiler;
 import io.deltaspan.engine.hierarchy.build.SweepCompiler;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -58,9 +59,13 @@ public record CellIndex(CoreCell core, SweepProgram program) {
       return new Part(input.getInt(), SweepProgram.read(input, 1));
     }
     IndexSections sections = IndexSections.open(content, FORMAT_NAME);
+    SweepProgram program =
+        SweepProgram.read(sections.part().openSection(SWEEP), sections.wordCount());
     return new Part(
         sections.part().openSection(CELL_COUNT).getInt(),
-        SweepProgram.read(sections.part().openSection(SWEEP), sections.wordCount()));
+        CoreCell.hasGraph(sections)
+            ? EntryCompiler.addEntrySource(program, () -> CoreCell.readCore(sections))
+            : program);
   }
 
   /** Returns the part of a cell, from the node's cache when it is there. */

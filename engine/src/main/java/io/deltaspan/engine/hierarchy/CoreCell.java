@@ -106,9 +106,21 @@ public record CoreCell(
 
   /** Reads only the section of a part that {@link #writeGraph} wrote. */
   public static CoreCell readCore(PartSource indexParts, int partIndex, int wordCount) {
-    ByteReader input = Part.readSection(indexParts, partIndex, GRAPH).orElseThrow();
-    var _ = input.getByte();
-    return read(input, wordCount);
+    return readCore(Part.readSection(indexParts, partIndex, GRAPH).orElseThrow(), wordCount);
+  }
+
+  /** A cell's part from an early release has none. */
+  static boolean hasGraph(IndexSections sections) {
+    return sections.part().hasSection(GRAPH);
+  }
+
+  static CoreCell readCore(IndexSections sections) {
+    return readCore(sections.part().openSection(GRAPH), sections.wordCount());
+  }
+
+  private static CoreCell readCore(ByteReader section, int wordCount) {
+    var _ = section.getByte();
+    return read(section, wordCount);
   }
 
   static SearchGraph readGraph(IndexSections sections) {

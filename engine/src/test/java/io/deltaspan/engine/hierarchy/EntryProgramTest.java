@@ -5,12 +5,14 @@ import static io.deltaspan.engine.hierarchy.IndexedJobs.buildIndex;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.format.index.EntryProgram;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.TestGraph;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,9 +40,18 @@ class EntryProgramTest {
             TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 500)),
             2,
             LARGE_BUDGET_BYTES);
-    SweepProgram program = CellIndex.loadPart(jobs.index(), 1).program();
-    assertThat(Objects.requireNonNull(program.entry()).program().inArcs().getArcCount())
-        .isLessThan(program.inArcs().getArcCount());
+    for (int cell = 0; cell < CellIndex.loadPart(jobs.index(), 0).cellCount(); cell++) {
+      SweepProgram program = CellIndex.loadPart(jobs.index(), cell).program();
+      assertThat(requestEntry(jobs, cell)).as("the first batch").isNull();
+      EntryProgram entry = Objects.requireNonNull(requestEntry(jobs, cell));
+      assertThat(entry.program().inArcs().getArcCount()).isLessThan(program.inArcs().getArcCount());
+      assertThat(requestEntry(jobs, cell)).isSameAs(entry);
+    }
     jobs.verifyBatch(graph.drawVertexIds(70, random), 3, seed, false);
+  }
+
+  private static @Nullable EntryProgram requestEntry(IndexedJobs jobs, int cell) {
+    return Objects.requireNonNull(CellIndex.loadPart(jobs.index(), cell).program().entry())
+        .requestEntry(500, Long.MAX_VALUE, () -> {});
   }
 }

@@ -1,19 +1,16 @@
 package io.deltaspan.format.index;
 
-import io.deltaspan.common.ByteReader;
-import io.deltaspan.common.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 
 /**
  * The sweep of a cell for sources outside it. It has only the arcs that paths from the inputs use,
- * in an order of its own, and is stored as a selection from the cell's whole program.
+ * in an order of its own.
  *
- * @param selectedArcs indexes into the whole program's incoming arcs
- * @param wholePositions for each position, that of the same vertex in the whole program
+ * @param wholePositions for each position, that of the same vertex in the cell's whole program
  */
-public record EntryProgram(BitSet selectedArcs, int[] wholePositions, SweepProgram program) {
-  /** {@code slots} and {@code slotCount} are those of the new order. */
+public record EntryProgram(int[] wholePositions, SweepProgram program) {
+  /** {@code selectedArcs} are incoming arcs of {@code whole}; the rest is the new order. */
   public static EntryProgram create(
       SweepProgram whole, BitSet selectedArcs, int[] wholePositions, int[] slots, int slotCount) {
     SweepArcs arcs = whole.inArcs();
@@ -46,7 +43,6 @@ public record EntryProgram(BitSet selectedArcs, int[] wholePositions, SweepProgr
     Arrays.setAll(localIndexes, position -> whole.localIndexes()[wholePositions[position]]);
     SweepArcs newArcs = new SweepArcs(starts, tails, weights, arcs.wordCount);
     return new EntryProgram(
-        selectedArcs,
         wholePositions,
         new SweepProgram(
             whole.ownedCoreCount(),
@@ -56,23 +52,5 @@ public record EntryProgram(BitSet selectedArcs, int[] wholePositions, SweepProgr
             slots,
             newArcs,
             newArcs));
-  }
-
-  long getMemoryBytes() {
-    return selectedArcs.size() / Byte.SIZE + 4L * wholePositions.length + program.getMemoryBytes();
-  }
-
-  void write(ByteWriter output) {
-    output.putByteArray(selectedArcs.toByteArray()).putPackedInts(wholePositions);
-    output.putPackedInts(program.slots()).putInt(program.slotCount());
-  }
-
-  static EntryProgram read(ByteReader input, SweepProgram whole) {
-    return create(
-        whole,
-        BitSet.valueOf(input.getByteArray()),
-        input.getPackedInts(),
-        input.getPackedInts(),
-        input.getInt());
   }
 }

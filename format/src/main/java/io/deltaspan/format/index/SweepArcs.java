@@ -125,7 +125,7 @@ public final class SweepArcs {
         starts.length - 1,
         (block, start, length) -> {
           for (int index = 0; index < length; index++) {
-            block[index] = starts[start + index + 1] - starts[start + index];
+            block[index] = (long) starts[start + index + 1] - starts[start + index];
           }
         });
     writeArcField(output, 0);
@@ -134,7 +134,7 @@ public final class SweepArcs {
       return;
     }
     for (int word = 0; word < wordCount; word++) {
-      long usedBits = 1L << (Long.SIZE - 1);
+      long usedBits = Long.MIN_VALUE;
       for (int index = word; index < wideWeights.length; index += wordCount) {
         usedBits |= wideWeights[index];
       }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param slots the slot of each position
  * @param inArcs the arcs that enter each position, for the sweep
  * @param outArcs the arcs that leave it, for the upward search; {@code inArcs} if undirected
- * @param entry a faster sweep for sources outside the cell
+ * @param entry a faster sweep for sources outside the cell; not stored
  */
 public record SweepProgram(
     int ownedCoreCount,
@@ -34,15 +34,14 @@ public record SweepProgram(
     int[] slots,
     SweepArcs inArcs,
     SweepArcs outArcs,
-    @Nullable EntryProgram entry) {
+    @Nullable EntrySource entry) {
 
   /** The positions of a block have distinct slots. Part of the stored format. */
   public static final int BLOCK_LENGTH = 64;
 
   private static final int DIRECTED_FLAG = 1;
-  private static final int ENTRY_FLAG = 2;
 
-  /** Without it, the columns are packed, as before 0.3.0. */
+  /** Without it, the columns are packed, as before 0.3.0. Flag 2 is obsolete. */
   private static final int PATCHED_FLAG = 4;
 
   public SweepProgram(
@@ -56,7 +55,7 @@ public record SweepProgram(
     this(ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs, null);
   }
 
-  public SweepProgram withEntry(EntryProgram newEntry) {
+  public SweepProgram withEntry(EntrySource newEntry) {
     return new SweepProgram(
         ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs, newEntry);
   }
@@ -103,8 +102,7 @@ public record SweepProgram(
 
   public void write(ByteWriter output) {
     output
-        .putByte(
-            PATCHED_FLAG | (isDirected() ? DIRECTED_FLAG : 0) | (entry == null ? 0 : ENTRY_FLAG))
+        .putByte(PATCHED_FLAG | (isDirected() ? DIRECTED_FLAG : 0))
         .putInt(ownedCoreCount)
         .putInt(inputCount)
         .putInt(slotCount);
@@ -113,9 +111,6 @@ public record SweepProgram(
     inArcs.write(output);
     if (isDirected()) {
       outArcs.write(output);
-    }
-    if (entry != null) {
-      entry.write(output);
     }
   }
 
@@ -134,9 +129,7 @@ public record SweepProgram(
                 : PackedSweeps.readArcs(input, wordCount);
     SweepArcs inArcs = arcReader.get();
     SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? arcReader.get() : inArcs;
-    SweepProgram whole =
-        new SweepProgram(
-            ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
-    return (flags & ENTRY_FLAG) == 0 ? whole : whole.withEntry(EntryProgram.read(input, whole));
+    return new SweepProgram(
+        ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs);
   }
 }

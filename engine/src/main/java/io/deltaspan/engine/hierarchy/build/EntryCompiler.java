@@ -3,35 +3,84 @@ package io.deltaspan.engine.hierarchy.build;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.simd.EntryArcSelector;
 import io.deltaspan.format.index.EntryProgram;
+import io.deltaspan.format.index.EntrySource;
 import io.deltaspan.format.index.SweepArcs;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Adds an {@link EntryProgram} to a cell's program where that pays (journal/entry-arcs.md). */
-public final class EntryCompiler {
+/**
+ * Compiles the {@link EntryProgram} of a cached cell when a second batch sweeps it. That costs as
+ * much as it saves in five depot runs, so a refresh does not wait for it (journal/entry-arcs.md).
+ */
+public final class EntryCompiler implements EntrySource {
   /** The selection's time per vertex grows with the inputs: about 1 µs per 1,000. */
   private static final int MAX_INPUT_COUNT = 4096;
 
-  private EntryCompiler() {}
+  /** A smaller batch, such as a what-if that reuses most sweeps, does not count. */
+  private static final int MIN_SOURCE_COUNT = 256;
+
+  private final SweepProgram program;
+  private final SweepArcs coreArcs;
+
+  /** Only the second batch compiles; concurrent ones continue without the entry program. */
+  private final AtomicInteger batchCount = new AtomicInteger();
+
+  private volatile @Nullable EntryProgram entry;
+
+  private EntryCompiler(SweepProgram program, CoreCell core) {
+    this.program = program;
+    coreArcs = listCoreArcs(program, core);
+  }
 
   /** Integers are swept ten times faster than exact sums, and would repay it only after 50 runs. */
-  public static SweepProgram addEntryProgram(
-      SweepProgram program, CoreCell core, Runnable checkAborted) {
+  public static SweepProgram addEntrySource(SweepProgram program, Supplier<CoreCell> core) {
     int wordCount = program.inArcs().wordCount;
-    if (wordCount == 1
-        || wordCount > EntryArcSelector.MAX_WORD_COUNT
-        || program.inputCount() > MAX_INPUT_COUNT) {
-      return program;
+    return wordCount == 1
+            || wordCount > EntryArcSelector.MAX_WORD_COUNT
+            || program.inputCount() > MAX_INPUT_COUNT
+        ? program
+        : program.withEntry(new EntryCompiler(program, core.get()));
+  }
+
+  @Override
+  public @Nullable EntryProgram requestEntry(
+      int sourceCount, long memoryBudgetBytes, Runnable checkCancelled) {
+    if (entry == null
+        && memoryBudgetBytes >= 2 * program.getMemoryBytes()
+        && sourceCount >= MIN_SOURCE_COUNT
+        && batchCount.incrementAndGet() == 2) {
+      try {
+        BitSet selectedArcs = EntryArcSelector.selectArcs(program, coreArcs, checkCancelled);
+        SweepProgram ordered = orderPositions(program, selectedArcs);
+        entry =
+            EntryProgram.create(
+                program,
+                selectedArcs,
+                ordered.localIndexes(),
+                ordered.slots(),
+                ordered.slotCount());
+      } finally {
+        // If this batch was cancelled, the next one compiles.
+        batchCount.set(1);
+      }
     }
-    BitSet selectedArcs =
-        EntryArcSelector.selectArcs(program, listCoreArcs(program, core), checkAborted);
-    SweepProgram ordered = orderPositions(program, selectedArcs);
-    return program.withEntry(
-        EntryProgram.create(
-            program, selectedArcs, ordered.localIndexes(), ordered.slots(), ordered.slotCount()));
+    return entry;
+  }
+
+  /** About 60% of the arcs are selected. */
+  @Override
+  public long getMemoryBytes() {
+    SweepArcs arcs = program.inArcs();
+    return 16L * program.getPositionCount()
+        + (arcs.getArcCount() * 2L / 3 + coreArcs.getArcCount())
+            * Long.BYTES
+            * (1 + arcs.wordCount);
   }
 
   /** Returns the core's arcs between inputs, by head. Those of ghosts leave the cell. */

@@ -103,7 +103,7 @@ public record PartBuilder(
     for (int position = 0; position < localIndexes.length; position++) {
       localIndexes[position] = snapshotIndexes.applyAsInt(localIndexes[position]);
     }
-    SweepProgram program = EntryCompiler.addEntryProgram(sweep, built.core(), checkAborted);
+    SweepProgram program = EntryCompiler.addEntrySource(sweep, built::core);
     // A cell that was planned without success is not planned again.
     boolean needsPlan =
         !customized && (plan != null || !hasPlans) && CustomizationPlan.isWorthPlanning(contracted);

@@ -192,8 +192,9 @@ final class BatchSweeper {
             .filter(source -> searches.get(source).positions().length > 0)
             .toArray();
     EntryProgram entry =
-        insideSources.length <= sources.length / MIN_SOURCES_PER_INSIDE_SOURCE
-            ? program.entry()
+        program.entry() != null
+                && insideSources.length <= sources.length / MIN_SOURCES_PER_INSIDE_SOURCE
+            ? program.entry().requestEntry(sources.length, memoryBudgetBytes, checkCancelled)
             : null;
     if (entry != null) {
       List<UpwardSearch> noSeeds = Collections.nCopies(searches.size(), UpwardSearch.EMPTY);
