@@ -34,7 +34,7 @@ def upload_files(
     session.transport.forget_failures()
     total_bytes = sum(file.status.st_size for file in files)
     even_share = total_bytes // (_CHUNKS_PER_NODE * max(1, len(addresses))) + 1
-    chunk_bytes = max(_MIN_CHUNK_BYTES, min(_MAX_CHUNK_BYTES, even_share))
+    chunk_bytes = max(_MIN_CHUNK_BYTES, min(_MAX_CHUNK_BYTES, even_share & -_MIN_CHUNK_BYTES))
     ranges = [
         (file_index, start)
         for file_index, file in enumerate(files)

@@ -1,8 +1,8 @@
 package io.deltaspan.tables;
 
+import io.deltaspan.common.Hashing;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,23 +41,29 @@ public final class ContentDigest {
   }
 
   public static long[] digestBlock(FileContent file, int fileIndex, long blockIndex) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(ByteBuffer.allocate(16).putLong(fileIndex).putLong(blockIndex).array());
-      long end = Math.min(file.getSizeBytes(), (blockIndex + 1) * BLOCK_BYTES);
-      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
-      for (long offset = blockIndex * BLOCK_BYTES; offset < end; offset += BUFFER_BYTES) {
-        int length = (int) Math.min(BUFFER_BYTES, end - offset);
-        file.readFully(offset, buffer.clear().limit(length));
-        digest.update(buffer.array(), 0, length);
-      }
-      byte[] hash = digest.digest();
-      long[] words = new long[WORD_COUNT];
-      ByteBuffer.wrap(hash).asLongBuffer().get(words);
-      return words;
-    } catch (NoSuchAlgorithmException failure) {
-      throw new IllegalStateException(failure);
+    MessageDigest digest = startBlock(fileIndex, blockIndex);
+    long start = blockIndex * BLOCK_BYTES;
+    long end = Math.min(file.getSizeBytes(), start + BLOCK_BYTES);
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, end - start));
+    for (long offset = start; offset < end; offset += BUFFER_BYTES) {
+      int length = (int) Math.min(BUFFER_BYTES, end - offset);
+      file.readFully(offset, buffer.clear().limit(length));
+      digest.update(buffer.array(), 0, length);
     }
+    return finishBlock(digest);
+  }
+
+  /** Returns the digest to which the caller adds the block's bytes. */
+  public static MessageDigest startBlock(int fileIndex, long blockIndex) {
+    MessageDigest digest = Hashing.createSha256();
+    digest.update(ByteBuffer.allocate(16).putLong(fileIndex).putLong(blockIndex).array());
+    return digest;
+  }
+
+  public static long[] finishBlock(MessageDigest digest) {
+    long[] words = new long[WORD_COUNT];
+    ByteBuffer.wrap(digest.digest()).asLongBuffer().get(words);
+    return words;
   }
 
   public static long[] addWords(long[] left, long[] right) {

@@ -7,6 +7,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.tables.ContentDigest;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * an exit of the JVM releases them.
  */
 final class ChunkUploader {
-  private static final int MIN_CHUNK_BYTES = 1 << 20;
+  /** Chunks are multiples of it, so that no block of the content digest lies in two. */
+  private static final int MIN_CHUNK_BYTES = ContentDigest.BLOCK_BYTES;
+
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
   private static final int CHUNKS_PER_NODE = 8;
@@ -63,7 +66,10 @@ final class ChunkUploader {
     long totalBytes = inputs.stream().mapToLong(InputSource::getSizeBytes).sum();
     long chunkCount = (long) CHUNKS_PER_NODE * Math.max(1, nodeAddresses.size());
     int chunkBytes =
-        Math.clamp(Math.ceilDiv(totalBytes, chunkCount), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+        Math.clamp(
+            Math.ceilDiv(totalBytes, chunkCount) & -MIN_CHUNK_BYTES,
+            MIN_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
     int connectionBytes = estimateConnectionBytes(inputs, chunkBytes);
     int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / connectionBytes);
     raiseConnectionCount(initialCount);

@@ -18,12 +18,20 @@ final class ChunkReader implements AutoCloseable {
   private final FileInspector inspector;
   private final ValueOptions options;
 
+  /** By file index, or empty. */
+  private final List<InputDigester.RangeListener> listeners;
+
   /** The Parquet file that was read last, whose footer the next row group probably needs. */
   private @Nullable ParquetReader parquet;
 
   private int parquetFileIndex;
 
-  ChunkReader(InputPlan plan, FileInspector inspector, ValueOptions options) {
+  ChunkReader(
+      InputPlan plan,
+      FileInspector inspector,
+      ValueOptions options,
+      List<InputDigester.RangeListener> listeners) {
+    this.listeners = listeners;
     this.plan = plan;
     this.inspector = inspector;
     this.options = options;
@@ -54,7 +62,11 @@ final class ChunkReader implements AutoCloseable {
       offset = Math.max(0, offset - 1);
       end = (int) (chunk.offset() + chunk.sizeBytes() - offset);
       bytes = plan.getFile(chunk.fileIndex()).readRange(offset, end - 1 + LINE_SEARCH_BYTES);
-      start = alignToLine(bytes, (int) (chunk.offset() - offset));
+      start = (int) (chunk.offset() - offset);
+      if (!listeners.isEmpty()) {
+        listeners.get(chunk.fileIndex()).acceptRange(chunk.offset(), bytes, start, end);
+      }
+      start = alignToLine(bytes, start);
       end = alignToLine(bytes, end);
     }
     start = Math.clamp(layout.dataOffset() - offset, start, end);

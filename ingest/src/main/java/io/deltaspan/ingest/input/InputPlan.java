@@ -1,6 +1,7 @@
 package io.deltaspan.ingest.input;
 
 import io.deltaspan.ingest.input.FileInspector.Inspection;
+import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.parquet.ParquetReader.Slice;
 import io.deltaspan.tables.schema.FileLayout;
@@ -19,8 +20,14 @@ import java.util.stream.IntStream;
 final class InputPlan {
   private static final int MIN_CHUNK_BYTES = 256 << 10;
 
-  /** The arrays of such a chunk stay in the cache, and are too small to make the heap grow. */
-  private static final int PREFERRED_CHUNK_BYTES = 900 << 10;
+  /**
+   * The arrays of such a chunk stay in the cache, and are too small to make the heap grow. Four of
+   * them are a <em>run</em> of whole blocks of the {@link ContentDigest}, which one worker reads.
+   */
+  private static final int PREFERRED_CHUNK_BYTES = 3 * ContentDigest.BLOCK_BYTES / 4;
+
+  /** A smaller share is cut evenly, and not into runs. */
+  private static final int MIN_RUNS_PER_WORKER = 4;
 
   /** Every worker holds the whole plan, so chunks grow beyond this count. */
   private static final int PREFERRED_MAX_CHUNK_COUNT = 1 << 15;
@@ -45,6 +52,9 @@ final class InputPlan {
   private final List<Chunk> chunks = new ArrayList<>();
   private final int[] rankOfChunk;
 
+  /** Whether text is cut at the multiples of a chunk size that fits the digest's blocks. */
+  private final boolean hasRuns;
+
   /** The index of each file's first chunk, then the chunk count. */
   private final int[] firstChunkIndexes;
 
@@ -54,7 +64,15 @@ final class InputPlan {
     this.inspections = new ArrayList<>(inspections);
     firstChunkIndexes = new int[files.size() + 1];
     long totalBytes = files.stream().mapToLong(FileContent::getSizeBytes).sum();
-    long chunkBytes = chooseChunkSize(totalBytes, nodeIdOfRank.length, budgetBytes);
+    long shareBytes = Math.ceilDiv(totalBytes, nodeIdOfRank.length);
+    long maxChunkBytes = chooseMaxChunkSize(totalBytes, budgetBytes);
+    hasRuns =
+        maxChunkBytes >= PREFERRED_CHUNK_BYTES
+            && shareBytes >= MIN_RUNS_PER_WORKER * 4 * maxChunkBytes;
+    long chunkBytes =
+        hasRuns
+            ? Math.max(PREFERRED_CHUNK_BYTES, maxChunkBytes & -ContentDigest.BLOCK_BYTES)
+            : divideShare(shareBytes, maxChunkBytes);
     for (Inspection inspection : inspections) {
       cutFile(inspection, chunkBytes);
       firstChunkIndexes[inspection.fileIndex() + 1] = chunks.size();
@@ -102,15 +120,16 @@ final class InputPlan {
     return chunk.index() + 1 == firstChunkIndexes[chunk.fileIndex() + 1];
   }
 
-  /** Returns a size at which each worker gets the same number of chunks. */
-  private static long chooseChunkSize(long totalBytes, int workerCount, long budgetBytes) {
-    long shareBytes = Math.ceilDiv(totalBytes, workerCount);
+  private static long chooseMaxChunkSize(long totalBytes, long budgetBytes) {
     long preferredBytes = Math.max(PREFERRED_CHUNK_BYTES, totalBytes / PREFERRED_MAX_CHUNK_COUNT);
-    long maxChunkBytes =
-        Math.clamp(
-            Math.min(preferredBytes, budgetBytes / BUDGET_PER_CHUNK_BYTE),
-            MIN_CHUNK_BYTES,
-            MAX_CHUNK_BYTES);
+    return Math.clamp(
+        Math.min(preferredBytes, budgetBytes / BUDGET_PER_CHUNK_BYTE),
+        MIN_CHUNK_BYTES,
+        MAX_CHUNK_BYTES);
+  }
+
+  /** Returns a size at which each worker gets the same number of chunks. */
+  private static long divideShare(long shareBytes, long maxChunkBytes) {
     long chunkCount = Math.max(CHUNKS_PER_WORKER, Math.ceilDiv(shareBytes, maxChunkBytes));
     return Math.max(MIN_CHUNK_BYTES, Math.ceilDiv(shareBytes, chunkCount));
   }
@@ -139,9 +158,22 @@ final class InputPlan {
   private void cutRange(int fileIndex, long offset, long sizeBytes, long chunkBytes) {
     long count = Math.max(1, Math.round((double) sizeBytes / chunkBytes));
     long stepBytes = Math.ceilDiv(sizeBytes, count);
-    for (long start = 0; start < sizeBytes; start += stepBytes) {
-      addChunk(fileIndex, offset + start, Math.min(stepBytes, sizeBytes - start));
+    for (long start = offset, end; start < offset + sizeBytes; start = end) {
+      end =
+          Math.min(
+              offset + sizeBytes,
+              hasRuns ? start - start % chunkBytes + chunkBytes : start + stepBytes);
+      addChunk(fileIndex, start, end - start);
     }
+  }
+
+  /** Returns whether {@code chunk} goes to the worker of the chunk before it. */
+  private boolean continuesRun(Chunk chunk) {
+    Inspection inspection = getInspection(chunk.fileIndex());
+    return hasRuns
+        && inspection.blocks() == null
+        && inspection.slices().isEmpty()
+        && chunk.offset() % ContentDigest.BLOCK_BYTES != 0;
   }
 
   private void addChunk(int fileIndex, long offset, long sizeBytes) {
@@ -163,15 +195,18 @@ final class InputPlan {
     for (Chunk chunk : chunks) {
       List<FileInspector.Block> blocks = getInspection(chunk.fileIndex()).blocks();
       int rank =
-          blocks != null
-              ? blocks.get(chunk.indexInFile()).rank()
-              : findReplicaNodeIds(chunk).stream()
-                  .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
-                  .min(leastLoaded)
-                  .filter(
-                      local ->
-                          assignedBytes[local] <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
-                  .orElse(UNASSIGNED);
+          continuesRun(chunk)
+              ? ranks[chunk.index() - 1]
+              : blocks != null
+                  ? blocks.get(chunk.indexInFile()).rank()
+                  : findReplicaNodeIds(chunk).stream()
+                      .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+                      .min(leastLoaded)
+                      .filter(
+                          local ->
+                              assignedBytes[local]
+                                  <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
+                      .orElse(UNASSIGNED);
       ranks[chunk.index()] = rank;
       if (rank != UNASSIGNED) {
         assignedBytes[rank] += chunk.sizeBytes();
@@ -182,8 +217,12 @@ final class InputPlan {
     for (Chunk chunk : chunks) {
       if (ranks[chunk.index()] == UNASSIGNED) {
         int rank = queue.remove();
-        ranks[chunk.index()] = rank;
-        assignedBytes[rank] += chunk.sizeBytes();
+        for (int index = chunk.index();
+            index == chunk.index() || (index < ranks.length && continuesRun(chunks.get(index)));
+            index++) {
+          ranks[index] = rank;
+          assignedBytes[rank] += chunks.get(index).sizeBytes();
+        }
         queue.add(rank);
       }
     }

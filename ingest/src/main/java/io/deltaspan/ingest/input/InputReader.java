@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first phase of a load: turns files into chunks of edges spread over the workers. Bad or lost
@@ -36,13 +37,18 @@ public final class InputReader {
 
   static final int MAX_NOTED_FILE_COUNT = 5;
 
-  /** What a worker needs from its node, and the node of every worker of the step. */
+  /**
+   * What a worker needs from its node, and the node of every worker of the step.
+   *
+   * @param digester receives the text that the worker parses
+   */
   public record NodeContext(
       SpillDirectory spillDirectory,
       UploadedFile.UploadReader uploadReader,
       ImportDirectories importDirectories,
       int[] nodeIdOfRank,
-      ImportVersions importVersions) {
+      ImportVersions importVersions,
+      @Nullable InputDigester digester) {
 
     /** Creates the context of one attempt at a load. */
     public NodeContext(
@@ -50,7 +56,24 @@ public final class InputReader {
         UploadedFile.UploadReader uploadReader,
         ImportDirectories importDirectories,
         int[] nodeIdOfRank) {
-      this(spillDirectory, uploadReader, importDirectories, nodeIdOfRank, new ImportVersions());
+      this(
+          spillDirectory,
+          uploadReader,
+          importDirectories,
+          nodeIdOfRank,
+          new ImportVersions(),
+          null);
+    }
+
+    /** Returns the context of the one worker that has {@code newDigester}. */
+    public NodeContext withDigester(InputDigester newDigester) {
+      return new NodeContext(
+          spillDirectory,
+          uploadReader,
+          importDirectories,
+          nodeIdOfRank,
+          importVersions,
+          newDigester);
     }
   }
 
@@ -151,10 +174,11 @@ public final class InputReader {
       ValueOptions options,
       NodeContext context,
       LoadMemory memory) {
-    List<FileContent> files =
-        listFiles(worker.getExchange(), request, context).stream()
-            .map(file -> file.openContent(context))
-            .toList();
+    List<SourceFile> sources = listFiles(worker.getExchange(), request, context);
+    List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
+    InputDigester digester = context.digester();
+    List<InputDigester.RangeListener> listeners =
+        digester == null ? List.of() : sources.stream().map(digester::createListener).toList();
     try (FileInspector inspector =
         new FileInspector(
             worker,
@@ -163,7 +187,7 @@ public final class InputReader {
       InputPlan plan =
           new InputPlan(
               files, inspector.inspectFiles(files), context.nodeIdOfRank(), memory.budgetBytes());
-      try (ChunkReader reader = new ChunkReader(plan, inspector, options)) {
+      try (ChunkReader reader = new ChunkReader(plan, inspector, options, listeners)) {
         ParsedInput input = new ParallelParser(worker, plan, reader, memory).parseInput();
         // The first weight with a decimal comma may lie beyond the head of its file.
         List<Integer> commaFileIndexes = input.findFilesWithLateDecimalCommas();

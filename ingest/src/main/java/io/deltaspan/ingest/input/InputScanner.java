@@ -5,72 +5,20 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.compression.TextDecoder;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** Collective calls on the bytes of a load's files, before they are parsed. */
+/** Collective checks that a load's files are not truncated. */
 public final class InputScanner {
   static final String MISSING_NEWLINE_CAUSE =
       "the text does not end with a newline, so it may be truncated; check the program that wrote it, or pass --allow-missing-newline";
 
   private InputScanner() {}
-
-  /** Hashes each block of the files on a worker whose node stores it, where there is one. */
-  public static LoadFingerprint computeFingerprint(
-      Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
-    List<SourceFile> files = InputReader.listFiles(exchange, request, context);
-    new ImportCopyValidator(exchange, context).requireEqualCopies(files);
-    Map<Integer, List<Integer>> ranksByNode =
-        IntStream.range(0, exchange.getWorkerCount())
-            .boxed()
-            .collect(Collectors.groupingBy(rank -> context.nodeIdOfRank()[rank]));
-    List<long[]> digests = new ArrayList<>();
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(
-        0,
-        () -> {
-          long counter = 0;
-          for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-            FileContent file = files.get(fileIndex).openContent(context);
-            for (long block = 0; block < ContentDigest.countBlocks(file); block++, counter++) {
-              List<Integer> ranks = findLocalRanks(file, block, ranksByNode);
-              long rank =
-                  ranks.isEmpty()
-                      ? counter % exchange.getWorkerCount()
-                      : ranks.get((int) (counter % ranks.size()));
-              if (rank == exchange.getRank()) {
-                exchange.checkAborted();
-                digests.add(ContentDigest.digestBlock(file, fileIndex, block));
-              }
-            }
-          }
-        });
-    failures.throwFirstFailure();
-    long[] words =
-        digests.stream().reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
-    return LoadFingerprint.create(
-        ContentDigest.formatWords(exchange.allReduce(words, Exchange.Reducer.SUM)), request, files);
-  }
-
-  private static List<Integer> findLocalRanks(
-      FileContent file, long blockIndex, Map<Integer, List<Integer>> ranksByNode) {
-    if (!(file instanceof UploadedFile upload)) {
-      return List.of();
-    }
-    long offset = blockIndex * ContentDigest.BLOCK_BYTES;
-    return upload.getChunksByOffset().floorEntry(offset).getValue().nodeIds().stream()
-        .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
-        .toList();
-  }
 
   /** A pipe does not report that its writer has failed, but the last row then rarely ends. */
   static void requireFinalNewlines(

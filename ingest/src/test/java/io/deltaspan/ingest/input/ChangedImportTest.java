@@ -113,7 +113,7 @@ class ChangedImportTest extends LoadFixture {
           Path imports = importDirectory.resolve("" + nodeIdOfRank[exchange.getRank()]);
           try {
             var _ =
-                InputScanner.computeFingerprint(
+                new InputDigester(
                     exchange,
                     createRequest(new LoadRequest.InputFile(name, null)),
                     new InputReader.NodeContext(

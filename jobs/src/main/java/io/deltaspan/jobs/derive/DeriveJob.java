@@ -19,9 +19,8 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.ingest.derive.ChangeSurvey;
 import io.deltaspan.ingest.derive.SnapshotDeriver;
 import io.deltaspan.ingest.input.BaseSnapshot;
+import io.deltaspan.ingest.input.InputDigester;
 import io.deltaspan.ingest.input.InputReader;
-import io.deltaspan.ingest.input.InputScanner;
-import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.legacy.SnapshotConverter;
 import io.deltaspan.ingest.partition.LoadMemory;
@@ -248,8 +247,7 @@ public final class DeriveJob extends LoadJob {
       return convertBase(context, worker, memory);
     }
     LoadRequest request = Objects.requireNonNull(spec.files());
-    LoadFingerprint fingerprint =
-        InputScanner.computeFingerprint(worker.getExchange(), request, node);
+    InputDigester digester = new InputDigester(worker.getExchange(), request, node);
     CommittedStage stage = Objects.requireNonNull(findLayeredBase(context.getSnapshot()));
     LoadDetail detail = StageOutput.decodeDetail(stage, LoadDetail.class);
     long[] cellCosts =
@@ -265,14 +263,18 @@ public final class DeriveJob extends LoadJob {
             context.assignCells(stage.artifactId(), cellCosts, CellAssigner.Order.CONTIGUOUS));
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
-            worker, memory, base, inheritNormalization(detail, request), node);
+            worker,
+            memory,
+            base,
+            inheritNormalization(detail, request),
+            node.withDigester(digester));
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new LoadDetail(
         result.layout(),
         detail.textIds(),
         result.notes(),
-        fingerprint,
+        digester.computeFingerprint(),
         columnNames,
         new LoadDetail.Derivation(
             context.getSnapshot().name(), result.maxEdgeId(), detail.normalizesIds()),

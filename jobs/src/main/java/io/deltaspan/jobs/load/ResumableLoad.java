@@ -9,9 +9,9 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.input.InputDigester;
 import io.deltaspan.ingest.input.InputGenerator;
 import io.deltaspan.ingest.input.InputReader;
-import io.deltaspan.ingest.input.InputScanner;
 import io.deltaspan.ingest.input.LoadCheckpoints;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.input.LoadedEdges;
@@ -151,10 +151,10 @@ public final class ResumableLoad {
           null,
           InputGenerator.generateEdges(worker, Objects.requireNonNull(spec.generator()), memory));
     }
-    // Taken first: a file that is corrected during the load must not match the snapshot later.
-    LoadFingerprint fingerprint =
-        InputScanner.computeFingerprint(worker.getExchange(), files, nodeContext);
-    return new Input(fingerprint, InputReader.readEdges(worker, files, nodeContext, memory));
+    InputDigester digester = new InputDigester(worker.getExchange(), files, nodeContext);
+    LoadedEdges edges =
+        InputReader.readEdges(worker, files, nodeContext.withDigester(digester), memory);
+    return new Input(digester.computeFingerprint(), edges);
   }
 
   /**

@@ -1,0 +1,149 @@
+package io.deltaspan.ingest.input;
+
+import static io.deltaspan.tables.ContentDigest.BLOCK_BYTES;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.runtime.DeferredFailures;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.tables.ContentDigest;
+import io.deltaspan.tables.FileContent;
+import java.security.MessageDigest;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part in the {@link ContentDigest} of a request's files. It hashes the blocks that
+ * the worker's parser reads anyway, and then reads its share of the other blocks.
+ */
+public final class InputDigester {
+  private static final int DUPLICATE = -1;
+
+  private final Exchange exchange;
+  private final LoadRequest request;
+  private final InputReader.NodeContext context;
+  private final List<SourceFile> files;
+  private final Map<SourceFile, Integer> indexOfFile = new HashMap<>();
+
+  /** The index among all blocks of each file's first, then the block count. */
+  private final int[] firstBlocks;
+
+  private final Map<Integer, long[]> digestOfBlock = new HashMap<>();
+
+  /** The unfinished digest of a block of {@link #openFileIndex}, up to {@link #openOffset}. */
+  private @Nullable MessageDigest openDigest;
+
+  private int openFileIndex;
+  private long openOffset;
+
+  /** Collective: lists the files, and refuses an import whose copies differ between nodes. */
+  public InputDigester(Exchange exchange, LoadRequest request, InputReader.NodeContext context) {
+    this.exchange = exchange;
+    this.request = request;
+    this.context = context;
+    files = InputReader.listFiles(exchange, request, context);
+    new ImportCopyValidator(exchange, context).requireEqualCopies(files);
+    firstBlocks = new int[files.size() + 1];
+    for (int index = 0; index < files.size(); index++) {
+      indexOfFile.merge(files.get(index), index, (_, _) -> DUPLICATE);
+      long blockCount = Math.ceilDiv(files.get(index).sizeBytes(), BLOCK_BYTES);
+      firstBlocks[index + 1] = Math.toIntExact(firstBlocks[index] + blockCount);
+    }
+  }
+
+  /** Receives the bytes of a file from {@code offset} on; no other worker receives them. */
+  @FunctionalInterface
+  interface RangeListener {
+    void acceptRange(long offset, byte[] bytes, int from, int to);
+  }
+
+  /** Returns the listener for the ranges of {@code file}. */
+  RangeListener createListener(SourceFile file) {
+    int index = indexOfFile.getOrDefault(file, DUPLICATE);
+    return index == DUPLICATE
+        ? (_, _, _, _) -> {}
+        : (offset, bytes, from, to) -> hashRange(index, offset, bytes, from, to);
+  }
+
+  private void hashRange(int fileIndex, long offset, byte[] bytes, int from, int to) {
+    if (fileIndex != openFileIndex || offset != openOffset) {
+      openDigest = null;
+    }
+    openFileIndex = fileIndex;
+    openOffset = offset;
+    for (int start = from, length; start < to; start += length) {
+      int block = (int) (openOffset / BLOCK_BYTES);
+      long blockEnd = Math.min(files.get(fileIndex).sizeBytes(), (block + 1L) * BLOCK_BYTES);
+      if (openOffset % BLOCK_BYTES == 0) {
+        openDigest = ContentDigest.startBlock(fileIndex, block);
+      }
+      length = (int) Math.min(to - start, blockEnd - openOffset);
+      openOffset += length;
+      if (openDigest != null) {
+        openDigest.update(bytes, start, length);
+        if (openOffset == blockEnd) {
+          digestOfBlock.put(firstBlocks[fileIndex] + block, ContentDigest.finishBlock(openDigest));
+        }
+      }
+    }
+  }
+
+  /** Collective: hashes each remaining block on a worker whose node stores it, if there is one. */
+  public LoadFingerprint computeFingerprint() {
+    long[] words = new long[Math.ceilDiv(firstBlocks[files.size()], Long.SIZE)];
+    digestOfBlock.keySet().forEach(block -> words[block / Long.SIZE] |= 1L << block);
+    BitSet hashedBlocks = BitSet.valueOf(exchange.allReduce(words, Exchange.Reducer.SUM));
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(0, () -> hashOtherBlocks(hashedBlocks));
+    failures.throwFirstFailure();
+    long[] sum =
+        digestOfBlock.values().stream()
+            .reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);
+    return LoadFingerprint.create(
+        ContentDigest.formatWords(exchange.allReduce(sum, Exchange.Reducer.SUM)), request, files);
+  }
+
+  private void hashOtherBlocks(BitSet hashedBlocks) {
+    Map<Integer, List<Integer>> ranksByNode =
+        IntStream.range(0, exchange.getWorkerCount())
+            .boxed()
+            .collect(Collectors.groupingBy(rank -> context.nodeIdOfRank()[rank]));
+    int counter = 0;
+    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+      FileContent file = files.get(fileIndex).openContent(context);
+      for (int block = hashedBlocks.nextClearBit(firstBlocks[fileIndex]);
+          block < firstBlocks[fileIndex + 1];
+          block = hashedBlocks.nextClearBit(block + 1), counter++) {
+        int indexInFile = block - firstBlocks[fileIndex];
+        List<Integer> ranks = findLocalRanks(file, indexInFile, ranksByNode);
+        int rank =
+            ranks.isEmpty()
+                ? counter % exchange.getWorkerCount()
+                : ranks.get(counter % ranks.size());
+        if (rank == exchange.getRank()) {
+          exchange.checkAborted();
+          digestOfBlock.put(block, ContentDigest.digestBlock(file, fileIndex, indexInFile));
+        }
+      }
+    }
+  }
+
+  private static List<Integer> findLocalRanks(
+      FileContent file, long blockIndex, Map<Integer, List<Integer>> ranksByNode) {
+    if (!(file instanceof UploadedFile upload)) {
+      return List.of();
+    }
+    return upload
+        .getChunksByOffset()
+        .floorEntry(blockIndex * BLOCK_BYTES)
+        .getValue()
+        .nodeIds()
+        .stream()
+        .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+        .toList();
+  }
+}
