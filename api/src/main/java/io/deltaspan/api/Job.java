@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job. Ids and distances are strings, since they can exceed 2^53.
  *
- * @param kind load, index, sssp, mst, verify or export
+ * @param kind load, index, plan, sssp, mst, verify or export
  * @param state queued, running, complete, failed or cancelled
  * @param snapshotId the snapshot that the job reads, or that a complete load has created; absent
  *     for other loads, and for the loads of a list

@@ -1,6 +1,7 @@
 package io.deltaspan.benchmarks;
 
 import io.deltaspan.api.ClusterStatus;
+import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
@@ -8,18 +9,22 @@ import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A temporary cluster or an existing one, and a temporary directory for the client's files. */
 final class BenchmarkCluster implements AutoCloseable {
+  private static final long PLAN_SUBMISSION_NANOS = 500_000_000;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -67,10 +72,24 @@ final class BenchmarkCluster implements AutoCloseable {
       times.addValue("base_load_s", Measurements.getSecondsSince(startNanos));
       Refresh.awaitIndex(client, Workload.SNAPSHOT);
       times.addValue("base_with_index_s", Measurements.getSecondsSince(startNanos));
+      times.addValue("base_planning_s", awaitPlans(client));
     }
     Snapshot base = Refresh.awaitIndex(client, Workload.SNAPSHOT);
     AnswerChecker.requireEqual("edge_count of the base", graph.getEdgeCount(), base.edgeCount());
     return base;
+  }
+
+  /** Waits for the jobs that plan the cells of an index, and returns the seconds that took. */
+  static double awaitPlans(DeltaspanClient client) {
+    long startNanos = System.nanoTime();
+    // The leader submits such a job just after it has committed the index.
+    LockSupport.parkNanos(PLAN_SUBMISSION_NANOS);
+    List<Job> jobs =
+        client.listJobs().stream()
+            .filter(job -> job.kind().equals("plan") && job.state().matches("queued|running"))
+            .toList();
+    jobs.forEach(job -> client.awaitCompletion(job, ProgressListener.NONE));
+    return jobs.isEmpty() ? 0 : Measurements.getSecondsSince(startNanos);
   }
 
   /** Returns the CPU time of all nodes, or NaN for an existing cluster. */

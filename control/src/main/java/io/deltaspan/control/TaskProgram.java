@@ -2,10 +2,12 @@ package io.deltaspan.control;
 
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.runtime.PhaseTime;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The meaning of one task stage's plan, on a node or on the leader. */
 public interface TaskProgram {
@@ -30,8 +32,16 @@ public interface TaskProgram {
    */
   record Summary(List<byte[]> totals, long sizeBytes, List<NodeCounters> nodes) {}
 
-  /** What the job keeps of the stage, and whether the job is complete with it. */
-  record Outcome(PackedJson output, boolean lastStep) {}
+  /**
+   * What the job keeps of the stage, and whether the job is complete with it.
+   *
+   * @param followUp optional work that the leader submits after the commit, unless it is lost then
+   */
+  record Outcome(PackedJson output, boolean lastStep, @Nullable JobRequest followUp) {
+    public Outcome(PackedJson output, boolean lastStep) {
+      this(output, lastStep, null);
+    }
+  }
 
   /** Called on each participant. It may block. */
   TaskSet createTasks(StageNode node);

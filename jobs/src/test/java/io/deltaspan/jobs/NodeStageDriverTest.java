@@ -20,6 +20,7 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.hierarchy.query.ReplicatedTopStrategy;
 import io.deltaspan.engine.plan.TaskBatchRunner;
@@ -109,7 +110,7 @@ class NodeStageDriverTest {
     IndexLevel top =
         new IndexLevel(
             new CellGroups(new int[] {0, 2}), 3, new long[] {1000}, 100, 1000, MEMORY_BYTES / 9);
-    IndexSummary.Update update = new IndexSummary.Update(1, false, "", List.of());
+    IndexSummary.Update update = new IndexSummary.Update(1, Pruning.NONE, 0, "", List.of());
     store.writeBlob(
         new BlobId(INDEX_ID, LAYOUT.countCells()), IndexSummary.encode(List.of(top), update));
     MemoryArtifact index = new MemoryArtifact();

@@ -22,6 +22,7 @@ import io.deltaspan.jobs.derive.DeriveJob;
 import io.deltaspan.jobs.export.ExportJob;
 import io.deltaspan.jobs.export.ServerExports;
 import io.deltaspan.jobs.index.IndexJob;
+import io.deltaspan.jobs.index.PlanJob;
 import io.deltaspan.jobs.load.GenerateJob;
 import io.deltaspan.jobs.load.LoadInputs;
 import io.deltaspan.jobs.load.LoadJob;
@@ -145,6 +146,7 @@ public final class NodeServer implements AutoCloseable {
         new DeriveJob(inputs),
         new GenerateJob(inputs),
         new IndexJob(config.dataDirectory()),
+        new PlanJob(),
         new SsspJob(),
         new MstJob(),
         new VerifyJob(),

@@ -352,7 +352,17 @@ final class JobTable {
     if (snapshot.indexJobId() != null) {
       abandonJob(snapshot.indexJobId(), JobState.CANCELLED, null, nowMillis);
     }
+    cancelIndexExtensions(name, nowMillis);
     snapshots.removeSnapshot(name);
+  }
+
+  private void cancelIndexExtensions(String snapshotName, long nowMillis) {
+    for (JobRecord job : streamUnfinished().toList()) {
+      if (job.request().kind().extendsIndex()
+          && job.request().snapshotName().equals(snapshotName)) {
+        abandonJob(job.jobId(), JobState.CANCELLED, null, nowMillis);
+      }
+    }
   }
 
   /** Gives all jobs and snapshots of {@code from} to {@code to}, and frees the former's keys. */
@@ -389,7 +399,8 @@ final class JobTable {
     if (request.requestId() != null) {
       idempotency.recordOutcome(request.requestId(), null);
     }
-    if (request.kind().buildsIndex()) {
+    if (request.kind().buildsIndex() && !request.kind().extendsIndex()) {
+      cancelIndexExtensions(request.snapshotName(), nowMillis);
       snapshots.setIndexJob(request.snapshotName(), entry.status().jobId());
     }
     return entry.status();

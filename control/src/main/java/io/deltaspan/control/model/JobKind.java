@@ -93,6 +93,11 @@ public final class JobKind {
     return output == Output.INDEX;
   }
 
+  /** Returns whether the job adds to the snapshot's current index, which stays usable. */
+  public boolean extendsIndex() {
+    return buildsIndex() && readsIndex;
+  }
+
   /** Returns whether the job's artifact belongs to a snapshot, rather than to the job. */
   public boolean isBuild() {
     return createsSnapshot() || buildsIndex();

@@ -357,6 +357,9 @@ public final class StageAttempt {
           coordinator.getDurableSince(startNanos).toMillis(),
           confirmedMillis,
           getElapsedMillis());
+      if (outcome.followUp() != null) {
+        submitFollowUp(outcome.followUp());
+      }
     } finally {
       // The nodes continue for the next leader.
       if (!context.tasks().isClosed()) {
@@ -372,6 +375,14 @@ public final class StageAttempt {
     return plan.workers().participants().stream()
         .filter(member -> !polledIds.contains(member.getId()))
         .filter(member -> members.getOrDefault(member.getId(), member).live());
+  }
+
+  private void submitFollowUp(JobRequest followUp) {
+    try {
+      var _ = services.control().submitJob(followUp);
+    } catch (DeltaspanException refusal) {
+      LOG.info("no {} job follows {}: {}", followUp.kind(), jobId, refusal.getMessage());
+    }
   }
 
   /**

@@ -614,6 +614,24 @@ class CatalogTest {
     return apply(Json.decodeStrictly(text.getBytes(StandardCharsets.UTF_8), Command.class));
   }
 
+  @Test
+  void cancelsTheExtensionOfAnIndexThatIsRebuiltOrDeleted() {
+    JobKind plan = JobKind.of("plan", JobKind.Output.INDEX, true);
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    String buildId = submitJob(createRequest(JobKind.INDEX, snapshot, "build", 1));
+    completeJob(buildId);
+    String firstId = submitJob(createRequest(plan, snapshot, "first", 1));
+    assertThat(catalog.getSnapshot("roads").indexJobId()).isEqualTo(buildId);
+
+    completeJob(submitJob(createRequest(JobKind.INDEX, snapshot, "rebuild", 1)));
+    String secondId = submitJob(createRequest(plan, snapshot, "second", 1));
+    startAttempt(secondId);
+    apply(new Command.DeleteSnapshot("deletion", "roads", snapshot.load().artifactId()));
+
+    assertThat(List.of(firstId, secondId))
+        .allMatch(jobId -> catalog.getEntry(jobId).status().state() == JobState.CANCELLED);
+  }
+
   private void moveGroup(long tableId, long throughSequence, int... replicaNodeIds) {
     apply(
         new Command.MoveGroups(

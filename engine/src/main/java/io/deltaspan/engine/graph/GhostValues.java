@@ -16,7 +16,8 @@ public final class GhostValues {
 
   /**
    * Collective: sets each ghost's element of {@code valuesByCell} to that of the vertex it stands
-   * for. The maps have this worker's cell indexes as keys; the arrays are by local index.
+   * for. The maps have this worker's cell indexes as keys; the arrays are by local index. The
+   * ghosts of a cell with a negative rank keep their values.
    */
   public static void fetchGhostValues(
       Exchange exchange,
@@ -59,6 +60,9 @@ public final class GhostValues {
       int cellIndex = VertexAddress.getCellIndex(addresses[start]);
       while (end < addresses.length && VertexAddress.getCellIndex(addresses[end]) == cellIndex) {
         end++;
+      }
+      if (rankOfCell[cellIndex] < 0) {
+        continue;
       }
       outbox
           .beginRecord(rankOfCell[cellIndex])

@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.engine.deltastepping.single.MergedGraph;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -31,7 +32,11 @@ public final class IndexSummary {
    * @param groupSizes of all levels, in the order of their parts
    */
   public record Update(
-      int stripeCount, boolean isPruned, String weightFormat, List<PartSize> groupSizes) {}
+      int stripeCount,
+      Pruning pruning,
+      int hubCount,
+      String weightFormat,
+      List<PartSize> groupSizes) {}
 
   private static final PartSource.Decoder<IndexSummary> DECODER =
       new PartSource.Decoder<>(
@@ -63,6 +68,7 @@ public final class IndexSummary {
   /** Null in an index of a release before 0.3.0, whose parts no build can share. */
   public final @Nullable Update update;
 
+  @SuppressWarnings("EnumOrdinal")
   public IndexSummary(byte[] content) {
     Part part = content[0] == 1 ? null : new Part(content, FORMAT_NAME, Set.of(UPDATE));
     ByteReader input =
@@ -76,11 +82,13 @@ public final class IndexSummary {
             ? null
             : new Update(
                 section.getVarInt(),
-                section.getByte() != 0,
+                Pruning.values()[section.getByte()],
+                section.getVarInt(),
                 section.getString(),
                 PartSize.readAll(section));
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public static byte[] encode(List<IndexLevel> levels, Update update) {
     Part.Writer part = new Part.Writer();
     levels.forEach(level -> level.write(part.openSection(LEVELS)));
@@ -88,7 +96,8 @@ public final class IndexSummary {
     ByteWriter output = part.openSection(UPDATE);
     output
         .putVarLong(update.stripeCount())
-        .putByte(update.isPruned() ? 1 : 0)
+        .putByte(update.pruning().ordinal())
+        .putVarLong(update.hubCount())
         .putString(update.weightFormat());
     update.groupSizes().forEach(size -> size.write(output));
     return part.encode();

@@ -1,9 +1,12 @@
 package io.deltaspan.engine.hierarchy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.deltaspan.common.Json;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.TestGraph;
 import java.util.ArrayList;
@@ -18,11 +21,17 @@ final class ChangingGraph {
   private final TestGraph original;
   private final List<Long> newHubIds = new ArrayList<>();
   private final Set<Long> closedIds = new HashSet<>();
+  private final boolean hasWideBorders;
   private EdgeBatch edges;
   private TestSnapshot snapshot;
 
-  /** Keeps the cells and hubs of {@code loaded}. */
   ChangingGraph(TestGraph graph, TestSnapshot loaded) {
+    this(graph, loaded, false);
+  }
+
+  /** Keeps the cells and hubs of {@code loaded}. {@code hasWideBorders} forces the pruning. */
+  ChangingGraph(TestGraph graph, TestSnapshot loaded, boolean hasWideBorders) {
+    this.hasWideBorders = hasWideBorders;
     original = graph;
     edges = graph.edges().mapColumns(long[]::clone);
     snapshot = loaded;
@@ -74,6 +83,12 @@ final class ChangingGraph {
 
   TestSnapshot deriveSnapshot() {
     snapshot = TestSnapshots.deriveSnapshot(createGraph(edges), snapshot, newHubIds, closedIds);
+    if (hasWideBorders) {
+      ObjectNode layout = (ObjectNode) Json.toTree(snapshot.layout());
+      layout.put("boundary_vertex_count", 13 * snapshot.layout().vertexCount());
+      return new TestSnapshot(
+          Json.fromTree(layout, SnapshotLayout.class), snapshot.parts(), snapshot.addresses());
+    }
     return snapshot;
   }
 

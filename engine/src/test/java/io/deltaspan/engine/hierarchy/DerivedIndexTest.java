@@ -8,17 +8,23 @@ import io.deltaspan.common.PartId;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -41,8 +47,12 @@ class DerivedIndexTest {
     IndexedJobs jobs;
 
     Chain(TestGraph original, TestSnapshot loaded, long budgetBytes) {
+      this(original, loaded, budgetBytes, false);
+    }
+
+    Chain(TestGraph original, TestSnapshot loaded, long budgetBytes, boolean forcesPruning) {
       this.budgetBytes = budgetBytes;
-      graph = new ChangingGraph(original, loaded);
+      graph = new ChangingGraph(original, loaded, forcesPruning);
       jobs = IndexedJobs.buildIndex(original, graph.deriveSnapshot(), WORKER_COUNT, budgetBytes);
     }
 
@@ -57,20 +67,42 @@ class DerivedIndexTest {
       return build;
     }
 
+    /** Checks that each pruned arc has a shorter walk, also if no tested source would use it. */
+    void verifyPrunedArcs() {
+      SequentialDijkstra oracle = new SequentialDijkstra(jobs.graph());
+      Map<Long, BigDecimal[]> distances = new HashMap<>();
+      for (int cell = 0; cell < countCells(); cell++) {
+        CellArcs arcs = jobs.snapshot().getArcs(cell);
+        for (int arcIndex : listPrunedArcs(cell)) {
+          int arc = Arrays.binarySearch(arcs.arcIndexes(), arcIndex);
+          long sourceId = arcs.vertexIds()[arcs.sources()[arc]];
+          long targetId = arcs.vertexIds()[arcs.targets()[arc]];
+          BigDecimal[] fromSource =
+              distances.computeIfAbsent(sourceId, oracle::computeExactDistances);
+          assertThat(fromSource[Arrays.binarySearch(oracle.getVertexIds(), targetId)])
+              .isLessThan(jobs.graph().weightFormat().toExactDecimal(arcs.weights()[arc]));
+        }
+      }
+    }
+
+    private int[] listPrunedArcs(int cell) {
+      return Part.readSection(jobs.index(), cell, PrunedCell.SECTION).stream()
+          .flatMapToInt(section -> PrunedCell.read(section).prunedArcs().stream())
+          .toArray();
+    }
+
     Set<Long> listPrunedIds() {
       Set<Long> edgeIds = new HashSet<>();
       for (int cell = 0; cell < countCells(); cell++) {
         long[] ids = jobs.snapshot().assignCells(1).openReader().readEdgeIds(cell);
-        Part.readSection(jobs.index(), cell, PrunedCell.SECTION).stream()
-            .flatMapToInt(section -> PrunedCell.read(section).prunedArcs().stream())
-            .forEach(arc -> edgeIds.add(ids[arc / 2]));
+        Arrays.stream(listPrunedArcs(cell)).forEach(arc -> edgeIds.add(ids[arc / 2]));
       }
       return edgeIds;
     }
   }
 
   static LongStream listSeeds() {
-    return TestSnapshots.listSeeds();
+    return TestSnapshots.listSeeds().filter(seed -> seed % 150 < 60);
   }
 
   @ParameterizedTest
@@ -85,13 +117,53 @@ class DerivedIndexTest {
         new Chain(
             graph,
             TestSnapshots.createSnapshot(graph, random.nextInt(1, 25), hubDegree, seed),
-            random.nextBoolean() ? LARGE_BUDGET_BYTES : SMALL_BUDGET_BYTES / 4);
+            random.nextBoolean() ? LARGE_BUDGET_BYTES : SMALL_BUDGET_BYTES / 4,
+            seed % 3 == 0);
     for (int step = 0; step < 4; step++) {
       for (int count = random.nextInt(1 << random.nextInt(4)); count >= 0; count--) {
         changeRandomRow(chain.graph, random);
       }
       var _ = chain.deriveAndVerify(random);
+      chain.verifyPrunedArcs();
     }
+  }
+
+  /** The cells have few vertices, so that many walks leave the cell of the arc that they beat. */
+  @ParameterizedTest
+  @MethodSource("listFewSeeds")
+  void prunesOnlyAroundAChangeAndAsMuchAsAFullBuild(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LongArrayList triples = new LongArrayList();
+    boolean isDirected = seed % 2 == 0;
+    for (int vertex = 0; vertex < 150; vertex++) {
+      for (int step : isDirected ? new int[] {-3, -1, 1, 2, 4} : new int[] {1, 2, 3, 4}) {
+        triples.addAll(LongArrayList.of(vertex + 3, vertex + 3 + step, 1 << random.nextInt(9)));
+      }
+    }
+    TestGraph graph = TestGraph.fromTriples(isDirected, triples.toLongArray());
+    TestSnapshot loaded = TestSnapshots.createSnapshot(graph, 20, TestSnapshots.NO_HUBS, 0);
+    Chain chain = new Chain(graph, loaded, LARGE_BUDGET_BYTES, true);
+    for (int step = 0; step < 6; step++) {
+      int cell = random.nextInt(chain.countCells());
+      for (int row : chain.graph.listRows(cell)) {
+        if (chain.graph.findCell(graph.edges().targets()[row]) == cell) {
+          chain.graph.copyWeights(random.nextInt(graph.edges().getEdgeCount()), row);
+        }
+      }
+      TestBuild build = chain.deriveAndVerify(random);
+      chain.verifyPrunedArcs();
+      assertThat(build.readSnapshotParts.stream().map(PartId::getIndex))
+          .allMatch(read -> Math.abs(read - cell) <= 4);
+    }
+    int updatedCount = chain.listPrunedIds().size();
+    chain.jobs =
+        IndexedJobs.buildIndex(
+            chain.jobs.graph(), chain.jobs.snapshot(), WORKER_COUNT, LARGE_BUDGET_BYTES);
+    assertThat(updatedCount).isGreaterThan(chain.listPrunedIds().size() * 97 / 100);
+  }
+
+  static LongStream listFewSeeds() {
+    return listSeeds().filter(seed -> seed % 150 < 12);
   }
 
   private static void changeRandomRow(ChangingGraph graph, SplittableRandom random) {

@@ -2,7 +2,8 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
+import io.deltaspan.engine.hierarchy.prune.PruningUpdater;
 import io.deltaspan.engine.hierarchy.stage.BuildInputs;
 import io.deltaspan.engine.hierarchy.stage.BuildPlanner;
 import io.deltaspan.engine.hierarchy.stage.BuildStage;
@@ -57,12 +58,9 @@ final class TestBuild {
             budgetBytes,
             prepared,
             worker -> CellPreparer.prepareCells(worker, snapshot.assignCells(workerCount)));
-    boolean isPruned = EdgePruner.needsPruning(layout);
+    boolean isPruned = Pruning.selectPruning(layout) != Pruning.NONE;
     return runStages(
-        graph,
-        planner.planFullBuild(layout.countCells(), isPruned),
-        new MemoryArtifact(),
-        isPruned ? prepared : null);
+        graph, planner.planFullBuild(layout), new MemoryArtifact(), isPruned ? prepared : null);
   }
 
   /** Builds the index of a snapshot that was derived from that of {@code base}. */
@@ -74,9 +72,32 @@ final class TestBuild {
           !Arrays.equals(snapshot.parts().readPart(cell), base.snapshot().parts().readPart(cell)));
     }
     IndexSummary summary = IndexSummary.load(base.index(), layout.countCells());
-    return BuildPlanner.canUpdate(summary, layout, changedCells) && !summary.getUpdate().isPruned()
-        ? runStages(graph, planner.planUpdate(summary, changedCells), base.index(), null)
-        : buildIndex(graph);
+    if (!BuildPlanner.canUpdate(summary, layout, changedCells)) {
+      return buildIndex(graph);
+    }
+    Pruning pruning = summary.getUpdate().pruning();
+    if (pruning == Pruning.NONE) {
+      return runStages(graph, planner.planUpdate(summary, changedCells), base.index(), null);
+    }
+    PruningUpdater.Base pruned =
+        new PruningUpdater.Base(
+            SnapshotReader.open(base.snapshot().parts()), base.index(), pruning);
+    SnapshotReader reader = SnapshotReader.open(recordReads(snapshot.parts(), readSnapshotParts));
+    MemoryArtifact prepared = new MemoryArtifact();
+    List<BitSet> cells =
+        TestWorkers.runWorkers(
+            workerCount,
+            0,
+            budgetBytes,
+            prepared,
+            worker ->
+                CellPreparer.prepareUpdate(
+                    worker,
+                    new PruningUpdater(worker, layout, reader, pruned, changedCells)
+                        .updateCells(true)
+                        .orElseThrow(),
+                    layout.countCells()));
+    return runStages(graph, planner.planUpdate(summary, cells.getFirst()), base.index(), prepared);
   }
 
   private IndexedJobs runStages(

@@ -1,6 +1,7 @@
 package io.deltaspan.jobs.index;
 
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.stage.BuildInputs;
 import io.deltaspan.engine.hierarchy.stage.BuildStage;
 import io.deltaspan.engine.hierarchy.stage.BuildTasks;
@@ -24,12 +25,13 @@ final class BuildProgram implements TaskStageProgram {
   private final StageContext context;
   private final WarmUpMarkers warmUps;
   private final IndexStages.Parameters parameters;
-  private long writtenBytes;
+  private IndexStages.Totals totals;
 
   BuildProgram(StageContext context, WarmUpMarkers warmUps) {
     this.context = context;
     this.warmUps = warmUps;
     parameters = context.getPlan().parameters().unpackStrictly(IndexStages.Parameters.class);
+    totals = parameters.totals();
   }
 
   @Override
@@ -64,24 +66,38 @@ final class BuildProgram implements TaskStageProgram {
             : 1 - (1 - CELL_PROGRESS_SHARE) * (2 - fraction) / Math.pow(2, level));
   }
 
-  /** The index has the parts of all its stages. */
   @Override
   public Outcome finishStage(Summary summary) {
-    writtenBytes = parameters.writtenBytes() + summary.sizeBytes();
-    return TaskStageProgram.super.finishStage(
-        parameters.stage().isLast()
-            ? new Summary(summary.totals(), writtenBytes, summary.nodes())
-            : summary);
+    long unplannedCount =
+        BuildTasks.decodeSizes(summary.totals()).stream().filter(PartSize::needsPlan).count();
+    totals =
+        new IndexStages.Totals(
+            parameters.totals().writtenBytes() + summary.sizeBytes(),
+            parameters.totals().unplannedCellCount() + (int) unplannedCount);
+    if (!parameters.stage().isLast()) {
+      return TaskStageProgram.super.finishStage(summary);
+    }
+    // The index has the parts of all its stages.
+    Outcome outcome =
+        TaskStageProgram.super.finishStage(
+            new Summary(summary.totals(), totals.writtenBytes(), summary.nodes()));
+    SnapshotLayout layout = LoadDetail.decodeLayout(context.getSnapshot());
+    return new Outcome(
+        outcome.output(),
+        true,
+        PlanJob.prepareFollowUp(context.getJob(), layout, totals.unplannedCellCount()));
   }
 
   @Override
-  public StageProgram.Outcome describeResult(List<byte[]> totals, WorkCounters counters) {
+  public StageProgram.Outcome describeResult(List<byte[]> sizes, WorkCounters counters) {
     BuildStage stage = parameters.stage();
     if (stage.isLast()) {
-      return new StageProgram.Outcome(BuildTasks.decodeOutput(totals, counters), counters, true);
+      return new StageProgram.Outcome(BuildTasks.decodeOutput(sizes, counters), counters, true);
     }
-    BuildStage next = parameters.planner().planNextStage(stage, BuildTasks.decodeSizes(totals));
+    BuildStage next = parameters.planner().planNextStage(stage, BuildTasks.decodeSizes(sizes));
     return new StageProgram.Outcome(
-        new IndexStages.Checkpoint(next, writtenBytes), counters, false);
+        new IndexStages.Checkpoint(IndexStages.Step.NEXT_LEVEL, 0, new byte[0], next, totals),
+        counters,
+        false);
   }
 }

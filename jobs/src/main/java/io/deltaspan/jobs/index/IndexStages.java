@@ -1,26 +1,27 @@
 package io.deltaspan.jobs.index;
 
 import io.deltaspan.common.PackedJson;
-import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.prune.EdgePruner;
+import io.deltaspan.engine.hierarchy.customize.CustomizationPlan;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.engine.hierarchy.stage.BuildPlanner;
 import io.deltaspan.engine.hierarchy.stage.BuildStage;
+import io.deltaspan.engine.hierarchy.stage.BuildTasks;
 import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.engine.mst.WarmUpForest;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,38 +35,60 @@ final class IndexStages {
    * @param planner for all nodes, of which the stage may have few
    * @param previousId the artifact whose parts the stage shares, or 0
    * @param preparedId the checkpoint with the pruned cells, or 0
-   * @param writtenBytes of the earlier task stages
    */
   record Parameters(
-      BuildStage stage,
-      BuildPlanner planner,
-      long previousId,
-      long preparedId,
-      long writtenBytes) {}
+      BuildStage stage, BuildPlanner planner, long previousId, long preparedId, Totals totals) {}
 
-  /** The detail of a checkpoint; {@code next} is null if the cells hardly contract. */
-  record Checkpoint(@Nullable BuildStage next, long writtenBytes) {}
+  /** Of the earlier task stages. */
+  record Totals(long writtenBytes, int unplannedCellCount) {
+    static final Totals NONE = new Totals(0, 0);
+  }
 
-  static final int PLAN_LAYER = 1;
+  /** What follows a checkpoint. */
+  enum Step {
+    /** The cells hardly contract. */
+    NO_INDEX,
+    FULL_BUILD,
+    /** The few nodes of the changed cells have found that others must be pruned again. */
+    SEARCH,
+    UPDATE,
+    NEXT_LEVEL
+  }
+
+  /**
+   * The detail of a checkpoint.
+   *
+   * @param baseIndexId of an update
+   * @param updatedCells the {@link BitSet} of the cells that an update contracts
+   * @param next the stage of the next level
+   */
+  record Checkpoint(
+      Step step, long baseIndexId, byte[] updatedCells, @Nullable BuildStage next, Totals totals) {
+    Checkpoint(Step step, long baseIndexId, BitSet updatedCells) {
+      this(step, baseIndexId, updatedCells.toByteArray(), null, Totals.NONE);
+    }
+  }
 
   private final StageContext draft;
   private final SnapshotLayout layout;
   private final BuildPlanner planner;
-
-  /** The index of the nearest ancestor that has one, and that ancestor; or nothing. */
-  private final List<ArtifactRecord> baseInputs;
+  private final Optional<BaseIndex> base;
+  private final long baseIndexId;
 
   private IndexStages(StageContext draft) {
     this.draft = draft;
     layout = LoadDetail.decodeLayout(draft.getSnapshot());
-    planner = createPlanner(draft.listParticipants());
-    List<Long> checkpointIds =
-        draft.listCheckpoints().stream().map(CommittedStage::artifactId).toList();
-    baseInputs =
-        draft.listInputs().stream()
-            .skip(1)
-            .filter(input -> !checkpointIds.contains(input.artifactId()))
-            .toList();
+    List<NodeRecord> nodes = draft.listParticipants();
+    planner =
+        new BuildPlanner(
+            nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
+            nodes.stream().mapToInt(NodeRecord::threadCount).min().orElseThrow(),
+            nodes.stream()
+                .mapToLong(node -> node.memoryBytes() / node.threadCount())
+                .min()
+                .orElseThrow());
+    base = BaseIndex.find(draft);
+    baseIndexId = base.map(found -> found.index().artifactId()).orElse(0L);
   }
 
   static StagePlan planStage(StageContext draft) {
@@ -77,33 +100,6 @@ final class IndexStages {
         : stages.planLaterStage(checkpoints.getLast());
   }
 
-  static BuildPlanner createPlanner(List<NodeRecord> nodes) {
-    return new BuildPlanner(
-        nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
-        nodes.stream().mapToInt(NodeRecord::threadCount).min().orElseThrow(),
-        nodes.stream().mapToLong(node -> node.memoryBytes() / node.threadCount()).min().orElse(0));
-  }
-
-  private StagePlan planFirstStage() {
-    if (!CellPreparer.isWorthBuilding(layout)) {
-      return planCollective();
-    }
-    Optional<BuildStage> update = findBaseIndex().flatMap(this::planUpdate);
-    if (update.isEmpty() && (EdgePruner.needsPruning(layout) || needsWarmUp(draft, layout))) {
-      return planCollective().withCheckpoint(StagePlan.Execution.COLLECTIVE);
-    }
-    return planTasks(
-        new Parameters(
-            update.orElseGet(
-                () ->
-                    createPlanner(draft.listParticipants())
-                        .planFullBuild(layout.countCells(), false)),
-            planner,
-            findBaseIndexId(),
-            0,
-            0));
-  }
-
   /** The build of a derived snapshot follows that of its base, and must be short. */
   static boolean needsWarmUp(StageContext context, SnapshotLayout layout) {
     return context.listCheckpoints().isEmpty()
@@ -111,74 +107,89 @@ final class IndexStages {
         && WarmUpForest.isWorthwhile(layout, context.getNodeIdOfRank().length);
   }
 
-  private StagePlan planLaterStage(CommittedStage last) {
-    Checkpoint checkpoint = StageOutput.decodeDetail(last, Checkpoint.class);
-    BuildStage stage = checkpoint.next();
-    if (stage == null) {
+  private StagePlan planFirstStage() {
+    if (!CellPreparer.isWorthBuilding(layout)) {
       return planCollective();
     }
-    return planTasks(
-        stage.firstLevel() == 0
-            ? new Parameters(
-                stage, planner, findBaseIndexId(), stage.isPruned() ? last.artifactId() : 0, 0)
-            : new Parameters(stage, planner, last.artifactId(), 0, checkpoint.writtenBytes()));
-  }
-
-  /** A base has no parts if no index was worth building. */
-  private Optional<ArtifactRecord> findBaseIndex() {
-    return baseInputs.stream().findFirst().filter(index -> index.partCount() > 0);
-  }
-
-  private long findBaseIndexId() {
-    return findBaseIndex().map(ArtifactRecord::artifactId).orElse(0L);
-  }
-
-  private Optional<BuildStage> planUpdate(ArtifactRecord baseIndex) {
     // After the heap was exhausted, the base's groups may be too large for the new weights.
-    if (draft.getPlan().decodeHalvingCount() > 0) {
-      return Optional.empty();
+    if (base.isPresent() && draft.getPlan().decodeHalvingCount() == 0) {
+      BitSet cells = base.get().findChangedCells(layout.countCells());
+      IndexSummary summary = base.get().loadSummary(layout.countCells());
+      if (BuildPlanner.canUpdate(summary, layout, cells)) {
+        return summary.getUpdate().pruning() == Pruning.NONE || cells.isEmpty()
+            ? planCells(planner.planUpdate(summary, cells), 0)
+            : planPruningUpdate()
+                .withScope(
+                    new StagePlan.Scope(
+                        cells.stream().toArray(),
+                        cells.cardinality(),
+                        BuildTasks.estimateCellBytes(layout, layout.findMaxDecodedEdges())));
+      }
     }
-    BitSet changedCells = new BitSet();
-    Arrays.stream(draft.listInputs().getFirst().listChangedParts(0, baseInputs.getLast()))
-        .filter(part -> part < layout.countCells())
-        .forEach(changedCells::set);
-    IndexSummary base =
-        IndexSummary.load(
-            draft.getReader().openArtifact(baseIndex.artifactId()), layout.countCells());
-    return BuildPlanner.canUpdate(base, layout, changedCells) && !base.getUpdate().isPruned()
-        ? Optional.of(planner.planUpdate(base, changedCells))
-        : Optional.empty();
+    return Pruning.selectPruning(layout) != Pruning.NONE || needsWarmUp(draft, layout)
+        ? planCollective().withCheckpoint(StagePlan.Execution.COLLECTIVE)
+        : planCells(planner.planFullBuild(layout), 0);
   }
 
-  private LayerPlan inheritPlans(long previousId) {
-    return draft.listInputs().stream()
-        .filter(input -> input.artifactId() == previousId)
-        .findAny()
-        .map(previous -> LayerPlan.inheritLayer(previous, PLAN_LAYER))
-        .orElse(LayerPlan.NEW);
+  private StagePlan planLaterStage(CommittedStage last) {
+    Checkpoint checkpoint = StageOutput.decodeDetail(last, Checkpoint.class);
+    if (checkpoint.baseIndexId() != 0 && checkpoint.baseIndexId() != baseIndexId) {
+      // The base was deleted or reindexed meanwhile.
+      return planFirstStage();
+    }
+    return switch (checkpoint.step()) {
+      case NO_INDEX -> planCollective();
+      case FULL_BUILD -> planCells(planner.planFullBuild(layout), last.artifactId());
+      case SEARCH -> planPruningUpdate();
+      case UPDATE ->
+          planCells(
+              planner.planUpdate(
+                  base.orElseThrow().loadSummary(layout.countCells()),
+                  BitSet.valueOf(checkpoint.updatedCells())),
+              last.artifactId());
+      case NEXT_LEVEL ->
+          planTasks(
+              Objects.requireNonNull(checkpoint.next()), last.artifactId(), 0, checkpoint.totals());
+    };
   }
 
-  private StagePlan planCollective() {
-    return StagePlan.createStep(List.of(draft.listInputs().getFirst().artifactId()))
+  private StagePlan planPruningUpdate() {
+    return planCollective(baseIndexId, base.orElseThrow().snapshot().artifactId())
+        .withCheckpoint(StagePlan.Execution.COLLECTIVE);
+  }
+
+  private StagePlan planCollective(long... inputIds) {
+    return StagePlan.createStep(listInputIds(inputIds))
         .withHalvingCount(draft.getPlan().decodeHalvingCount());
   }
 
-  private StagePlan planTasks(Parameters parameters) {
-    BuildStage stage = parameters.stage();
+  private StagePlan planCells(BuildStage stage, long preparedId) {
+    return planTasks(
+        stage, baseIndexId, stage.pruning() == Pruning.NONE ? 0 : preparedId, Totals.NONE);
+  }
+
+  private StagePlan planTasks(BuildStage stage, long previousId, long preparedId, Totals totals) {
+    LayerPlan plans =
+        draft.listInputs().stream()
+            .filter(input -> input.artifactId() == previousId)
+            .findAny()
+            .map(previous -> LayerPlan.inheritLayer(previous, CustomizationPlan.LAYER))
+            .orElse(LayerPlan.NEW);
     return new StagePlan(
             StagePlan.Execution.TASKS,
             stage.isLast() ? StagePlan.Output.RESULT : StagePlan.Output.CHECKPOINT,
-            Stream.of(
-                    draft.listInputs().getFirst().artifactId(),
-                    parameters.previousId(),
-                    parameters.preparedId())
-                .filter(artifactId -> artifactId != 0)
-                .toList(),
-            PackedJson.pack(parameters))
-        .withLayers(
-            List.of(
-                new LayerPlan(parameters.previousId(), stage.countParts()),
-                inheritPlans(parameters.previousId())))
+            listInputIds(previousId, preparedId),
+            PackedJson.pack(new Parameters(stage, planner, previousId, preparedId, totals)))
+        .withLayers(List.of(new LayerPlan(previousId, stage.countParts()), plans))
         .withScope(StagePlan.Scope.forTasks(stage.listTouchedParts()));
+  }
+
+  /** Returns the snapshot, and those of {@code artifactIds} that are not 0. */
+  private List<Long> listInputIds(long... artifactIds) {
+    return LongStream.concat(
+            LongStream.of(draft.listInputs().getFirst().artifactId()), LongStream.of(artifactIds))
+        .filter(artifactId -> artifactId != 0)
+        .boxed()
+        .toList();
   }
 }

@@ -3,17 +3,19 @@ package io.deltaspan.jobs.index;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
-import io.deltaspan.engine.hierarchy.prune.EdgePruner;
-import io.deltaspan.engine.hierarchy.stage.BuildStage;
+import io.deltaspan.engine.hierarchy.prune.PruningUpdater;
 import io.deltaspan.engine.hierarchy.stage.CellPreparer;
 import io.deltaspan.engine.mst.WarmUpForest;
 import io.deltaspan.engine.plan.CollectiveBatchRunner;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.jobs.index.IndexStages.Checkpoint;
+import io.deltaspan.jobs.index.IndexStages.Step;
 import io.deltaspan.jobs.stage.CellAssigner;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
+import java.util.BitSet;
 
 /**
  * The collective stages of an index build. A checkpoint prunes the snapshot. A result prepares the
@@ -39,14 +41,33 @@ final class PreparationProgram implements StageProgram {
       WarmUpForest.runForests(worker, snapshot);
     }
     if (context.getPlan().output() == StagePlan.Output.CHECKPOINT) {
-      BuildStage next =
-          CellPreparer.prepareCells(worker, snapshot)
-              ? IndexStages.createPlanner(context.listParticipants())
-                  .planFullBuild(layout.countCells(), EdgePruner.needsPruning(layout))
-              : null;
-      return new Outcome(new IndexStages.Checkpoint(next, 0), WorkCounters.ZERO, false);
+      Checkpoint checkpoint =
+          BaseIndex.find(context)
+              .map(base -> updatePruning(worker, base))
+              .orElseGet(() -> pruneAllCells(worker));
+      return new Outcome(checkpoint, WorkCounters.ZERO, false);
     }
     WorkCounters counters = CollectiveBatchRunner.prepareSnapshot(worker, interleavedSnapshot);
     return new Outcome(new IndexOutput(0, 0, counters, false), counters, true);
+  }
+
+  private Checkpoint pruneAllCells(Worker worker) {
+    boolean isContractible = CellPreparer.prepareCells(worker, snapshot);
+    return new Checkpoint(isContractible ? Step.FULL_BUILD : Step.NO_INDEX, 0, new BitSet());
+  }
+
+  private Checkpoint updatePruning(Worker worker, BaseIndex base) {
+    int cellCount = snapshot.layout().countCells();
+    long indexId = base.index().artifactId();
+    return new PruningUpdater(
+            worker,
+            snapshot.layout(),
+            snapshot.openReader(),
+            base.openPruning(cellCount),
+            base.findChangedCells(cellCount))
+        .updateCells(context.getPlan().scope() == null)
+        .map(cells -> CellPreparer.prepareUpdate(worker, cells, cellCount))
+        .map(cells -> new Checkpoint(Step.UPDATE, indexId, cells))
+        .orElseGet(() -> new Checkpoint(Step.SEARCH, indexId, new BitSet()));
   }
 }

@@ -5,6 +5,7 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 
 /**
  * The remaining edges of a cell between distinct vertices that are not hubs, in the cell's order.
@@ -31,7 +32,7 @@ final class CellEdges {
   /** The arc indexes of the cell's edges. */
   private final BitSet openArcs = new BitSet();
 
-  CellEdges(CellArcs cell, boolean directed, boolean float64) {
+  CellEdges(CellArcs cell, boolean directed, boolean float64, IntPredicate isCellIncluded) {
     this.directed = directed;
     this.float64 = float64;
     layout = cell.layout();
@@ -39,7 +40,12 @@ final class CellEdges {
       int source = cell.sources()[edge];
       int target = cell.targets()[edge];
       openArcs.set(cell.arcIndexes()[edge]);
-      listedEdges.set(edge, source != target && !isHub(source) && !isHub(target));
+      listedEdges.set(
+          edge,
+          source != target
+              && !isHub(source)
+              && !isHub(target)
+              && isCellIncluded.test(getCellIndex(Math.max(source, target))));
     }
     restoreEdges(cell);
   }

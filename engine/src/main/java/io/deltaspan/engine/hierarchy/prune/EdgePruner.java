@@ -40,9 +40,6 @@ public final class EdgePruner {
   /** A road network's cell of n vertices has 3 to 7 times the root of n on its boundary. */
   private static final int MAX_PLANAR_BOUNDARY_FACTOR = 12;
 
-  /** The contraction itself finds the detours among the edges of fewer hubs. */
-  private static final int MIN_HUB_COUNT = 32;
-
   /** The rounds end unless they have removed this share of the cut edges. */
   private static final double MIN_PRUNED_SHARE = 0.02;
 
@@ -78,12 +75,6 @@ public final class EdgePruner {
     return boundaryVertexCount > MAX_PLANAR_BOUNDARY_FACTOR * rootSum;
   }
 
-  /** Returns whether {@link #pruneEdges} searches the snapshot. */
-  public static boolean needsPruning(SnapshotLayout layout) {
-    return hasWideBorders(layout, layout.boundaryVertexCount())
-        || layout.hubCount() >= MIN_HUB_COUNT;
-  }
-
   /**
    * Collective: prunes a snapshot with wide borders or many hubs, and leaves any other as it is.
    */
@@ -92,10 +83,11 @@ public final class EdgePruner {
     return pruneEdges(
         worker,
         snapshot,
-        hasWideBorders(layout, layout.boundaryVertexCount()),
-        layout.hubCount() >= MIN_HUB_COUNT);
+        Pruning.selectPruning(layout) == Pruning.CLUSTERS,
+        Pruning.hasManyHubs(layout));
   }
 
+  /** Collective: ignores the cells of a negative rank, and the edges to them. */
   static Result pruneEdges(
       Worker worker, AssignedSnapshot snapshot, boolean byClusters, boolean byHubs) {
     if (!byClusters && !byHubs) {
@@ -123,7 +115,12 @@ public final class EdgePruner {
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();
       CellArcs cell = readCell(cellIndex);
-      CellEdges edges = new CellEdges(cell, layout.directed(), layout.weightFormat().float64());
+      CellEdges edges =
+          new CellEdges(
+              cell,
+              layout.directed(),
+              layout.weightFormat().float64(),
+              other -> snapshot.rankOfCell()[other] >= 0);
       cells.put(cellIndex, edges);
       if (!retainsEdges) {
         edges.releaseEdges();

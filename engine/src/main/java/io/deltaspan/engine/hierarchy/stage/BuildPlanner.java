@@ -4,6 +4,7 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.Arrays;
@@ -36,7 +37,8 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
   private static final int MAX_TASK_THREAD_COUNT = 8;
 
   /** Returns the first stage of a build that writes all parts. */
-  public BuildStage planFullBuild(int cellCount, boolean isPruned) {
+  public BuildStage planFullBuild(SnapshotLayout layout) {
+    int cellCount = layout.countCells();
     BitSet cells = new BitSet();
     cells.set(0, cellCount);
     return new BuildStage(
@@ -44,7 +46,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         cells.toByteArray(),
         List.of(),
         false,
-        isPruned,
+        Pruning.selectPruning(layout),
         0,
         false,
         0,
@@ -56,6 +58,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
   public static boolean canUpdate(IndexSummary base, SnapshotLayout layout, BitSet changedCells) {
     return base.update != null
         && base.update.weightFormat().equals(IndexSummary.describeFormat(layout))
+        && (base.update.pruning() == Pruning.NONE || base.update.hubCount() == layout.hubCount())
         && changedCells.cardinality() <= MAX_UPDATED_CELL_SHARE * layout.countCells();
   }
 
@@ -68,7 +71,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
             changedCells.toByteArray(),
             base.levels.stream().map(IndexLevel::groups).toList(),
             true,
-            update.isPruned(),
+            update.pruning(),
             0,
             false,
             update.stripeCount(),
@@ -141,7 +144,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         finished.changedCells(),
         levels,
         finished.keepsLevels(),
-        finished.isPruned(),
+        finished.pruning(),
         level,
         isLast,
         stripeCount,

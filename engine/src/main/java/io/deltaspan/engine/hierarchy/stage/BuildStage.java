@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.stage;
 
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.index.CellGroups;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,7 +25,7 @@ public record BuildStage(
     byte[] changedCells,
     List<CellGroups> levels,
     boolean keepsLevels,
-    boolean isPruned,
+    Pruning pruning,
     int firstLevel,
     boolean isLast,
     int stripeCount,

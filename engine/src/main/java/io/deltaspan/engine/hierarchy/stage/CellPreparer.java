@@ -8,16 +8,22 @@ import io.deltaspan.engine.hierarchy.build.BuiltPart;
 import io.deltaspan.engine.hierarchy.build.PartBuilder;
 import io.deltaspan.engine.hierarchy.prune.EdgePruner;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
+import io.deltaspan.engine.hierarchy.prune.PruningUpdater;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The collective first stage of a build that prunes. It writes a part for each cell. */
+/**
+ * The collective first stage of a build that prunes. Its parts are the inputs of the cells to
+ * contract, in their order.
+ */
 public final class CellPreparer {
   /**
    * With wide borders, upper levels cannot make up for cells that keep this share of their edges.
@@ -30,8 +36,8 @@ public final class CellPreparer {
   record PreparedCell(@Nullable PrunedCell pruned, byte @Nullable [] indexPart) {
     static final PreparedCell UNPRUNED = new PreparedCell(null, null);
 
-    static PreparedCell read(PartSource prepared, int cell) {
-      Part part = new Part(prepared.readPart(cell), "a pruned cell", Set.of());
+    static PreparedCell read(PartSource prepared, int partIndex) {
+      Part part = new Part(prepared.readPart(partIndex), "a pruned cell", Set.of());
       return part.hasSection(CONTRACTED)
           ? new PreparedCell(null, part.openSection(CONTRACTED).getByteArray())
           : new PreparedCell(PrunedCell.read(part.openSection(PrunedCell.SECTION)), null);
@@ -76,6 +82,20 @@ public final class CellPreparer {
     }
     long[] totals = exchange.allReduce(edgeCounts, Exchange.Reducer.SUM);
     return totals[1] <= MAX_CORE_EDGE_SHARE * totals[0];
+  }
+
+  /** Collective: writes the inputs of this worker's {@code cells}, and returns those of all. */
+  public static BitSet prepareUpdate(Worker worker, Map<Integer, PrunedCell> cells, int cellCount) {
+    BitSet ownCells = new BitSet();
+    cells.keySet().forEach(ownCells::set);
+    BitSet allCells = PruningUpdater.uniteCells(worker.getExchange(), ownCells, cellCount);
+    cells.forEach(
+        (cell, pruned) -> {
+          Part.Writer part = new Part.Writer();
+          pruned.write(part);
+          worker.writePart(allCells.get(0, cell).cardinality(), part.encode());
+        });
+    return allCells;
   }
 
   /** Returns the cell's part, and sets {@code edgeCounts} to its edges and those of its core. */

@@ -135,7 +135,7 @@ final class SubtreeBuilder {
     PreparedCell prepared =
         inputs.prepared() == null
             ? PreparedCell.UNPRUNED
-            : PreparedCell.read(inputs.prepared(), cell);
+            : PreparedCell.read(inputs.prepared(), Arrays.binarySearch(stage.listChanged(0), cell));
     if (prepared.indexPart() != null) {
       context.writePart(cell, prepared.indexPart());
     } else {
@@ -215,7 +215,8 @@ final class SubtreeBuilder {
         levels,
         new IndexSummary.Update(
             stage.stripeCount(),
-            stage.isPruned(),
+            stage.pruning(),
+            inputs.layout().hubCount(),
             IndexSummary.describeFormat(inputs.layout()),
             List.copyOf(sizes.tailMap(stage.cellCount()).values())));
   }

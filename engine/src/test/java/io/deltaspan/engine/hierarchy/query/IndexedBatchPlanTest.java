@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.index.CellGroups;
@@ -54,7 +55,7 @@ class IndexedBatchPlanTest {
                     673_720),
                 new IndexLevel(
                     new CellGroups(new int[] {0, 2}), 33, new long[] {38_226}, 8, 56, topBytes)),
-            new IndexSummary.Update(1, false, "", List.of())));
+            new IndexSummary.Update(1, Pruning.NONE, 0, "", List.of())));
     return IndexSummary.load(index, CELL_COUNT);
   }
 
