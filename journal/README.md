@@ -53,6 +53,8 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Contracting one cell](index-contraction.md)
 - [Searching the index's core](core-search.md)
 - [More levels for the index](index-levels.md)
+- [Building the index as tasks](index-stages.md)
+- [Pruning after a small change](pruning-updates.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
 - [Rows of 256 sources](wide-rows.md)
 - [16-bit lanes, and wide rows everywhere](short-lanes.md)

@@ -27,7 +27,6 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 | | 3, coordinates | C; bounding boxes |
 | Index | 0, programs | As today |
 | | 1, plans | C; a part without sections means no plan |
-| | 2, certificates | C; landmarks |
 | Batch, forest | 0 | C; for a batch, then its groups |
 
 | Subject | Rule |
@@ -160,7 +159,6 @@ The plan takes 2.9 / 2.3 bytes per vertex and an estimated 1.7 for slots, once p
 | | `digest` | Of the other sections |
 
 - The matrix entry of each edge is computed on opening. Storing it would add 3.9 / 1.7 bytes per vertex. Nothing stored depends on the vector width.
-- A cell's `input` digest covers the topology's digest, the weights part, the pruned arcs and the boundary, but not the plan: either method gives a valid part.
 - A cell is contracted if its plan's `input` differs, if the customization saturates, or if its top stays too dense.
 - Planning is a further index build of low priority, after a first index or a refresh that contracted cells with a missing or invalid plan. It writes layer 1 and shares layer 0. A plan that a program names is only replaced together with that program.
 - A small derivation's build keeps the base's groups. It opens only the changed cells, their dependents below, and the members of the groups above them.
@@ -169,27 +167,10 @@ The plan takes 2.9 / 2.3 bytes per vertex and an estimated 1.7 for slots, once p
 A sweep expresses that. Such a cell has no plan if a component exceeds 64 vertices; smaller ones are customized unmerged. Routes and trees read the real rows.
 The prototype merged across cells in the input; merging level by level is not measured.
 
-### Pruning certificates
+### Pruning
 
-None of this is prototyped. Storing the walks would take up to 81 steps per link on `skips`; rerunning the pruning, as today, reads every cell.
-A certificate instead stores its **slack**: the arc's weight less the bound of its walk, as a float rounded down.
-
-| Section | Content |
-|---|---|
-| `pruned` | Ascending arc indexes; a cut edge is in both cells |
-| `boundary`, `ghosts` | The local indexes of the index's boundary, in its order; the remaining ghosts' local indexes and addresses. Between full prunings the boundary only grows at its end, so addresses stay |
-| `slacks` | Ascending arc indexes that this cell proved, and their slacks' bits |
-| `dependents` | The cells whose walks may use this cell's rows, itself included |
-| `hub_arcs`, `hub_slacks` | The cell's share of the hubs' graph; per pruned arc its index, first hub, last hub, and the length that a walk between them must beat |
-| Part C: `landmarks`, `mirrors` | The distances between landmarks and hubs; the cells that mirror each hub |
-
-1. Lighter and added edges break no walk. A pruned arc that gets lighter loses that much slack.
-2. For each heavier or closed arc, its cell computes the *increase*: the smaller of the new weight and a detour over its own rows, less the old weight.
-   A simple path uses each arc once, so each dependent subtracts the sum of the positive increases from its slacks.
-3. An arc without slack is searched again over its own cell's rows, or else restored in both cells. Restoring is always exact.
-4. A changed cell recomputes its `hub_arcs` and `hub_slacks`. Only if a hub arc rose are the landmarks recomputed, and the cells rechecked that mirror a hub whose distance rose.
-
-A cell whose topology changes translates its certificates by edge and vertex id. A derivation that writes over half of the cells, or promotes a hub, prunes from the start.
+A cell's part lists its pruned arcs. Certificates with a slack per arc were designed, but [a simpler rule](pruning-updates.md) needs none.
+Ghosts keep the snapshot's addresses on every level, so [no part depends on a neighbor's numbering](index-stages.md).
 
 ## Results
 
@@ -277,8 +258,6 @@ EdgesByWeight.load(SnapshotReader snapshot, int cell);
 CellIndex.loadPart(PartSource index, int cell); // A SweepProgram for either encoding.
 Optional<CustomizationPlan> CustomizationPlan.load(PartSource index, int cell);
 PartBuilder.buildCell(SnapshotReader snapshot, int cell, @Nullable PrunedCell pruned, @Nullable CustomizationPlan plan);
-SortedMap<Integer, PrunedCell> CertificateChecker.recheckCells(
-    SnapshotReader base, SnapshotReader derived, PartSource baseIndex, int[] changedCells);
 Optional<long[][]> BatchReader.readStoredTable(int cell, int[] localIndexes, int[] sources);
 
 // control, jobs, query
