@@ -106,12 +106,19 @@ public record EdgeEntries(long[] edgeIds, int[] firstCells, int[] secondCells) {
     return new EdgeEntries(edgeIds, firstCells, secondCells);
   }
 
-  /** Copies the cells of those of {@code result}'s ids from start to end that have an entry. */
+  /**
+   * Copies the cells of those of {@code result}'s ids from start to end that have an entry. Needs
+   * at least one entry.
+   */
   void resolveIds(EdgeEntries result, int start, int end) {
+    boolean isDense = edgeIds[edgeIds.length - 1] - edgeIds[0] == edgeIds.length - 1;
     int entry = 0;
     for (int index = start; index < end; index++) {
       long edgeId = result.edgeIds[index];
-      entry = AscendingIds.findLowerBound(edgeIds, entry, edgeId);
+      entry =
+          isDense
+              ? Math.clamp(edgeId - edgeIds[0], 0, edgeIds.length)
+              : AscendingIds.findLowerBound(edgeIds, entry, edgeId);
       if (entry < edgeIds.length && edgeIds[entry] == edgeId) {
         result.firstCells[index] = firstCells[entry];
         result.secondCells[index] = secondCells[entry];

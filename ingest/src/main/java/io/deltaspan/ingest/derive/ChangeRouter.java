@@ -17,6 +17,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ final class ChangeRouter {
   private static final int MIN_BATCH_LENGTH = 1 << 12;
   private static final int MAX_BATCH_LENGTH = 1 << 22;
 
+  /** A sorted batch has at least this many rows, so that its blocks for the cells are not tiny. */
+  private static final int BATCH_ROWS_PER_CELL = 64;
+
+  private static final int CACHED_BATCH_LENGTH = 1 << 14;
+
   private final Worker worker;
   private final Exchange exchange;
   private final BaseSnapshot base;
@@ -52,9 +58,23 @@ final class ChangeRouter {
     exchange = worker.getExchange();
   }
 
-  /** Collective: returns the rows of this worker's cells, by cell. */
-  RowPartitions routeRows(List<ChangeTable> tables, LoadMemory memory) {
-    int columnCount = tables.stream().anyMatch(this::hasReverseWeights) ? 3 : 2;
+  /**
+   * Collective: returns the rows of each table for this worker's cells, by cell. The tables stay
+   * apart, since a few removals would make sorted updates need a sort.
+   */
+  List<RowPartitions> routeTables(List<ChangeTable> tables, LoadMemory memory) {
+    List<RowPartitions> routed = new ArrayList<>();
+    for (ChangeTable table : tables) {
+      if (table.columnNames.containsKey(ColumnRole.EDGE_ID)) {
+        routed.add(routeTable(table, memory));
+      }
+    }
+    findRepeatedIds(tables);
+    return routed;
+  }
+
+  private RowPartitions routeTable(ChangeTable table, LoadMemory memory) {
+    int columnCount = hasReverseWeights(table) ? 3 : 2;
     int batchLength =
         Math.clamp(memory.budgetBytes() / BUDGET_PER_BATCH_ROW, MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
     worker.reportProgress("finding the changed edges", 0);
@@ -63,16 +83,15 @@ final class ChangeRouter {
         exchange,
         shard -> shard % exchange.getWorkerCount(),
         sender -> {
-          for (ChangeTable table : tables) {
-            for (ChangeTable.Rows rows : table.rows) {
-              exchange.checkAborted();
-              sender.sendRanges(
-                  directory.shardFirstIds(),
-                  RowPartitions.sortRows(takeColumns(table.change, rows, columnCount)));
-            }
+          for (ChangeTable.Rows rows : table.rows) {
+            exchange.checkAborted();
+            sender.sendRanges(
+                directory.shardFirstIds(),
+                RowPartitions.sortRows(takeColumns(table.change, rows, columnCount)));
           }
         });
     worker.reportProgress("finding the changed edges", 0.5);
+    int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * base.layout().countCells());
     RowPartitions rowsOfCell = new RowPartitions(memory.store(), columnCount, batchLength);
     rowsOfCell.shuffleRows(
         exchange,
@@ -80,13 +99,11 @@ final class ChangeRouter {
         sender -> {
           for (int shard : rowsOfShard.listPartitions()) {
             exchange.checkAborted();
-            rowsOfShard.readBatches(shard, columns -> sendToCells(sender, shard, columns));
+            rowsOfShard.readBatches(
+                shard, minLength, columns -> sendToCells(sender, shard, columns));
             rowsOfShard.releasePartition(shard);
           }
         });
-    tables.stream()
-        .filter(table -> table.change == Change.ADD_EDGES)
-        .forEach(this::findRepeatedIds);
     return rowsOfCell;
   }
 
@@ -128,9 +145,6 @@ final class ChangeRouter {
     int[] secondCells = entries.secondCells();
     int[] offsets = new int[base.layout().countCells() + 1];
     for (int row = 0; row < ids.length; row++) {
-      if (row > 0 && ids[row] == ids[row - 1]) {
-        violations.addViolation(Kind.REPEATED_ID, ids[row]);
-      }
       if (firstCells[row] != NO_CELL) {
         offsets[firstCells[row] + 1]++;
       } else if (ChangeTable.requiresEdge(columns[WEIGHT][row])) {
@@ -162,19 +176,18 @@ final class ChangeRouter {
     }
   }
 
-  /** Collective: a new id reaches no cell, and its rows may be in different batches of a shard. */
-  private void findRepeatedIds(ChangeTable additions) {
+  /** Collective: checks the ids that need not be in the base, and so may reach no cell. */
+  private void findRepeatedIds(List<ChangeTable> tables) {
     LongArrayList ownIds = new LongArrayList();
     exchange.exchangeRecords(
-        outbox -> {
-          for (ChangeTable.Rows rows : additions.rows) {
-            for (long edgeId : rows.edgeIds().readLongs()) {
-              outbox
-                  .beginRecord(Hashing.selectBucket(edgeId, exchange.getWorkerCount()))
-                  .putLong(edgeId);
-            }
-          }
-        },
+        outbox ->
+            tables.stream()
+                .flatMapToLong(ChangeTable::streamNewIds)
+                .forEach(
+                    edgeId ->
+                        outbox
+                            .beginRecord(Hashing.selectBucket(edgeId, exchange.getWorkerCount()))
+                            .putLong(edgeId)),
         (_, records) -> {
           while (records.hasRemaining()) {
             ownIds.add(records.getLong());

@@ -69,8 +69,8 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
     for (int cell : base.listCells(exchange.getRank())) {
       exchange.checkAborted();
       CellRows rows = SnapshotReader.open(base.parts()).readRows(cell);
-      CellWeights kept = editor.listKeptWeights(rows);
       ownMaxima[0] = Math.max(ownMaxima[0], findMaxWeight(rows.weights()));
+      CellWeights kept = editor.listKeptWeights(rows);
       ownMaxima[1] = Math.max(ownMaxima[1], findMaxWeight(kept));
       IntStream.range(0, 2 * kept.weights().length)
           .filter(

@@ -130,10 +130,10 @@ public final class SnapshotDeriver {
       schema = schema.adoptWeightName(table);
     }
     memory.store().setHeapLimit(memory.budgetBytes() / 4);
-    RowPartitions rowsOfCell =
-        new ChangeRouter(worker, base, edgeDirectory, violations).routeRows(tables, memory);
+    List<RowPartitions> routedTables =
+        new ChangeRouter(worker, base, edgeDirectory, violations).routeTables(tables, memory);
     WeightEditor weights =
-        new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), rowsOfCell, violations);
+        new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), routedTables, violations);
     WeightFormat format = formats.selectFormat(exchange, base, weights, violations);
     long maxEdgeId =
         Reductions.maxValue(
@@ -153,7 +153,7 @@ public final class SnapshotDeriver {
       }
       edgeRouter.routeEdges(additions, vertexDirectory, memory, nodeIdOfRank);
     }
-    LayoutBuilder totals = writeCells(rowsOfCell, weights, format);
+    LayoutBuilder totals = writeCells(weights, format);
     violations.refuseFirstViolation();
     SnapshotLayout layout = finishSnapshot(totals);
     return new Result(
@@ -185,8 +185,7 @@ public final class SnapshotDeriver {
   }
 
   /** Collective: writes this worker's changed cells, unless it finds an invalid row. */
-  private LayoutBuilder writeCells(
-      RowPartitions rowsOfCell, WeightEditor weights, WeightFormat format) {
+  private LayoutBuilder writeCells(WeightEditor weights, WeightFormat format) {
     boolean keepsEncoding = format.hasEncodingOf(base.layout().weightFormat());
     if (!keepsEncoding) {
       notes.add(
@@ -195,37 +194,36 @@ public final class SnapshotDeriver {
                   ? "as float64, and added exactly"
                   : "with " + format.decimalCount() + " decimal(s)"));
     }
-    boolean compacts = needsCompaction(rowsOfCell);
+    boolean compacts = needsCompaction(weights);
     LayoutBuilder totals = new LayoutBuilder(base.layout(), format);
     SnapshotReader reader = SnapshotReader.open(base.parts());
     int[] cells = base.listCells(exchange.getRank());
     for (int index = 0; index < cells.length; index++) {
       int cell = cells[index];
       CellEditor editor = edgeRouter.takeEditor(cell);
-      if (keepsEncoding && !compacts && !editor.hasAdditions() && !rowsOfCell.hasRows(cell)) {
+      if (keepsEncoding && !compacts && !editor.hasAdditions() && !weights.hasRows(cell)) {
         continue;
       }
       exchange.checkAborted();
       worker.reportProgress("writing cells", (double) index / cells.length);
       CellRows old = reader.readRows(cell);
+      totals.removeCell(old);
       WeightEditor.Edit edit = weights.editCell(old, format);
-      rowsOfCell.releasePartition(cell);
+      weights.releaseRows(cell);
       BitSet droppedRows = compacts ? edit.weights().closed() : edit.replacedRows();
       boolean keepsTopology = !editor.hasAdditions() && droppedRows.isEmpty();
-      // A table may repeat the weights that a cell already has.
-      if (violations.hasOwnViolation() || (keepsTopology && !edit.changesWeights())) {
-        continue;
-      }
       CellRows rows = new CellRows(old.topology(), edit.weights());
-      if (keepsTopology) {
-        writer.writeWeights(cell, reader.readTopologyDigest(cell), rows.weights());
-      } else {
-        rows = editor.buildCell(rows, droppedRows);
-        writeTopology(old.topology(), rows, editor);
+      // A table may repeat the weights that a cell already has.
+      if (!violations.hasOwnViolation() && (edit.changesWeights() || !keepsTopology)) {
+        if (keepsTopology) {
+          writer.writeWeights(cell, reader.readTopologyDigest(cell), rows.weights());
+        } else {
+          rows = editor.buildCell(rows, droppedRows);
+          writeTopology(old.topology(), rows, editor);
+        }
+        writtenCellCount++;
       }
-      totals.removeCell(old);
       totals.addCell(rows);
-      writtenCellCount++;
     }
     return totals;
   }
@@ -234,11 +232,13 @@ public final class SnapshotDeriver {
    * Collective: all cells drop their closed rows together, so a cut edge always has both rows. That
    * costs as much as a refresh, and so waits for a derivation that changes most cells anyway.
    */
-  private boolean needsCompaction(RowPartitions rowsOfCell) {
+  private boolean needsCompaction(WeightEditor weights) {
     ChangeTable removals = findTable(Change.REMOVE_EDGES);
     long closedCount = layers.closedEdgeCount() + (removals == null ? 0 : removals.rowCount);
     return closedCount > base.layout().edgeCount() / EDGES_PER_CLOSED_EDGE
-        && Reductions.sumValue(exchange, rowsOfCell.listPartitions().length)
+        && Reductions.sumValue(
+                exchange,
+                Arrays.stream(base.listCells(exchange.getRank())).filter(weights::hasRows).count())
             > layers.cellCount() / 2;
   }
 

@@ -5,9 +5,7 @@ import static io.deltaspan.format.EdgeBatch.NO_ARC;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.tables.rows.WeightColumn;
-import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +32,6 @@ final class WeightConverter {
     long limit = WeightFormat.OVERFLOW / factor;
     return weight ->
         weight == NO_ARC ? NO_ARC : weight > limit ? WeightFormat.OVERFLOW : weight * factor;
-  }
-
-  /** Returns a converted copy. */
-  static CellWeights convertCell(CellWeights cell, WeightFormat from, WeightFormat to) {
-    long[] weights = cell.weights().clone();
-    long[] codes = cell.arcCodes() == null ? null : cell.arcCodes().clone();
-    convertRows(weights, codes, from, to);
-    return new CellWeights(weights, codes, (BitSet) cell.closed().clone());
   }
 
   /** Converts the rows of a cell or an {@link EdgeBatch} in place. */

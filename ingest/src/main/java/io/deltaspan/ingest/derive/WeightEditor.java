@@ -19,6 +19,7 @@ import io.deltaspan.ingest.records.RowPartitions;
 import io.deltaspan.tables.schema.ColumnRole;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class WeightEditor {
 
   private final WeightFormat baseFormat;
   private final WeightFormat updateFormat;
-  private final RowPartitions rowsOfCell;
+  private final List<RowPartitions> routedTables;
   private final RowViolations violations;
   private final long vertexRowWeight;
 
@@ -49,9 +50,9 @@ final class WeightEditor {
       BaseSnapshot base,
       InputSchema schema,
       @Nullable ChangeTable updates,
-      RowPartitions rowsOfCell,
+      List<RowPartitions> routedTables,
       RowViolations violations) {
-    this.rowsOfCell = rowsOfCell;
+    this.routedTables = routedTables;
     this.violations = violations;
     boolean directed = base.layout().directed();
     baseFormat = base.layout().weightFormat();
@@ -67,23 +68,34 @@ final class WeightEditor {
     refusesMissingWeights = updates != null && !weightIsForward && !updates.skipsMissingWeights;
   }
 
-  /** Returns the edited weights of {@code cell} in {@code format}. */
+  boolean hasRows(int cell) {
+    return routedTables.stream().anyMatch(table -> table.hasRows(cell));
+  }
+
+  void releaseRows(int cell) {
+    routedTables.forEach(table -> table.releasePartition(cell));
+  }
+
+  /** Returns the edited weights of {@code cell} in {@code format}, and overwrites the old ones. */
   Edit editCell(CellRows cell, WeightFormat format) {
     return editCell(cell, format, WeightConverter.createConverter(updateFormat, format));
   }
 
-  /** Returns the weights that {@code cell} keeps, in the base's format; the updated ones are 0. */
+  /**
+   * Returns the weights that {@code cell} keeps, in the base's format and with 0 for the updated
+   * ones. Overwrites the old ones.
+   */
   CellWeights listKeptWeights(CellRows cell) {
     return editCell(cell, baseFormat, weight -> Math.min(weight, 0)).weights();
   }
 
   private Edit editCell(CellRows cell, WeightFormat format, LongUnaryOperator converter) {
-    CellEdit edit =
-        new CellEdit(
-            cell.topology(),
-            WeightConverter.convertCell(cell.weights(), baseFormat, format),
-            converter);
-    rowsOfCell.readBatches(cell.topology().layout().cellIndex(), edit::applyRows);
+    CellWeights weights = cell.weights();
+    WeightConverter.convertRows(weights.weights(), weights.arcCodes(), baseFormat, format);
+    CellEdit edit = new CellEdit(cell.topology(), weights, converter);
+    for (RowPartitions table : routedTables) {
+      table.readBatches(cell.topology().layout().cellIndex(), 1, edit::applyRows);
+    }
     long[] codes = edit.codes;
     boolean hasCodes = codes != null && Arrays.stream(codes).anyMatch(code -> code != 0);
     return new Edit(
@@ -102,13 +114,12 @@ final class WeightEditor {
     private final boolean[] isMatched;
     private boolean changesWeights;
 
-    /** Edits {@code copy} in place. */
-    CellEdit(CellTopology topology, CellWeights copy, LongUnaryOperator converter) {
+    CellEdit(CellTopology topology, CellWeights old, LongUnaryOperator converter) {
       this.topology = topology;
       this.converter = converter;
-      weights = copy.weights();
-      codes = copy.arcCodes();
-      closed = copy.closed();
+      weights = old.weights();
+      codes = old.arcCodes();
+      closed = old.closed();
       isMatched = new boolean[weights.length];
     }
 
@@ -117,6 +128,7 @@ final class WeightEditor {
       long[] ids = columns[EDGE_ID];
       long[] values = columns[WEIGHT];
       long[] reverseValues = columns.length > REVERSE_WEIGHT ? columns[REVERSE_WEIGHT] : null;
+      boolean hasPlainRows = codes == null && reverseValues == null && !weightIsForward;
       int position = 0;
       for (int row = 0; row < ids.length; row++) {
         position = AscendingIds.findLowerBound(edgeIds, position, ids[row]);
@@ -125,6 +137,12 @@ final class WeightEditor {
           violations.addViolation(Kind.REPEATED_ID, ids[row]);
         } else if (isStored && !closed.get(position)) {
           isMatched[position] = true;
+          if (hasPlainRows && values[row] >= 0) {
+            long weight = converter.applyAsLong(values[row]);
+            changesWeights |= weight != weights[position];
+            weights[position] = weight;
+            continue;
+          }
           applyRow(
               position,
               values[row],

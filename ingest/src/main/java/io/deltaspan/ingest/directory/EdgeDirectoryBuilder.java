@@ -208,6 +208,7 @@ public final class EdgeDirectoryBuilder {
     EdgeEntries[] result = {EdgeEntries.EMPTY};
     entries.readBatches(
         shard,
+        Integer.MAX_VALUE,
         columns ->
             result[0] =
                 new EdgeEntries(columns[0], narrowCells(columns[1]), narrowCells(columns[2])));

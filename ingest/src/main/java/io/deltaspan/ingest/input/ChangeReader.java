@@ -225,6 +225,7 @@ public record ChangeReader(
       if (reverse == null || reverse[row] == EdgeBatch.NO_ARC) {
         table.vertexRowWeight = Math.max(table.vertexRowWeight, weights[row]);
         weights[row] = ChangeTable.VERTEX_ROW;
+        table.vertexRowIds.add(rows.edgeIds()[row]);
       }
     }
     return weights;

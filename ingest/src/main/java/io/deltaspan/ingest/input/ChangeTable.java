@@ -13,8 +13,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's share of the updated, removed or added edges of a derivation. */
@@ -80,6 +82,8 @@ public final class ChangeTable {
   /** What a {@link #VERTEX_ROW} gives a self-loop of the base: the default weight, if any. */
   public long vertexRowWeight = EdgeBatch.NO_ARC;
 
+  final LongArrayList vertexRowIds = new LongArrayList();
+
   /** The largest weight in any worker's rows. */
   long maxWeight;
 
@@ -99,6 +103,13 @@ public final class ChangeTable {
   /** Returns whether the base must have the edge of a row with {@code weight}. */
   public static boolean requiresEdge(long weight) {
     return weight != ADDED && weight != VERTEX_ROW;
+  }
+
+  /** Streams the ids of this worker's rows for which not {@link #requiresEdge}. */
+  public LongStream streamNewIds() {
+    return change == Change.ADD_EDGES
+        ? rows.stream().flatMapToLong(chunk -> Arrays.stream(chunk.edgeIds.readLongs()))
+        : vertexRowIds.longStream();
   }
 
   public BigDecimal getMaxWeight() {

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /**
- * One worker's partitions of rows whose first column is an id. The rows travel and wait in packed
- * blocks of ascending ids, so rows that were sorted at their senders need no second sort.
+ * One worker's partitions of rows whose first column is a non-negative id. The rows travel and wait
+ * in packed blocks of ascending ids, so rows that were sorted at their senders need no second sort.
  */
 public final class RowPartitions {
   /** Queues the rows from {@code start} to {@code end - 1}, whose ids ascend. */
@@ -43,14 +43,14 @@ public final class RowPartitions {
 
   private static final int BLOCK_LENGTH = 4096;
 
-  private record Block(long firstId, ByteReader columns) {}
+  private record Block(long firstId, long lastId, int rowCount, ByteReader columns) {}
 
-  /** The blocks that are decoded together. */
-  private static final class Batch {
+  /** The blocks that are read together. */
+  private static final class Segment {
     final SpillBuffer blocks;
     int rowCount;
 
-    Batch(SpillBuffer blocks) {
+    Segment(SpillBuffer blocks) {
       this.blocks = blocks;
     }
   }
@@ -58,9 +58,9 @@ public final class RowPartitions {
   private final SpillStore store;
   private final int columnCount;
   private final int maxBatchLength;
-  private final SortedMap<Integer, List<Batch>> batchesOfPartition = new TreeMap<>();
+  private final SortedMap<Integer, List<Segment>> segmentsOfPartition = new TreeMap<>();
 
-  /** A partition with more than about {@code maxBatchLength} rows is read in several batches. */
+  /** Only the batches of a partition with more than {@code maxBatchLength} rows may overlap. */
   public RowPartitions(SpillStore store, int columnCount, int maxBatchLength) {
     this.store = store;
     this.columnCount = columnCount;
@@ -78,7 +78,10 @@ public final class RowPartitions {
                   for (int from = start; from < end; from += BLOCK_LENGTH) {
                     int to = Math.min(end, from + BLOCK_LENGTH);
                     block.clear();
-                    block.putVarLong(columns[0][from]);
+                    block
+                        .putVarLong(columns[0][from])
+                        .putVarLong(columns[0][to - 1] - columns[0][from])
+                        .putVarLong(to - (long) from);
                     for (long[] column : columns) {
                       block.putPackedLongs(column, from, to);
                     }
@@ -93,41 +96,56 @@ public final class RowPartitions {
                 }),
         (_, records) -> {
           while (records.hasRemaining()) {
-            Batch batch = reserveRows(records.getVarInt(), records.getVarInt());
+            Segment segment = reserveRows(records.getVarInt(), records.getVarInt());
             byte[] bytes = records.getBytes(records.getInt());
-            batch.blocks.appendBytes(bytes, 0, bytes.length);
+            segment.blocks.appendBytes(bytes, 0, bytes.length);
           }
         });
   }
 
-  private Batch reserveRows(int partition, int rowCount) {
-    List<Batch> batches = batchesOfPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
-    if (batches.isEmpty() || batches.getLast().rowCount >= maxBatchLength) {
-      batches.add(new Batch(store.createBuffer()));
+  private Segment reserveRows(int partition, int rowCount) {
+    List<Segment> segments = segmentsOfPartition.computeIfAbsent(partition, _ -> new ArrayList<>());
+    if (segments.isEmpty() || segments.getLast().rowCount >= maxBatchLength) {
+      segments.add(new Segment(store.createBuffer()));
     }
-    batches.getLast().rowCount += rowCount;
-    return batches.getLast();
+    segments.getLast().rowCount += rowCount;
+    return segments.getLast();
   }
 
   /** Returns the own partitions that have rows, ascending. */
   public int[] listPartitions() {
-    return batchesOfPartition.keySet().stream().mapToInt(Integer::intValue).toArray();
+    return segmentsOfPartition.keySet().stream().mapToInt(Integer::intValue).toArray();
   }
 
   public boolean hasRows(int partition) {
-    return batchesOfPartition.containsKey(partition);
+    return segmentsOfPartition.containsKey(partition);
   }
 
-  /** Passes the columns of each batch of {@code partition} to {@code handler}, sorted by id. */
-  public void readBatches(int partition, Consumer<long[][]> handler) {
-    for (Batch batch : batchesOfPartition.getOrDefault(partition, List.of())) {
-      handler.accept(sortRows(decodeBatch(batch)));
+  /**
+   * Passes the columns of each batch of {@code partition} to {@code handler}, sorted by id. A batch
+   * ends after {@code minLength} rows where no blocks overlap, so that it can stay in the cache.
+   */
+  public void readBatches(int partition, int minLength, Consumer<long[][]> handler) {
+    for (Segment segment : segmentsOfPartition.getOrDefault(partition, List.of())) {
+      List<Block> blocks = listBlocks(segment.blocks.readBytes());
+      for (int start = 0, end = 0; start < blocks.size(); start = end) {
+        int rowCount = 0;
+        for (long lastId = -1;
+            end < blocks.size() && (rowCount < minLength || blocks.get(end).firstId <= lastId);
+            end++) {
+          rowCount += blocks.get(end).rowCount;
+          lastId = Math.max(lastId, blocks.get(end).lastId);
+        }
+        handler.accept(sortRows(decodeBlocks(blocks.subList(start, end), rowCount)));
+      }
     }
   }
 
   public void releasePartition(int partition) {
-    batchesOfPartition.getOrDefault(partition, List.of()).forEach(batch -> batch.blocks.clear());
-    batchesOfPartition.remove(partition);
+    segmentsOfPartition
+        .getOrDefault(partition, List.of())
+        .forEach(segment -> segment.blocks.clear());
+    segmentsOfPartition.remove(partition);
   }
 
   /** Returns {@code columns} in the order of the first, which is stable. */
@@ -146,25 +164,28 @@ public final class RowPartitions {
         .toArray(long[][]::new);
   }
 
-  private long[][] decodeBatch(Batch batch) {
-    byte[] bytes = batch.blocks.readBytes();
+  /** Returns the blocks by their first ids. */
+  private static List<Block> listBlocks(byte[] bytes) {
     List<Block> blocks = new ArrayList<>();
     for (int offset = 0; offset < bytes.length; ) {
       int length = new ByteReader(bytes, offset, Integer.BYTES).getInt();
       ByteReader input = new ByteReader(bytes, offset + Integer.BYTES, length);
-      blocks.add(new Block(input.getVarLong(), input));
+      long firstId = input.getVarLong();
+      blocks.add(new Block(firstId, firstId + input.getVarLong(), input.getVarInt(), input));
       offset += Integer.BYTES + length;
     }
     blocks.sort(Comparator.comparingLong(Block::firstId));
-    long[][] columns = new long[columnCount][batch.rowCount];
+    return blocks;
+  }
+
+  private long[][] decodeBlocks(List<Block> blocks, int rowCount) {
+    long[][] columns = new long[columnCount][rowCount];
     int start = 0;
     for (Block block : blocks) {
-      int rowCount = 0;
       for (long[] column : columns) {
-        rowCount = block.columns.getVarInt();
-        block.columns.getPackedBlocks(column, start, rowCount);
+        block.columns.getPackedBlocks(column, start, block.columns.getVarInt());
       }
-      start += rowCount;
+      start += block.rowCount;
     }
     return columns;
   }

@@ -47,6 +47,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -200,7 +201,7 @@ record StoredSnapshot(
   SortedMap<Long, Row> readRows() {
     List<CellRows> cells = readCells();
     List<CellTopology> topologies = cells.stream().map(CellRows::topology).toList();
-    SortedMap<Long, Row> rows = new TreeMap<>();
+    NavigableMap<Long, Row> rows = new TreeMap<>();
     Map<Long, Row> outgoingCopies = new HashMap<>();
     Map<Long, Row> incomingCopies = new HashMap<>();
     Map<Long, List<Integer>> cellsOfEdge = new HashMap<>();
