@@ -46,15 +46,16 @@ final class ArcWeights {
     return (bits & ~INDEX_MASK) | pooledCount++;
   }
 
-  /** Stores the first {@code count} weights as the distances from {@code firstIndex}. */
-  void decodeWeights(long[] weights, int count, long[] distances, int firstIndex) {
+  /** Returns the words of the first {@code count} weights. */
+  long[] decodeWeights(long[] weights, int count) {
     if (!pooled) {
-      System.arraycopy(weights, 0, distances, firstIndex, count);
-      return;
+      return LongArrays.copy(weights, 0, count);
     }
+    long[] distances = new long[Math.multiplyExact(count, sum.length)];
     for (int index = 0; index < count; index++) {
-      arithmetic.copyDistance(pool, getIndex(weights[index]), distances, firstIndex + index);
+      arithmetic.copyDistance(pool, getIndex(weights[index]), distances, index);
     }
+    return distances;
   }
 
   long addWeights(long left, long right) {
@@ -88,6 +89,10 @@ final class ArcWeights {
     return pooled
         ? Math.getExponent(Double.longBitsToDouble(weight)) + 1
         : Long.SIZE - Long.numberOfLeadingZeros(weight);
+  }
+
+  static double getLowerBound(long handle) {
+    return Double.longBitsToDouble(Math.max(0, (handle & ~INDEX_MASK) - 1));
   }
 
   static double getUpperBound(long handle) {

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import static io.deltaspan.engine.hierarchy.build.RegionArcs.STRIDE;
-
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
@@ -33,9 +31,8 @@ public final class CellContractor {
   private static final int BLOCKED = Integer.MAX_VALUE;
 
   private static final int CONTRACTED = Integer.MIN_VALUE;
-  private static final int FIRST_THRESHOLD = 30;
-  private static final int THRESHOLD_PERCENTILE = 80;
-  private static final int PRIORITY_SLACK = 4;
+  private static final int FIRST_THRESHOLD = 6;
+  private static final int THRESHOLD_PERCENTILE = 70;
 
   /**
    * The first passes over a sparse graph take most of the time, and their witnesses are short. They
@@ -72,7 +69,8 @@ public final class CellContractor {
   /** Marks the vertices that the current pass has yet to visit. */
   private final boolean[] pending;
 
-  private final RowQueue queue = new RowQueue();
+  /** The priorities of a region's candidates, in an array of their own for a fast scan. */
+  private final int[] candidatePriorities = new int[Region.MAX_SIZE];
 
   private CellContractor(
       CoreCell cell,
@@ -124,7 +122,7 @@ public final class CellContractor {
     for (int pass = 0; ; pass++) {
       int visitedCount = candidates.length;
       long maxFastCost =
-          (VERTEX_COST + (graph.directed ? 2L : 1L) * MAX_FAST_PASS_DEGREE) * remaining.length;
+          (VERTEX_COST + (long) graph.directions.length * MAX_FAST_PASS_DEGREE) * remaining.length;
       runPass(candidates, threshold, pass < MAX_FAST_PASS_COUNT && cost <= maxFastCost);
       remaining = selectVertices(remaining, vertex -> priorities[vertex] != CONTRACTED);
       int[] open = selectVertices(remaining, vertex -> priorities[vertex] != BLOCKED);
@@ -178,129 +176,100 @@ public final class CellContractor {
       pending[seed] = pending[seed] && canSeedRegion(seed);
       if (pending[seed]) {
         checkAborted.run();
-        region.growFrom(seed, pending, isFast ? Region.NARROW_SIZE : Region.MAX_SIZE);
-        finder.beginRegion(options.sweepCount() - (isFast ? 1 : 0));
+        region.growFrom(seed, pending, isFast ? Region.MAX_SIZE / 2 : Region.MAX_SIZE);
+        matrix.computeBounds(options.sweepCount() - (isFast ? 1 : 0));
         contractRegion(threshold);
-        region.storeArcs();
       }
     }
   }
 
   /** Returns whether the smallest region has room for {@code vertex} and its neighbors. */
   private boolean canSeedRegion(int vertex) {
-    return graph.countEdges(vertex) < Region.NARROW_SIZE;
+    return graph.countEdges(vertex) < Region.MAX_SIZE / 2;
   }
 
   private void contractRegion(int threshold) {
-    int minPriority = threshold - RowQueue.MAX_PRIORITY;
+    int[] candidates = region.innerVertices;
+    if (region.innerCount > 0) {
+      finder.beginRegion(candidates[0]);
+    }
     for (int index = 0; index < region.innerCount; index++) {
-      int row = region.innerRows[index];
-      int priority = updatePriority(row);
-      if (priority <= threshold) {
-        queue.addRow(row, Math.max(0, priority - minPriority));
+      finder.pruneArcs(candidates[index]);
+    }
+    int candidateCount = 0;
+    for (int index = 0; index < region.innerCount; index++) {
+      if (updatePriority(candidates[index]) <= threshold) {
+        candidatePriorities[candidateCount] = priorities[candidates[index]];
+        candidates[candidateCount++] = candidates[index];
       }
     }
-    while (!queue.isEmpty()) {
-      int row = queue.removeMinRow();
-      int priority = updatePriority(row);
-      if (priority <= threshold) {
-        if (priority - minPriority <= queue.getMinPriority() + PRIORITY_SLACK) {
-          contractRow(row);
-        } else {
-          queue.addRow(row, priority - minPriority);
-        }
+    while (candidateCount > 0) {
+      int best = MinPlusKernel.findMinimum(candidatePriorities, candidateCount);
+      int vertex = candidates[best];
+      if (!stale[vertex]) {
+        contractVertex(vertex);
+      } else if (updatePriority(vertex) <= threshold) {
+        candidatePriorities[best] = priorities[vertex];
+        continue;
       }
+      candidates[best] = candidates[--candidateCount];
+      candidatePriorities[best] = candidatePriorities[candidateCount];
     }
   }
 
-  private int updatePriority(int row) {
-    int vertex = region.vertices[row];
+  private int updatePriority(int vertex) {
     stale[vertex] = false;
-    priorities[vertex] = vertex < boundaryCount ? BLOCKED : computePriority(row);
+    priorities[vertex] = computePriority(vertex);
     return priorities[vertex];
   }
 
-  private int computePriority(int row) {
-    if (finder.listNeighbors(row) > Math.min(options.maxDegree(), WitnessFinder.MAX_DEGREE)
-        || region.hasFullNeighbor(row)) {
+  private int computePriority(int vertex) {
+    int degree = Math.max(graph.inArcs.sizes[vertex], graph.outArcs.sizes[vertex]);
+    if (vertex < boundaryCount || degree > options.maxDegree() || graph.hasFullNeighbor(vertex)) {
       return BLOCKED;
     }
-    int removedCount = finder.inCount + (graph.directed ? finder.outCount : 0);
-    int maxAddedCount = removedCount + options.maxEdgeGrowth();
-    int addedCount = finder.countShortcuts(row, maxAddedCount);
-    return addedCount > maxAddedCount
-        ? BLOCKED
-        : 4 * addedCount - removedCount + 2 * levels[region.vertices[row]];
+    int removedCount = graph.countEdges(vertex);
+    long maxAddedCount = (long) removedCount + options.maxEdgeGrowth();
+    int addedCount =
+        finder.tiesCommon
+            ? finder.countShortcuts(vertex, maxAddedCount)
+            : finder.estimateShortcuts(vertex, maxAddedCount);
+    return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
   }
 
-  /** Contracts the row whose priority was computed last. */
-  private void contractRow(int row) {
-    int shortcutCount = finder.listShortcuts(row);
-    order.add(region.vertices[row]);
-    priorities[region.vertices[row]] = CONTRACTED;
-    region.excludeRow(row);
-    RegionArcs arcs = region.arcs;
-    int rowEntry = RegionArcs.locateEntry(row, 0);
+  private void contractVertex(int vertex) {
+    EdgeList shortcuts = finder.findShortcuts(vertex);
+    order.add(vertex);
+    priorities[vertex] = CONTRACTED;
+    detachArcs(graph.inArcs, vertex, inRecorder);
     if (graph.directed) {
-      detachArcs(row, finder.inRows, finder.inCount, row, STRIDE, arcs.outSets, inRecorder);
+      detachArcs(graph.outArcs, vertex, outRecorder);
     }
-    detachArcs(row, finder.outRows, finder.outCount, rowEntry, 1, arcs.inSets, outRecorder);
-    for (int index = 0; index != shortcutCount; index++) {
-      int source = finder.pairs[index] >> 8;
-      int target = finder.pairs[index] & 0xff;
-      long first = graph.directed ? arcs.getWeight(source, row) : arcs.getWeight(row, source);
-      putShortcut(source, target, graph.weights.addWeights(first, arcs.getWeight(row, target)));
+    for (int index = 0; index < shortcuts.size; index++) {
+      graph.putEdge(shortcuts.sources[index], shortcuts.targets[index], shortcuts.weights[index]);
     }
   }
 
-  /**
-   * Records the arcs of one direction, and removes {@code row} from the {@code neighborSets} of
-   * their other ends. Row r has the weight at {@code firstEntry} plus r times {@code entryStep}.
-   */
-  private void detachArcs(
-      int row,
-      int[] neighborRows,
-      int count,
-      int firstEntry,
-      int entryStep,
-      long[] neighborSets,
-      ArcRecorder recorder) {
-    int level = levels[region.vertices[row]] + 1;
-    for (int index = 0; index != count; index++) {
-      int neighborRow = neighborRows[index];
-      int neighbor = region.vertices[neighborRow];
-      recorder.addArc(neighbor, region.arcs.weights[firstEntry + neighborRow * entryStep]);
-      RowSets.removeRow(neighborSets, neighborRow, row);
+  private void detachArcs(ArcLists lists, int vertex, ArcRecorder recorder) {
+    recorder.recordArcs(lists, vertex);
+    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+      int neighbor = lists.neighbors[arc];
       stale[neighbor] = true;
-      levels[neighbor] = Math.max(levels[neighbor], level);
+      levels[neighbor] = Math.max(levels[neighbor], levels[vertex] + 1);
     }
-    recorder.finishVertex();
-  }
-
-  private void putShortcut(int source, int target, long weight) {
-    if (region.joinsTerminals(source, target)) {
-      graph.putFixedEdge(region.vertices[source], region.vertices[target], weight);
-    } else if (region.arcs.hasArc(source, target)) {
-      long oldWeight = region.arcs.getWeight(source, target);
-      matrix.putArc(source, target, graph.weights.selectMinimum(oldWeight, weight));
-    } else {
-      matrix.putArc(source, target, weight);
-    }
+    graph.removeArcs(lists, vertex);
   }
 
   private ContractedCell buildResult() {
     EdgeList core = graph.drainEdges();
-    int wordCount = graph.weights.arithmetic.getWordCount();
-    long[] coreWeights = new long[Math.multiplyExact(core.size, wordCount)];
-    graph.weights.decodeWeights(core.weights, core.size, coreWeights, 0);
-    Arcs outArcs = outRecorder.drainArcs(graph.weights);
+    Arcs inArcs = inRecorder.drainArcs(graph.weights);
     return new ContractedCell(
         order.toIntArray(),
-        graph.directed ? inRecorder.drainArcs(graph.weights) : outArcs,
-        outArcs,
+        inArcs,
+        graph.directed ? outRecorder.drainArcs(graph.weights) : inArcs,
         Arrays.copyOf(core.sources, core.size),
         Arrays.copyOf(core.targets, core.size),
-        coreWeights,
-        wordCount);
+        graph.weights.decodeWeights(core.weights, core.size),
+        graph.weights.arithmetic.getWordCount());
   }
 }

@@ -16,7 +16,6 @@ import java.util.Arrays;
 final class ExactLengths {
   private static final int ENTRY_COUNT = Region.MAX_SIZE * Region.MAX_SIZE;
 
-  private final Region region;
   private final DistanceMatrix matrix;
   private final ArcWeights weights;
   private final long[] zero;
@@ -27,8 +26,7 @@ final class ExactLengths {
   /** Per entry: the {@link DistanceMatrix#generation} for which its length was computed. */
   private final int[] generations = new int[ENTRY_COUNT];
 
-  ExactLengths(Region region, DistanceMatrix matrix, ArcWeights weights) {
-    this.region = region;
+  ExactLengths(DistanceMatrix matrix, ArcWeights weights) {
     this.matrix = matrix;
     this.weights = weights;
     zero = new long[weights.arithmetic.getWordCount()];
@@ -37,21 +35,17 @@ final class ExactLengths {
     lengths = new long[ENTRY_COUNT * zero.length];
   }
 
-  /**
-   * Compares {@code weight} plus a path between two rows with {@code first} plus {@code second}.
-   * The result is positive if no path is known.
-   */
-  int compareLengths(long weight, int row, int column, long first, long second) {
+  /** Tests whether {@code weight} plus a path is at most {@code first} plus {@code second}. */
+  boolean isAtMost(long weight, int row, int column, long first, long second) {
     if (!computeLength(row, column)) {
-      return 1;
+      return false;
     }
     weights.extendDistance(lengths, getEntry(row, column), weight, candidate);
     weights.extendDistance(zero, 0, first, limit);
     weights.extendDistance(limit, 0, second, limit);
     // A saturated sum may be longer than the limit, and may pass through the tested arc.
     return candidate[0] < OVERFLOW
-        ? weights.arithmetic.compareDistances(candidate, 0, limit, 0)
-        : 1;
+        && weights.arithmetic.compareDistances(candidate, 0, limit, 0) <= 0;
   }
 
   /** Returns whether a path is known. */
@@ -70,27 +64,18 @@ final class ExactLengths {
   }
 
   private void followArcs(int row, int column) {
-    int bound = matrix.entries[matrix.locateColumn(column) + row];
-    if (bound == DistanceMatrix.INFINITY) {
-      if (region.arcs.hasArc(row, column)) {
-        followArc(row, column, column);
-      }
+    long bound = matrix.getBound(row, column);
+    if (bound == UNREACHABLE) {
       return;
     }
-    for (int word = 0; word * Long.SIZE < region.size; word++) {
-      for (long steps = matrix.findFirstSteps(row, column, word, bound + matrix.margin / 2);
-          steps != 0;
-          steps &= steps - 1) {
-        followArc(row, word * Long.SIZE + Long.numberOfTrailingZeros(steps), column);
+    long maxLength = bound + matrix.getMargin(bound);
+    for (int arc = matrix.arcStarts[row]; arc < matrix.arcStarts[row + 1]; arc++) {
+      int next = matrix.getTargetRow(arc);
+      if (matrix.getBound(next, column) <= maxLength - matrix.arcUnits[arc]
+          && computeLength(next, column)) {
+        weights.extendDistance(lengths, getEntry(next, column), matrix.arcWeights[arc], candidate);
+        weights.arithmetic.lowerDistance(lengths, getEntry(row, column), candidate, 0);
       }
-    }
-  }
-
-  private void followArc(int row, int next, int column) {
-    if (computeLength(next, column)) {
-      long weight = region.arcs.getWeight(row, next);
-      weights.extendDistance(lengths, getEntry(next, column), weight, candidate);
-      weights.arithmetic.lowerDistance(lengths, getEntry(row, column), candidate, 0);
     }
   }
 

@@ -28,7 +28,7 @@ final class RemainingGraph {
   final ArcLists inArcs;
 
   /** The distinct ones of {@link #outArcs} and {@link #inArcs}. */
-  private final ArcLists[] directions;
+  final ArcLists[] directions;
 
   private final EdgeList fixedEdges = new EdgeList();
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
@@ -56,8 +56,8 @@ final class RemainingGraph {
         inDegrees[vertex] = 0;
       }
     }
-    outArcs = new ArcLists(outDegrees);
-    inArcs = directed ? new ArcLists(inDegrees) : outArcs;
+    outArcs = new ArcLists(outDegrees, weights);
+    inArcs = directed ? new ArcLists(inDegrees, weights) : outArcs;
     directions = directed ? new ArcLists[] {outArcs, inArcs} : new ArcLists[] {outArcs};
     fixedIndexes.defaultReturnValue(-1);
     for (int edge = 0; edge < sources.length; edge++) {
@@ -68,7 +68,7 @@ final class RemainingGraph {
       }
     }
     for (ArcLists lists : directions) {
-      lists.mergeParallelArcs(weights);
+      lists.mergeParallelArcs();
     }
   }
 
@@ -78,10 +78,10 @@ final class RemainingGraph {
       putFixedEdge(source, target, weight);
     }
     if (!terminal[source]) {
-      outArcs.appendInitialArc(source, target, weight);
+      outArcs.append(source, target, weight);
     }
     if (!terminal[target]) {
-      inArcs.appendInitialArc(target, source, weight);
+      inArcs.append(target, source, weight);
     }
   }
 
@@ -90,12 +90,60 @@ final class RemainingGraph {
     return outArcs.sizes[vertex] + (directed ? inArcs.sizes[vertex] : 0);
   }
 
-  boolean hasFullList(int vertex) {
-    return Math.max(outArcs.sizes[vertex], inArcs.sizes[vertex]) > MAX_LIST_SIZE;
+  /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
+  boolean hasFullNeighbor(int vertex) {
+    if (Math.max(outArcs.maxSize, inArcs.maxSize) <= MAX_LIST_SIZE) {
+      return false;
+    }
+    for (ArcLists lists : directions) {
+      int[] reverseSizes = getReverse(lists).sizes;
+      for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+        if (reverseSizes[lists.neighbors[arc]] > MAX_LIST_SIZE) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean hasFixedEdge(int source, int target) {
     return fixedIndexes.containsKey(packEnds(source, target));
+  }
+
+  /** Adds an edge, or lowers the weight of the existing one. */
+  void putEdge(int source, int target, long weight) {
+    if (terminal[source] && terminal[target]) {
+      putFixedEdge(source, target, weight);
+    }
+    if (!terminal[source]) {
+      outArcs.putMinimum(source, target, weight);
+    }
+    if (!terminal[target]) {
+      inArcs.putMinimum(target, source, weight);
+    }
+  }
+
+  /** Removes the arc to {@code neighbor} in {@code lists}, and its reverse. */
+  void removeArc(ArcLists lists, int vertex, int neighbor) {
+    lists.remove(vertex, neighbor);
+    if (!terminal[neighbor]) {
+      getReverse(lists).remove(neighbor, vertex);
+    }
+  }
+
+  /** Removes all arcs of {@code vertex} in {@code lists}, and their reverses. */
+  void removeArcs(ArcLists lists, int vertex) {
+    ArcLists reverse = getReverse(lists);
+    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+      if (!terminal[lists.neighbors[arc]]) {
+        reverse.remove(lists.neighbors[arc], vertex);
+      }
+    }
+    lists.sizes[vertex] = 0;
+  }
+
+  private ArcLists getReverse(ArcLists lists) {
+    return lists == outArcs ? inArcs : outArcs;
   }
 
   /** Returns every edge once. The graph must not be used afterwards. */
@@ -119,8 +167,7 @@ final class RemainingGraph {
     return fixedEdges;
   }
 
-  /** Adds a fixed edge, or lowers the weight of the existing one. */
-  void putFixedEdge(int source, int target, long weight) {
+  private void putFixedEdge(int source, int target, long weight) {
     int index = fixedIndexes.putIfAbsent(packEnds(source, target), fixedEdges.size);
     if (index < 0) {
       fixedEdges.add(source, target, weight);

@@ -1,11 +1,6 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import static io.deltaspan.engine.hierarchy.build.DistanceMatrix.BOUNDS;
-import static io.deltaspan.engine.hierarchy.build.DistanceMatrix.INFINITY;
-import static io.deltaspan.engine.hierarchy.build.DistanceMatrix.UNITS;
-import static io.deltaspan.engine.hierarchy.build.RegionArcs.locateEntry;
-
-import org.jspecify.annotations.Nullable;
+import io.deltaspan.format.DistanceLayout;
 
 /**
  * Decides from a region's {@link DistanceMatrix} which arcs and shortcuts of its inner vertices are
@@ -22,321 +17,206 @@ import org.jspecify.annotations.Nullable;
  * matrix is valid for the next test. An arc of weight zero never has a witness.
  */
 final class WitnessFinder {
-  /** The out-neighbors of a vertex under test are the bits of one long. */
-  static final int MAX_DEGREE = Long.SIZE;
+  /** All pairs of a smaller index and, from bit 8, a larger one, in the order of the larger. */
+  private static final char[] ALL_PAIRS = new char[Region.MAX_SIZE * Region.MAX_SIZE / 2];
+
+  static {
+    for (int second = 1, pair = 0; second < Region.MAX_SIZE; second++) {
+      for (int first = 0; first < second; first++) {
+        ALL_PAIRS[pair++] = (char) (second << 8 | first);
+      }
+    }
+  }
 
   /** Ties are common if they are the only witness of one in this many pairs that need a test. */
   private static final int PAIRS_PER_TIE = 5;
 
   private static final int PAIRS_PER_RARE_TIE = 10;
 
-  /** A {@link FineMatrix} pays if it would decide one comparison per this many arcs. */
-  private static final int ARCS_PER_NEAR_TIE = 4;
-
-  private static final int MAX_SPARSE_DEGREE = 16;
+  /**
+   * Whether pruning and priorities should test for ties. That scans an arc list per pair, and pays
+   * only where ties are common. One vertex per region is always tested, for the statistics.
+   */
+  boolean tiesCommon;
 
   boolean skipsRareTies;
-
-  /** The in-neighbors and out-neighbors of the vertex under test; one array if undirected. */
-  final int[] inRows = new int[Region.MAX_SIZE + RowSets.LIST_PADDING];
-
-  final int[] outRows;
-  int inCount;
-  int outCount;
-
-  /** After {@link #listShortcuts}: the row of each source, shifted by 8 bits, and of its target. */
-  final int[] pairs = new int[MAX_DEGREE * MAX_DEGREE + RowSets.LIST_PADDING];
-
-  /** The length of {@link #pairs}, or -1 if they are not listed for the vertex under test. */
-  private int pairCount;
-
-  private boolean tiesTested;
-
-  /**
-   * Whether pruning and priorities test for ties, which pays only where they are common. One vertex
-   * per region is always tested, for the statistics.
-   */
-  private boolean tiesCommon;
 
   /** Whether shortcuts are added without a test for ties, which would save few of them. */
   private boolean tiesRare;
 
-  // Moving sums over the last regions.
   private long testedPairCount;
   private long tiedPairCount;
-  private long nearTieCount;
-  private long listedArcCount;
-
   private final RemainingGraph graph;
-  private final Region region;
-  private final RegionArcs arcs;
+  private final int[] indexes;
   private final DistanceMatrix matrix;
   private final ExactLengths exactLengths;
+  private final EdgeList shortcuts = new EdgeList();
 
-  /** Created on first use. */
-  private @Nullable FineMatrix spareFineMatrix;
+  // Per out-arc of the vertex under test: its index in the lists, the row of its target, the offset
+  // of that target's column, and a lower bound on its weight in units.
+  private final int[] outArcs = new int[Region.MAX_SIZE];
+  private final int[] outRows = new int[Region.MAX_SIZE];
+  private final int[] outOffsets = new int[Region.MAX_SIZE];
+  private final int[] outUnits = new int[Region.MAX_SIZE];
 
-  /** Null unless the region has one. */
-  private @Nullable FineMatrix fineMatrix;
+  /** The pairs without a strictly shorter path: an in-arc's index and, from bit 8, an out-arc's. */
+  private final char[] pairs = new char[Region.MAX_SIZE * Region.MAX_SIZE];
 
-  /** Per in-neighbor, its row, shifted by 16 bits, and the units of its arc. */
-  private final int[] sources = new int[MAX_DEGREE];
-
-  /**
-   * Per half of the columns, and per in-neighbor: two words of the rows to which no path is
-   * strictly shorter than one through the vertex under test.
-   */
-  private final long[][] unbeatenSets = new long[2][2 * MAX_DEGREE];
-
-  /** The same per in-neighbor, as indexes of {@link #outRows}. */
-  private final long[] unbeatenIndexes = new long[MAX_DEGREE];
+  private int terminalCount;
 
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
     this.graph = graph;
-    this.region = region;
+    this.indexes = region.indexes;
     this.matrix = matrix;
-    arcs = region.arcs;
-    outRows = graph.directed ? new int[inRows.length] : inRows;
-    exactLengths = new ExactLengths(region, matrix, graph.weights);
+    exactLengths = new ExactLengths(matrix, graph.weights);
   }
 
-  /**
-   * Computes the bounds of a new region and prunes its arcs. It chooses the tests from the last
-   * regions and from the seed of this one.
-   */
-  void beginRegion(int sweepCount) {
-    boolean needsFineMatrix = ARCS_PER_NEAR_TIE * nearTieCount > listedArcCount;
-    sweepCount -= region.listedOut.count > MAX_SPARSE_DEGREE * region.size ? 1 : 0;
-    matrix.computeBounds(needsFineMatrix ? 1 : sweepCount);
-    fineMatrix = null;
-    if (needsFineMatrix) {
-      if (spareFineMatrix == null) {
-        spareFineMatrix = new FineMatrix(region, graph.weights);
-      }
-      fineMatrix = spareFineMatrix;
-      fineMatrix.computeBounds(matrix.meanBitCount, sweepCount);
-    }
+  /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
+  void beginRegion(int sampleVertex) {
     testedPairCount -= testedPairCount / 4;
     tiedPairCount -= tiedPairCount / 4;
-    nearTieCount -= nearTieCount / 4;
-    listedArcCount += region.listedOut.count - listedArcCount / 4;
-    if (listNeighbors(0) <= MAX_DEGREE) {
-      tiesCommon = true;
-      countShortcuts(0, inCount + outCount);
-    }
+    countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
     tiesCommon = PAIRS_PER_TIE * tiedPairCount > testedPairCount;
     tiesRare = skipsRareTies && PAIRS_PER_RARE_TIE * tiedPairCount < testedPairCount;
-    for (int index = 0; (tiesCommon || fineMatrix != null) && index < region.innerCount; index++) {
-      pruneArcs(region.innerRows[index]);
+  }
+
+  /** Removes the arcs of {@code vertex} that have a witness. */
+  void pruneArcs(int vertex) {
+    for (ArcLists lists : graph.directions) {
+      int start = lists.starts[vertex];
+      for (int arc = start + lists.sizes[vertex] - 1; arc >= start; arc--) {
+        int neighbor = lists.neighbors[arc];
+        int source = lists == graph.outArcs ? vertex : neighbor;
+        int target = lists == graph.outArcs ? neighbor : vertex;
+        long weight = lists.weights[arc];
+        if (matrix.getBound(indexes[source], indexes[target]) < matrix.scaleDown(weight)
+            || (tiesCommon && hasDetour(source, target, target, weight, 0))) {
+          graph.removeArc(lists, vertex, neighbor);
+        }
+      }
     }
   }
 
-  /** Removes the arcs of {@code row} whose witness the {@link DistanceMatrix} alone cannot see. */
-  private void pruneArcs(int row) {
-    listNeighbors(row);
-    for (int index = 0; index < outCount; index++) {
-      pruneArc(row, outRows[index]);
-    }
-    for (int index = 0; graph.directed && index < inCount; index++) {
-      pruneArc(inRows[index], row);
-    }
-  }
-
-  private void pruneArc(int source, int target) {
-    long weight = arcs.getWeight(source, target);
-    if ((fineMatrix != null
-            && fineMatrix.hasShorterPath(source, target, fineMatrix.scalePath(weight, 0)))
-        || (tiesCommon
-            && hasDetour(source, target, target, matrix.getUnits(source, target), weight, 0))) {
-      arcs.removeArc(source, target);
-    }
-  }
-
-  /** Makes {@code row} the vertex under test, and returns the larger of its degrees. */
-  int listNeighbors(int row) {
-    pairCount = -1;
-    tiesTested = false;
-    inCount = RowSets.listRows(arcs.inSets, row, region.isWide, inRows);
-    outCount =
-        graph.directed ? RowSets.listRows(arcs.outSets, row, region.isWide, outRows) : inCount;
-    return Math.max(inCount, outCount);
-  }
-
-  /**
-   * Returns about the number of edges that the shortcuts around {@code row} add, or any number
-   * above {@code maxCount}. It must be the vertex under test, of at most {@link #MAX_DEGREE}.
-   */
-  int countShortcuts(int row, int maxCount) {
-    // The units of an undirected vertex are in one row.
-    int firstEntry = UNITS + (graph.directed ? row : locateEntry(row, 0));
-    int entryStep = graph.directed ? RegionArcs.STRIDE : 1;
-    for (int index = 0; index != inCount; index++) {
-      sources[index] = inRows[index] << 16 | matrix.entries[firstEntry + inRows[index] * entryStep];
-    }
-    int count = findUnbeatenTargets(row, 0) + (region.isWide ? findUnbeatenTargets(row, 1) : 0);
+  /** Returns the number of neighbor pairs of {@code vertex} without a strictly shorter path. */
+  int estimateShortcuts(int vertex, long maxCount) {
+    int pairCount = listPairs(vertex);
     // A shortcut between terminals may exist already, which the matrix does not show.
-    if (tiesCommon
-        || fineMatrix != null
-        || (region.terminalCount > 1 && region.countTerminalNeighbors(row) > 1)) {
-      listPairs(row);
-      return filterPairs(row, tiesCommon, maxCount);
-    }
-    return graph.directed ? count : count >> 1;
+    return terminalCount > (graph.directed ? 0 : 1)
+        ? scanPairs(vertex, pairCount, maxCount, false, false)
+        : pairCount;
   }
 
-  /** Fills {@link #pairs} after {@link #countShortcuts} returned at most its limit. */
-  int listShortcuts(int row) {
-    if (pairCount < 0) {
-      listPairs(row);
-    }
-    if (!tiesTested) {
-      filterPairs(row, !tiesRare, Integer.MAX_VALUE);
-    }
-    return pairCount;
+  /** Returns the number of edges that the shortcuts add, or any number above {@code maxCount}. */
+  int countShortcuts(int vertex, long maxCount) {
+    return scanPairs(vertex, listPairs(vertex), maxCount, true, false);
   }
 
-  private int findUnbeatenTargets(int row, int half) {
-    int start = half * Region.NARROW_SIZE;
-    long[] unbeaten = unbeatenSets[half];
-    RegionKernels.findAtLeast(
-        matrix.entries,
-        BOUNDS + start,
-        sources,
-        inCount,
-        UNITS + locateEntry(row, start),
-        unbeaten);
-    long lowTargets = arcs.outSets[RowSets.locateWord(row, start)];
-    long highTargets = arcs.outSets[RowSets.locateWord(row, start) + 1];
+  /** Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. */
+  EdgeList findShortcuts(int vertex) {
+    shortcuts.size = 0;
+    scanPairs(vertex, listPairs(vertex), Long.MAX_VALUE, !tiesRare, true);
+    return shortcuts;
+  }
+
+  /** Fills {@link #pairs} without a branch per pair, and returns their number. */
+  private int listPairs(int vertex) {
+    ArcLists out = graph.outArcs;
+    int outCount = out.sizes[vertex];
+    int lastCount = 0;
+    for (int start = out.starts[vertex], arc = start; arc < start + outCount; arc++) {
+      // Terminals come last, since an undirected one has only a column.
+      boolean isTerminal = graph.terminal[out.neighbors[arc]];
+      int index = isTerminal ? outCount - 1 - lastCount : arc - start - lastCount;
+      lastCount += isTerminal ? 1 : 0;
+      outArcs[index] = arc;
+      outRows[index] = indexes[out.neighbors[arc]];
+      outOffsets[index] = DistanceMatrix.locateColumn(outRows[index]);
+      outUnits[index] = matrix.scaleDownToInt(out.weights[arc]);
+    }
+    terminalCount = lastCount;
     int count = 0;
-    for (int word = 0; word != 2 * inCount; word += 2) {
-      count +=
-          Long.bitCount(unbeaten[word] & lowTargets)
-              + Long.bitCount(unbeaten[word + 1] & highTargets);
+    if (!graph.directed) {
+      for (int pair = 0, end = outCount * (outCount - 1) / 2; pair < end; pair++) {
+        int first = ALL_PAIRS[pair] & 0xff;
+        int second = ALL_PAIRS[pair] >> 8;
+        pairs[count] = ALL_PAIRS[pair];
+        count +=
+            matrix.countIfAtLeast(
+                outRows[first], outOffsets[second], outUnits[first] + outUnits[second]);
+      }
+      return count;
+    }
+    ArcLists in = graph.inArcs;
+    for (int first = 0, arc = in.starts[vertex]; first < in.sizes[vertex]; first++, arc++) {
+      int row = indexes[in.neighbors[arc]];
+      int inUnits = matrix.scaleDownToInt(in.weights[arc]);
+      for (int second = 0; second < outCount; second++) {
+        pairs[count] = (char) (second << 8 | first);
+        count += matrix.countIfAtLeast(row, outOffsets[second], inUnits + outUnits[second]);
+      }
     }
     return count;
   }
 
-  /** An undirected pair is listed once, and only if the bounds of both directions leave it. */
-  private void listPairs(int row) {
-    int firstIndex = indexUnbeatenTargets(row, 0, 0);
-    if (region.isWide) {
-      indexUnbeatenTargets(row, 1, firstIndex);
-    }
-    long isDirected = graph.directed ? -1 : 0;
-    int count = 0;
-    for (int index = 0; index != inCount; index++) {
-      long targets = unbeatenIndexes[index] & (isDirected | -2L << index);
-      count = RowSets.listBits(targets, index << 8, pairs, count);
-    }
-    int keptCount = 0;
-    for (int pair = 0; pair != count; pair++) {
-      int inIndex = pairs[pair] >> 8;
-      int outIndex = pairs[pair] & 0xff;
-      pairs[keptCount] = inRows[inIndex] << 8 | outRows[outIndex];
-      keptCount += (int) (isDirected | unbeatenIndexes[outIndex] >>> inIndex) & 1;
-    }
-    pairCount = keptCount;
-  }
-
-  /** The half's first out-neighbor has {@code firstIndex}. Returns the index after its last. */
-  private int indexUnbeatenTargets(int row, int half, int firstIndex) {
-    long[] unbeaten = unbeatenSets[half];
-    long lowTargets = arcs.outSets[row * RowSets.WORD_COUNT + 2 * half];
-    long highTargets = arcs.outSets[row * RowSets.WORD_COUNT + 2 * half + 1];
-    int highIndex = firstIndex + Long.bitCount(lowTargets);
-    for (int index = 0; index != inCount; index++) {
-      unbeatenIndexes[index] =
-          (unbeatenIndexes[index] & -half)
-              | Long.compress(unbeaten[2 * index], lowTargets) << firstIndex
-              | Long.compress(unbeaten[2 * index + 1], highTargets) << highIndex;
-    }
-    return highIndex + Long.bitCount(highTargets);
-  }
-
-  /** Removes the pairs that have a witness, and counts the new edges up to {@code maxNewCount}. */
-  private int filterPairs(int row, boolean testsTies, int maxNewCount) {
-    int keptCount = 0;
+  private int scanPairs(
+      int vertex, int pairCount, long maxNewCount, boolean testsTies, boolean collect) {
+    ArcLists in = graph.inArcs;
+    ArcLists out = graph.outArcs;
     int newCount = 0;
-    for (int pair = 0; pair != pairCount && newCount <= maxNewCount; pair++) {
-      int source = pairs[pair] >> 8;
-      int target = pairs[pair] & 0xff;
-      if (!hasWitness(source, row, target, testsTies)) {
-        pairs[keptCount++] = pairs[pair];
-        boolean exists =
-            region.joinsTerminals(source, target)
-                && graph.hasFixedEdge(region.vertices[source], region.vertices[target]);
-        newCount += exists ? 0 : 1;
+    for (int pair = 0; pair < pairCount && newCount <= maxNewCount; pair++) {
+      int first = pairs[pair] & 0xff;
+      int inArc = graph.directed ? in.starts[vertex] + first : outArcs[first];
+      int outArc = outArcs[pairs[pair] >> 8];
+      int source = in.neighbors[inArc];
+      int target = out.neighbors[outArc];
+      if (source == target) {
+        continue;
       }
+      boolean joinsTerminals = graph.terminal[source] && graph.terminal[target];
+      // The matrix clamps weights to MAX_INT_UNITS, so a pair with such an arc needs hasDetour.
+      if (testsTies
+          || Math.max(outUnits[pairs[pair] >> 8], matrix.scaleDownToInt(in.weights[inArc]))
+              == DistanceMatrix.MAX_INT_UNITS) {
+        testedPairCount++;
+        if (hasDetour(source, target, vertex, in.weights[inArc], out.weights[outArc])) {
+          tiedPairCount++;
+          continue;
+        }
+      }
+      if (collect) {
+        shortcuts.add(
+            source, target, graph.weights.addWeights(in.weights[inArc], out.weights[outArc]));
+      }
+      newCount += joinsTerminals && graph.hasFixedEdge(source, target) ? 0 : 1;
     }
-    pairCount = keptCount;
-    tiesTested = testsTies;
     return newCount;
   }
 
-  private boolean hasWitness(int source, int row, int target, boolean testsTies) {
-    int units = matrix.getUnits(source, row) + matrix.getUnits(row, target);
-    boolean isSaturated = units >= INFINITY - 1;
-    if (!testsTies && !isSaturated && fineMatrix == null) {
-      return false;
-    }
-    long first = arcs.getWeight(source, row);
-    long second = arcs.getWeight(row, target);
-    if (fineMatrix != null) {
-      int fineUnits = fineMatrix.scalePath(first, second);
-      if (fineMatrix.hasShorterPath(source, target, fineUnits)) {
-        nearTieCount++;
-        return true;
-      }
-      if (!testsTies && fineUnits < FineMatrix.INFINITY) {
-        return false;
-      }
-    }
-    testedPairCount++;
-    boolean isTied = hasDetour(source, target, row, units, first, second);
-    tiedPairCount += isTied ? 1 : 0;
-    return isTied;
-  }
-
   /**
-   * Tests for a path of at most {@code first} plus {@code second}, which have {@code units}, whose
-   * first arc does not lead to {@code avoided}.
+   * Tests for a path of at most {@code first} plus {@code second} whose first arc does not lead to
+   * {@code avoided}.
    */
-  private boolean hasDetour(
-      int source, int target, int avoided, int units, long first, long second) {
-    for (int word = 0; word * Long.SIZE < region.size; word++) {
-      for (long steps =
-              matrix.findFirstSteps(source, target, word, units + matrix.margin)
-                  & ~RowSets.getBit(avoided, word);
-          steps != 0;
-          steps &= steps - 1) {
-        int next = word * Long.SIZE + Long.numberOfTrailingZeros(steps);
-        if (isDetour(source, next, target, units, first, second)) {
+  private boolean hasDetour(int source, int target, int avoided, long first, long second) {
+    ArcLists out = graph.outArcs;
+    int column = indexes[target];
+    long maxUnits =
+        DistanceLayout.FIXED_POINT.add(matrix.scaleDown(first), matrix.scaleDown(second));
+    long margin = matrix.getMargin(maxUnits);
+    for (int arc = out.starts[source], end = arc + out.sizes[source]; arc < end; arc++) {
+      int neighbor = out.neighbors[arc];
+      int row = indexes[neighbor];
+      if (row >= 0) {
+        long weight = out.weights[arc];
+        long bound = matrix.getBound(row, column);
+        long maxBound = maxUnits - matrix.scaleUp(weight);
+        if (bound - margin <= maxBound
+            && neighbor != avoided
+            && (weight > 0 || neighbor == target)
+            && (bound <= maxBound || exactLengths.isAtMost(weight, row, column, first, second))) {
           return true;
         }
       }
     }
     return false;
-  }
-
-  private boolean isDetour(int source, int next, int target, int units, long first, long second) {
-    long weight = arcs.getWeight(source, next);
-    if (weight == 0 && next != target) {
-      return false;
-    }
-    // With a margin, the arc's units may be too small by 1, and those of the limit too large.
-    int maxLength =
-        matrix.getUnits(source, next)
-            + Math.max(0, matrix.entries[matrix.locateColumn(target) + next])
-            + 2 * Integer.signum(matrix.margin);
-    if (maxLength <= Math.min(units, INFINITY - 2)) {
-      return true;
-    }
-    int order =
-        fineMatrix != null
-                && fineMatrix.isLonger(weight, next, target, fineMatrix.scalePath(first, second))
-            ? 1
-            : exactLengths.compareLengths(weight, next, target, first, second);
-    nearTieCount += order == 0 ? 0 : 1;
-    return order <= 0;
   }
 }
