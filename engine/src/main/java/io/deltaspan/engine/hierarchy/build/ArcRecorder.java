@@ -1,8 +1,8 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 
 /**
@@ -17,24 +17,28 @@ final class ArcRecorder {
   private final Deque<long[]> weightBlocks = new ArrayDeque<>();
 
   // The arcs after the last block.
-  private final IntArrayList neighbors = new IntArrayList();
-  private final LongArrayList weights = new LongArrayList();
+  private final int[] neighbors = new int[MIN_BLOCK_LENGTH + WitnessFinder.MAX_DEGREE];
+  private final long[] weights = new long[neighbors.length];
+  private int arcCount;
+  private int blockArcCount;
 
+  /** The list of {@code vertex} must have at most {@link WitnessFinder#MAX_DEGREE} arcs. */
   void recordArcs(ArcLists lists, int vertex) {
-    neighbors.addElements(
-        neighbors.size(), lists.neighbors, lists.starts[vertex], lists.sizes[vertex]);
-    weights.addElements(weights.size(), lists.weights, lists.starts[vertex], lists.sizes[vertex]);
-    starts.add(starts.topInt() + lists.sizes[vertex]);
-    if (neighbors.size() >= MIN_BLOCK_LENGTH) {
+    System.arraycopy(
+        lists.neighbors, lists.starts[vertex], neighbors, arcCount, lists.sizes[vertex]);
+    System.arraycopy(lists.weights, lists.starts[vertex], weights, arcCount, lists.sizes[vertex]);
+    arcCount += lists.sizes[vertex];
+    starts.add(blockArcCount + arcCount);
+    if (arcCount >= MIN_BLOCK_LENGTH) {
       finishBlock();
     }
   }
 
   private void finishBlock() {
-    neighborBlocks.add(neighbors.toIntArray());
-    weightBlocks.add(weights.toLongArray());
-    neighbors.clear();
-    weights.clear();
+    neighborBlocks.add(Arrays.copyOf(neighbors, arcCount));
+    weightBlocks.add(Arrays.copyOf(weights, arcCount));
+    blockArcCount += arcCount;
+    arcCount = 0;
   }
 
   /** Returns all arcs. The recorder must not be used afterwards. */
@@ -50,9 +54,8 @@ final class ArcRecorder {
         new long[Math.multiplyExact(allNeighbors.length, encoding.arithmetic.getWordCount())];
     for (int offset = 0; !weightBlocks.isEmpty(); ) {
       long[] block = weightBlocks.remove();
-      long[] words = encoding.decodeWeights(block, block.length);
-      System.arraycopy(words, 0, allWords, offset, words.length);
-      offset += words.length;
+      encoding.decodeWeights(block, block.length, allWords, offset);
+      offset += block.length;
     }
     return new Arcs(starts.toIntArray(), allNeighbors, allWords);
   }

@@ -46,16 +46,15 @@ final class ArcWeights {
     return (bits & ~INDEX_MASK) | pooledCount++;
   }
 
-  /** Returns the words of the first {@code count} weights. */
-  long[] decodeWeights(long[] weights, int count) {
+  /** Stores the first {@code count} weights as the distances from {@code firstIndex}. */
+  void decodeWeights(long[] weights, int count, long[] distances, int firstIndex) {
     if (!pooled) {
-      return LongArrays.copy(weights, 0, count);
+      System.arraycopy(weights, 0, distances, firstIndex, count);
+      return;
     }
-    long[] distances = new long[Math.multiplyExact(count, sum.length)];
     for (int index = 0; index < count; index++) {
-      arithmetic.copyDistance(pool, getIndex(weights[index]), distances, index);
+      arithmetic.copyDistance(pool, getIndex(weights[index]), distances, firstIndex + index);
     }
-    return distances;
   }
 
   long addWeights(long left, long right) {

@@ -31,8 +31,11 @@ public final class CellContractor {
   private static final int BLOCKED = Integer.MAX_VALUE;
 
   private static final int CONTRACTED = Integer.MIN_VALUE;
-  private static final int FIRST_THRESHOLD = 6;
-  private static final int THRESHOLD_PERCENTILE = 70;
+  private static final int FIRST_THRESHOLD = 20;
+  private static final int THRESHOLD_PERCENTILE = 75;
+
+  /** A vertex whose priority has risen still comes next if it is within this of the lowest. */
+  private static final int PRIORITY_SLACK = 4;
 
   /**
    * The first passes over a sparse graph take most of the time, and their witnesses are short. They
@@ -69,8 +72,7 @@ public final class CellContractor {
   /** Marks the vertices that the current pass has yet to visit. */
   private final boolean[] pending;
 
-  /** The priorities of a region's candidates, in an array of their own for a fast scan. */
-  private final int[] candidatePriorities = new int[Region.MAX_SIZE];
+  private final BucketQueue queue = new BucketQueue();
 
   private CellContractor(
       CoreCell cell,
@@ -190,30 +192,29 @@ public final class CellContractor {
 
   private void contractRegion(int threshold) {
     int[] candidates = region.innerVertices;
-    if (region.innerCount > 0) {
-      finder.beginRegion(candidates[0]);
+    finder.beginRegion(candidates[0]);
+    matrix.pruneArcs();
+    for (int index = 0; finder.tiesCommon && index < region.innerCount; index++) {
+      finder.pruneTiedArcs(candidates[index]);
     }
+    int minPriority = threshold - BucketQueue.MAX_PRIORITY;
     for (int index = 0; index < region.innerCount; index++) {
-      finder.pruneArcs(candidates[index]);
-    }
-    int candidateCount = 0;
-    for (int index = 0; index < region.innerCount; index++) {
-      if (updatePriority(candidates[index]) <= threshold) {
-        candidatePriorities[candidateCount] = priorities[candidates[index]];
-        candidates[candidateCount++] = candidates[index];
+      int priority = updatePriority(candidates[index]);
+      if (priority <= threshold) {
+        queue.addIndex(index, Math.max(0, priority - minPriority));
       }
     }
-    while (candidateCount > 0) {
-      int best = MinPlusKernel.findMinimum(candidatePriorities, candidateCount);
-      int vertex = candidates[best];
-      if (!stale[vertex]) {
-        contractVertex(vertex);
-      } else if (updatePriority(vertex) <= threshold) {
-        candidatePriorities[best] = priorities[vertex];
+    while (!queue.isEmpty()) {
+      int index = queue.removeMinIndex();
+      int priority = updatePriority(candidates[index]);
+      if (priority > threshold) {
         continue;
       }
-      candidates[best] = candidates[--candidateCount];
-      candidatePriorities[best] = candidatePriorities[candidateCount];
+      if (priority - minPriority <= queue.getMinPriority() + PRIORITY_SLACK) {
+        contractVertex(candidates[index]);
+      } else {
+        queue.addIndex(index, priority - minPriority);
+      }
     }
   }
 
@@ -224,19 +225,20 @@ public final class CellContractor {
   }
 
   private int computePriority(int vertex) {
-    int degree = Math.max(graph.inArcs.sizes[vertex], graph.outArcs.sizes[vertex]);
-    if (vertex < boundaryCount || degree > options.maxDegree() || graph.hasFullNeighbor(vertex)) {
+    if (vertex < boundaryCount
+        || graph.getDegree(vertex) > Math.min(options.maxDegree(), WitnessFinder.MAX_DEGREE)
+        || graph.hasFullNeighbor(vertex)) {
       return BLOCKED;
     }
     int removedCount = graph.countEdges(vertex);
-    long maxAddedCount = (long) removedCount + options.maxEdgeGrowth();
-    int addedCount =
-        finder.tiesCommon
-            ? finder.countShortcuts(vertex, maxAddedCount)
-            : finder.estimateShortcuts(vertex, maxAddedCount);
-    return addedCount > maxAddedCount ? BLOCKED : 2 * addedCount - removedCount + levels[vertex];
+    int maxAddedCount = removedCount + options.maxEdgeGrowth();
+    int addedCount = finder.countShortcuts(vertex, maxAddedCount);
+    return addedCount > maxAddedCount
+        ? BLOCKED
+        : 4 * addedCount - removedCount + 2 * levels[vertex];
   }
 
+  /** Contracts the vertex whose priority was computed last. */
   private void contractVertex(int vertex) {
     EdgeList shortcuts = finder.findShortcuts(vertex);
     order.add(vertex);
@@ -262,6 +264,9 @@ public final class CellContractor {
 
   private ContractedCell buildResult() {
     EdgeList core = graph.drainEdges();
+    int wordCount = graph.weights.arithmetic.getWordCount();
+    long[] coreWeights = new long[Math.multiplyExact(core.size, wordCount)];
+    graph.weights.decodeWeights(core.weights, core.size, coreWeights, 0);
     Arcs inArcs = inRecorder.drainArcs(graph.weights);
     return new ContractedCell(
         order.toIntArray(),
@@ -269,7 +274,7 @@ public final class CellContractor {
         graph.directed ? outRecorder.drainArcs(graph.weights) : inArcs,
         Arrays.copyOf(core.sources, core.size),
         Arrays.copyOf(core.targets, core.size),
-        graph.weights.decodeWeights(core.weights, core.size),
-        graph.weights.arithmetic.getWordCount());
+        coreWeights,
+        wordCount);
   }
 }

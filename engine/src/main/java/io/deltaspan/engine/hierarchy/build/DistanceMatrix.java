@@ -11,7 +11,10 @@ import java.util.Arrays;
  * fall within {@link #getMargin}.
  */
 final class DistanceMatrix {
-  private static final int WIDTH = MinPlusKernel.BLOCK_WIDTH;
+  private static final int WIDTH = ContractionKernels.BLOCK_WIDTH;
+
+  /** From this mean degree, a region is few arcs wide and needs one sweep less. */
+  private static final int MIN_DENSE_DEGREE = 16;
 
   /** Two entries can be added without overflow. */
   private static final int INFINITY = (1 << 30) - 1;
@@ -51,7 +54,10 @@ final class DistanceMatrix {
   /** Blocks of {@link #WIDTH} columns, each with all rows. */
   private final int[] entries = new int[Region.MAX_SIZE * Region.MAX_SIZE];
 
-  private final int[] arcOffsets = new int[arcWeights.length];
+  /** Per arc, the row of its source, shifted by 8 bits, and that of its target. */
+  private final int[] arcEnds = new int[arcWeights.length];
+
+  private final int[] selectedArcs = new int[arcWeights.length];
   private final boolean pooled;
   private int shift;
   private double inverseUnit;
@@ -73,9 +79,20 @@ final class DistanceMatrix {
     return (column & -WIDTH) * Region.MAX_SIZE + (column & (WIDTH - 1));
   }
 
-  /** Returns 1 if the entry at a column's offset is at least {@code units}, and else 0. */
-  int countIfAtLeast(int row, int columnOffset, int units) {
-    return (units - 1 - entries[row * WIDTH + columnOffset]) >>> 31;
+  /**
+   * Returns a bit for each index in {@code [first, end)} whose column has, in {@code row}, a bound
+   * of at least its units plus {@code addend}. Each of {@code columns} has its offset, shifted by
+   * 32 bits, and its units.
+   */
+  long findAtLeast(int row, long[] columns, int first, int end, int addend) {
+    int rowOffset = row * WIDTH;
+    long bits = 0;
+    for (int index = end - 1; index >= first; index--) {
+      long column = columns[index];
+      bits +=
+          bits + (((int) column + addend - 1 - entries[rowOffset + (int) (column >> 32)]) >>> 31);
+    }
+    return bits << first;
   }
 
   /**
@@ -107,19 +124,18 @@ final class DistanceMatrix {
   }
 
   int getTargetRow(int arc) {
-    return arcOffsets[arc] / WIDTH;
+    return arcEnds[arc] & 0xff;
   }
 
   /** Recomputes the matrix for the current vertices of the region. */
-  void computeBounds(int sweepCount) {
+  void computeBounds(int maxSweepCount) {
     generation++;
     collectArcs();
     int rowCount = region.size;
+    boolean isDense = arcStarts[rowCount] >= MIN_DENSE_DEGREE * rowCount;
+    int sweepCount = maxSweepCount - (isDense ? 1 : 0);
     shift = selectShift(arcStarts[rowCount]);
     inverseUnit = Math.scalb(1.0, -shift);
-    for (int arc = 0; arc < arcStarts[rowCount]; arc++) {
-      arcUnits[arc] = (int) Math.min(INFINITY, scaleUp(arcWeights[arc]));
-    }
     for (int firstColumn = 0; firstColumn < rowCount; firstColumn += WIDTH) {
       Arrays.fill(
           entries,
@@ -127,27 +143,46 @@ final class DistanceMatrix {
           locateColumn(firstColumn) + rowCount * WIDTH,
           INFINITY);
     }
-    // entries starts from the direct arcs, which bound the distances nearly as well as one sweep
-    // does.
+    // The direct arcs bound the distances nearly as well as one sweep does.
+    for (int arc = 0; arc < arcStarts[rowCount]; arc++) {
+      arcUnits[arc] = (int) Math.min(INFINITY, scaleUp(arcWeights[arc]));
+      entries[locateEntry(arc)] = arcUnits[arc];
+    }
     for (int row = 0; row < rowCount; row++) {
-      for (int arc = arcStarts[row]; arc < arcStarts[row + 1]; arc++) {
-        entries[row * WIDTH + locateColumn(getTargetRow(arc))] = arcUnits[arc];
-      }
       entries[row * WIDTH + locateColumn(row)] = 0;
     }
     for (int firstColumn = 0; firstColumn < rowCount; firstColumn += WIDTH) {
       for (int sweep = 0; sweep < sweepCount; sweep++) {
         for (int step = 0; step < rowCount; step++) {
           int row = (sweepCount - sweep) % 2 == 1 ? step : rowCount - 1 - step;
-          MinPlusKernel.relaxRow(
+          ContractionKernels.relaxRow(
               entries,
               locateColumn(firstColumn),
               row * WIDTH,
-              arcOffsets,
+              arcEnds,
               arcUnits,
               arcStarts[row],
               arcStarts[row + 1]);
         }
+      }
+    }
+  }
+
+  private int locateEntry(int arc) {
+    return (arcEnds[arc] >> 8) * WIDTH + locateColumn(arcEnds[arc] & 0xff);
+  }
+
+  /** Removes the arcs between rows for which the bounds show a strictly shorter path. */
+  void pruneArcs() {
+    int count = 0;
+    for (int arc = 0; arc < arcStarts[region.size]; arc++) {
+      selectedArcs[count] = arc;
+      count += (entries[locateEntry(arc)] - arcUnits[arc]) >>> 31;
+    }
+    for (int index = 0; index < count; index++) {
+      int arc = selectedArcs[index];
+      if (entries[locateEntry(arc)] < scaleDown(arcWeights[arc])) {
+        graph.removeEdge(region.vertices[arcEnds[arc] >> 8], region.vertices[getTargetRow(arc)]);
       }
     }
   }
@@ -181,7 +216,7 @@ final class DistanceMatrix {
       int vertex = region.vertices[row];
       for (int arc = out.starts[vertex], end = arc + out.sizes[vertex]; arc < end; arc++) {
         int targetRow = rows[out.neighbors[arc]];
-        arcOffsets[arcCount] = targetRow * WIDTH;
+        arcEnds[arcCount] = row << 8 | targetRow;
         arcWeights[arcCount] = out.weights[arc];
         arcCount += ~targetRow >>> 31;
       }
@@ -197,7 +232,7 @@ final class DistanceMatrix {
     for (int row = 0; row < region.size; row++) {
       int arc = graph.inArcs.findArc(region.vertices[row], terminal);
       if (arc >= 0) {
-        arcOffsets[arcCount] = row * WIDTH;
+        arcEnds[arcCount] = region.indexes[terminal] << 8 | row;
         arcWeights[arcCount++] = graph.inArcs.weights[arc];
       }
     }

@@ -78,16 +78,20 @@ final class RemainingGraph {
       putFixedEdge(source, target, weight);
     }
     if (!terminal[source]) {
-      outArcs.append(source, target, weight);
+      outArcs.appendArc(source, target, weight);
     }
     if (!terminal[target]) {
-      inArcs.append(target, source, weight);
+      inArcs.appendArc(target, source, weight);
     }
   }
 
   /** Returns the number of edges at {@code vertex}, which is not a terminal. */
   int countEdges(int vertex) {
     return outArcs.sizes[vertex] + (directed ? inArcs.sizes[vertex] : 0);
+  }
+
+  int getDegree(int vertex) {
+    return Math.max(outArcs.sizes[vertex], inArcs.sizes[vertex]);
   }
 
   /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
@@ -123,11 +127,18 @@ final class RemainingGraph {
     }
   }
 
-  /** Removes the arc to {@code neighbor} in {@code lists}, and its reverse. */
-  void removeArc(ArcLists lists, int vertex, int neighbor) {
-    lists.remove(vertex, neighbor);
-    if (!terminal[neighbor]) {
-      getReverse(lists).remove(neighbor, vertex);
+  /** Removes an edge that is not fixed, if it still exists. */
+  void removeEdge(int source, int target) {
+    if (terminal[source]
+        ? inArcs.findArc(target, source) < 0
+        : outArcs.findArc(source, target) < 0) {
+      return;
+    }
+    if (!terminal[source]) {
+      outArcs.removeArc(source, target);
+    }
+    if (!terminal[target]) {
+      inArcs.removeArc(target, source);
     }
   }
 
@@ -136,7 +147,7 @@ final class RemainingGraph {
     ArcLists reverse = getReverse(lists);
     for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
       if (!terminal[lists.neighbors[arc]]) {
-        reverse.remove(lists.neighbors[arc], vertex);
+        reverse.removeArc(lists.neighbors[arc], vertex);
       }
     }
     lists.sizes[vertex] = 0;

@@ -17,21 +17,16 @@ import io.deltaspan.format.DistanceLayout;
  * matrix is valid for the next test. An arc of weight zero never has a witness.
  */
 final class WitnessFinder {
-  /** All pairs of a smaller index and, from bit 8, a larger one, in the order of the larger. */
-  private static final char[] ALL_PAIRS = new char[Region.MAX_SIZE * Region.MAX_SIZE / 2];
-
-  static {
-    for (int second = 1, pair = 0; second < Region.MAX_SIZE; second++) {
-      for (int first = 0; first < second; first++) {
-        ALL_PAIRS[pair++] = (char) (second << 8 | first);
-      }
-    }
-  }
+  /** The out-arcs of a vertex under test are the bits of one long. */
+  static final int MAX_DEGREE = Long.SIZE;
 
   /** Ties are common if they are the only witness of one in this many pairs that need a test. */
   private static final int PAIRS_PER_TIE = 5;
 
   private static final int PAIRS_PER_RARE_TIE = 10;
+
+  /** Pairs are listed this many at a time, so that the loop's exit is mostly predicted. */
+  private static final int LIST_STEP = 4;
 
   /**
    * Whether pruning and priorities should test for ties. That scans an arc list per pair, and pays
@@ -52,16 +47,22 @@ final class WitnessFinder {
   private final ExactLengths exactLengths;
   private final EdgeList shortcuts = new EdgeList();
 
-  // Per out-arc of the vertex under test: its index in the lists, the row of its target, the offset
-  // of that target's column, and a lower bound on its weight in units.
-  private final int[] outArcs = new int[Region.MAX_SIZE];
-  private final int[] outRows = new int[Region.MAX_SIZE];
-  private final int[] outOffsets = new int[Region.MAX_SIZE];
-  private final int[] outUnits = new int[Region.MAX_SIZE];
+  // Per out-arc of the vertex under test: its index in the lists, the row of its target, and its
+  // column with a lower bound on its weight, as for DistanceMatrix.findAtLeast.
+  private final int[] outArcs = new int[MAX_DEGREE];
+  private final int[] outRows = new int[MAX_DEGREE];
+  private final long[] outColumns = new long[MAX_DEGREE];
 
-  /** The pairs without a strictly shorter path: an in-arc's index and, from bit 8, an out-arc's. */
-  private final char[] pairs = new char[Region.MAX_SIZE * Region.MAX_SIZE];
+  /** Per in-arc, the out-arcs with which it forms a path that no known one is shorter than. */
+  private final long[] unbeatenSets = new long[MAX_DEGREE];
 
+  /** Those pairs: an in-arc's index, shifted by 8 bits, and an out-arc's. */
+  private final int[] pairs = new int[MAX_DEGREE * MAX_DEGREE + LIST_STEP];
+
+  /** The length of {@link #pairs}, or -1 if they are not listed for the vertex under test. */
+  private int pairCount;
+
+  private boolean tiesTested;
   private int terminalCount;
 
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
@@ -75,107 +76,150 @@ final class WitnessFinder {
   void beginRegion(int sampleVertex) {
     testedPairCount -= testedPairCount / 4;
     tiedPairCount -= tiedPairCount / 4;
-    countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
+    if (graph.getDegree(sampleVertex) <= MAX_DEGREE) {
+      tiesCommon = true;
+      countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
+    }
     tiesCommon = PAIRS_PER_TIE * tiedPairCount > testedPairCount;
     tiesRare = skipsRareTies && PAIRS_PER_RARE_TIE * tiedPairCount < testedPairCount;
   }
 
-  /** Removes the arcs of {@code vertex} that have a witness. */
-  void pruneArcs(int vertex) {
+  /** Removes the arcs of {@code vertex} that have a witness of the same length. */
+  void pruneTiedArcs(int vertex) {
     for (ArcLists lists : graph.directions) {
       int start = lists.starts[vertex];
       for (int arc = start + lists.sizes[vertex] - 1; arc >= start; arc--) {
         int neighbor = lists.neighbors[arc];
         int source = lists == graph.outArcs ? vertex : neighbor;
         int target = lists == graph.outArcs ? neighbor : vertex;
-        long weight = lists.weights[arc];
-        if (matrix.getBound(indexes[source], indexes[target]) < matrix.scaleDown(weight)
-            || (tiesCommon && hasDetour(source, target, target, weight, 0))) {
-          graph.removeArc(lists, vertex, neighbor);
+        if (hasDetour(source, target, target, lists.weights[arc], 0)) {
+          graph.removeEdge(source, target);
         }
       }
     }
   }
 
-  /** Returns the number of neighbor pairs of {@code vertex} without a strictly shorter path. */
-  int estimateShortcuts(int vertex, long maxCount) {
-    int pairCount = listPairs(vertex);
+  /**
+   * Returns about the number of edges that the shortcuts around {@code vertex} add, or any number
+   * above {@code maxCount}. Its degree must be at most {@link #MAX_DEGREE}.
+   */
+  int countShortcuts(int vertex, int maxCount) {
+    int count = findUnbeatenPairs(vertex);
     // A shortcut between terminals may exist already, which the matrix does not show.
-    return terminalCount > (graph.directed ? 0 : 1)
-        ? scanPairs(vertex, pairCount, maxCount, false, false)
-        : pairCount;
+    if (tiesCommon || terminalCount > (graph.directed ? 0 : 1)) {
+      listPairs(vertex);
+      return filterPairs(vertex, maxCount, tiesCommon);
+    }
+    return count;
   }
 
-  /** Returns the number of edges that the shortcuts add, or any number above {@code maxCount}. */
-  int countShortcuts(int vertex, long maxCount) {
-    return scanPairs(vertex, listPairs(vertex), maxCount, true, false);
-  }
-
-  /** Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. */
+  /**
+   * Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. It must
+   * directly follow a call of {@link #countShortcuts} that stayed within its limit.
+   */
   EdgeList findShortcuts(int vertex) {
+    if (pairCount < 0) {
+      listPairs(vertex);
+    }
+    if (!tiesTested) {
+      filterPairs(vertex, Integer.MAX_VALUE, !tiesRare);
+    }
+    ArcLists in = graph.inArcs;
+    ArcLists out = graph.outArcs;
     shortcuts.size = 0;
-    scanPairs(vertex, listPairs(vertex), Long.MAX_VALUE, !tiesRare, true);
+    for (int pair = 0; pair != pairCount; pair++) {
+      int inArc = locateInArc(vertex, pairs[pair] >> 8);
+      int outArc = outArcs[pairs[pair] & 0xff];
+      shortcuts.add(
+          in.neighbors[inArc],
+          out.neighbors[outArc],
+          graph.weights.addWeights(in.weights[inArc], out.weights[outArc]));
+    }
     return shortcuts;
   }
 
-  /** Fills {@link #pairs} without a branch per pair, and returns their number. */
-  private int listPairs(int vertex) {
+  /** Fills {@link #unbeatenSets}, with each undirected pair once, and returns their size. */
+  private int findUnbeatenPairs(int vertex) {
+    pairCount = -1;
+    tiesTested = false;
+    int outCount = listOutArcs(vertex);
+    int count = 0;
+    if (!graph.directed) {
+      for (int index = 0; index != outCount; index++) {
+        unbeatenSets[index] =
+            matrix.findAtLeast(
+                outRows[index], outColumns, index + 1, outCount, (int) outColumns[index]);
+        count += Long.bitCount(unbeatenSets[index]);
+      }
+      return count;
+    }
+    ArcLists in = graph.inArcs;
+    for (int index = 0, arc = in.starts[vertex]; index != in.sizes[vertex]; index++, arc++) {
+      int row = indexes[in.neighbors[arc]];
+      int inUnits = matrix.scaleDownToInt(in.weights[arc]);
+      unbeatenSets[index] = matrix.findAtLeast(row, outColumns, 0, outCount, inUnits);
+      count += Long.bitCount(unbeatenSets[index]);
+    }
+    return count;
+  }
+
+  private int listOutArcs(int vertex) {
     ArcLists out = graph.outArcs;
     int outCount = out.sizes[vertex];
     int lastCount = 0;
-    for (int start = out.starts[vertex], arc = start; arc < start + outCount; arc++) {
+    for (int start = out.starts[vertex], arc = start; arc != start + outCount; arc++) {
       // Terminals come last, since an undirected one has only a column.
       boolean isTerminal = graph.terminal[out.neighbors[arc]];
       int index = isTerminal ? outCount - 1 - lastCount : arc - start - lastCount;
       lastCount += isTerminal ? 1 : 0;
       outArcs[index] = arc;
       outRows[index] = indexes[out.neighbors[arc]];
-      outOffsets[index] = DistanceMatrix.locateColumn(outRows[index]);
-      outUnits[index] = matrix.scaleDownToInt(out.weights[arc]);
+      outColumns[index] =
+          (long) DistanceMatrix.locateColumn(outRows[index]) << 32
+              | matrix.scaleDownToInt(out.weights[arc]);
     }
     terminalCount = lastCount;
-    int count = 0;
-    if (!graph.directed) {
-      for (int pair = 0, end = outCount * (outCount - 1) / 2; pair < end; pair++) {
-        int first = ALL_PAIRS[pair] & 0xff;
-        int second = ALL_PAIRS[pair] >> 8;
-        pairs[count] = ALL_PAIRS[pair];
-        count +=
-            matrix.countIfAtLeast(
-                outRows[first], outOffsets[second], outUnits[first] + outUnits[second]);
-      }
-      return count;
-    }
-    ArcLists in = graph.inArcs;
-    for (int first = 0, arc = in.starts[vertex]; first < in.sizes[vertex]; first++, arc++) {
-      int row = indexes[in.neighbors[arc]];
-      int inUnits = matrix.scaleDownToInt(in.weights[arc]);
-      for (int second = 0; second < outCount; second++) {
-        pairs[count] = (char) (second << 8 | first);
-        count += matrix.countIfAtLeast(row, outOffsets[second], inUnits + outUnits[second]);
-      }
-    }
-    return count;
+    return outCount;
   }
 
-  private int scanPairs(
-      int vertex, int pairCount, long maxNewCount, boolean testsTies, boolean collect) {
+  private void listPairs(int vertex) {
+    int count = 0;
+    for (int index = 0, inCount = graph.inArcs.sizes[vertex]; index != inCount; index++) {
+      long rest = unbeatenSets[index];
+      int start = count;
+      count += Long.bitCount(rest);
+      do {
+        for (int step = 0; step < LIST_STEP; step++, rest &= rest - 1) {
+          pairs[start + step] = index << 8 | Long.numberOfTrailingZeros(rest);
+        }
+        start += LIST_STEP;
+      } while (rest != 0);
+    }
+    pairCount = count;
+  }
+
+  private int locateInArc(int vertex, int index) {
+    return graph.directed ? graph.inArcs.starts[vertex] + index : outArcs[index];
+  }
+
+  /** Removes the pairs that have a witness, and counts the new edges up to {@code maxNewCount}. */
+  private int filterPairs(int vertex, int maxNewCount, boolean testsTies) {
     ArcLists in = graph.inArcs;
     ArcLists out = graph.outArcs;
+    int keptCount = 0;
     int newCount = 0;
-    for (int pair = 0; pair < pairCount && newCount <= maxNewCount; pair++) {
-      int first = pairs[pair] & 0xff;
-      int inArc = graph.directed ? in.starts[vertex] + first : outArcs[first];
-      int outArc = outArcs[pairs[pair] >> 8];
+    for (int pair = 0; pair != pairCount && newCount <= maxNewCount; pair++) {
+      int inArc = locateInArc(vertex, pairs[pair] >> 8);
+      int outArc = outArcs[pairs[pair] & 0xff];
       int source = in.neighbors[inArc];
       int target = out.neighbors[outArc];
       if (source == target) {
         continue;
       }
-      boolean joinsTerminals = graph.terminal[source] && graph.terminal[target];
       // The matrix clamps weights to MAX_INT_UNITS, so a pair with such an arc needs hasDetour.
       if (testsTies
-          || Math.max(outUnits[pairs[pair] >> 8], matrix.scaleDownToInt(in.weights[inArc]))
+          || Math.max(
+                  (int) outColumns[pairs[pair] & 0xff], matrix.scaleDownToInt(in.weights[inArc]))
               == DistanceMatrix.MAX_INT_UNITS) {
         testedPairCount++;
         if (hasDetour(source, target, vertex, in.weights[inArc], out.weights[outArc])) {
@@ -183,12 +227,12 @@ final class WitnessFinder {
           continue;
         }
       }
-      if (collect) {
-        shortcuts.add(
-            source, target, graph.weights.addWeights(in.weights[inArc], out.weights[outArc]));
-      }
+      pairs[keptCount++] = pairs[pair];
+      boolean joinsTerminals = graph.terminal[source] && graph.terminal[target];
       newCount += joinsTerminals && graph.hasFixedEdge(source, target) ? 0 : 1;
     }
+    pairCount = keptCount;
+    tiesTested = testsTies;
     return newCount;
   }
 

@@ -6,20 +6,23 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class MinPlusKernelTest {
-  private static final int WIDTH = MinPlusKernel.BLOCK_WIDTH;
+class ContractionKernelsTest {
+  private static final int WIDTH = ContractionKernels.BLOCK_WIDTH;
   private static final int ROW_COUNT = 9;
 
   @Test
-  void findsTheFirstMinimum() {
+  void findsTheFirstEqualValueWithinTheRange() {
     SplittableRandom random = new SplittableRandom(2);
-    for (int count = 1; count <= Region.MAX_SIZE; count++) {
-      int[] values = random.ints(Region.MAX_SIZE, -20, 20).toArray();
+    for (int trial = 0; trial < 2000; trial++) {
+      int start = random.nextInt(20);
+      int count = random.nextInt(70);
+      int[] values = random.ints(start + count + ContractionKernels.SEARCH_WIDTH, 0, 40).toArray();
       int expected =
-          IntStream.range(0, count)
-              .reduce((best, next) -> values[next] < values[best] ? next : best)
-              .orElseThrow();
-      assertThat(MinPlusKernel.findMinimum(values, count)).isEqualTo(expected);
+          IntStream.range(start, start + count)
+              .filter(index -> values[index] == 7)
+              .findFirst()
+              .orElse(-1);
+      assertThat(ContractionKernels.findValue(values, start, count, 7)).isEqualTo(expected);
     }
   }
 
@@ -28,16 +31,16 @@ class MinPlusKernelTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int arcCount = 0; arcCount < 40; arcCount++) {
       int[] block = random.ints((long) ROW_COUNT * WIDTH, 0, 1 << 30).toArray();
-      int[] offsets = random.ints(arcCount, 1, ROW_COUNT).map(row -> row * WIDTH).toArray();
+      int[] rows = random.ints(arcCount, 1, ROW_COUNT).toArray();
       int[] weights = random.ints(arcCount, 0, 1 << 30).toArray();
       int[] expected = block.clone();
       for (int arc = arcCount / 3; arc < arcCount; arc++) {
         for (int column = 0; column < WIDTH; column++) {
           expected[column] =
-              Math.min(expected[column], block[offsets[arc] + column] + weights[arc]);
+              Math.min(expected[column], block[rows[arc] * WIDTH + column] + weights[arc]);
         }
       }
-      MinPlusKernel.relaxRow(block, 0, 0, offsets, weights, arcCount / 3, arcCount);
+      ContractionKernels.relaxRow(block, 0, 0, rows, weights, arcCount / 3, arcCount);
       assertThat(block).isEqualTo(expected);
     }
   }

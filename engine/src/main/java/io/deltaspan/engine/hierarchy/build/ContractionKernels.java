@@ -1,12 +1,12 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.engine.VectorSupport;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Bellman-Ford relaxation of one block of a distance matrix, with the columns as SIMD lanes. */
-final class MinPlusKernel {
-  private static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
+/** The vector loops of the contraction. Their results do not depend on the vector width. */
+final class ContractionKernels {
+  private static final VectorSpecies<Integer> SPECIES = VectorSupport.SHAPE.withLanes(int.class);
 
   /**
    * A vector that a loop carries is cast to this class before a method is called on it. Otherwise
@@ -20,38 +20,47 @@ final class MinPlusKernel {
   /** The columns of a block. A row of a block stays in four registers. */
   static final int BLOCK_WIDTH = 4 * LANE_COUNT;
 
-  private MinPlusKernel() {}
+  /** The elements that {@link #findValue} compares without a branch. */
+  static final int SEARCH_WIDTH = 16;
+
+  private ContractionKernels() {}
 
   /**
-   * Returns the first index of the smallest of {@code count} values. It overwrites the rest of
-   * their last vector.
+   * Returns the first index of {@code value} among the {@code count} values from {@code start}, or
+   * -1. It reads up to {@link #SEARCH_WIDTH} further elements.
    */
-  static int findMinimum(int[] values, int count) {
-    for (int index = count; index % LANE_COUNT != 0; index++) {
-      values[index] = Integer.MAX_VALUE;
-    }
-    IntVector minima = IntVector.fromArray(SPECIES, values, 0);
-    for (int index = LANE_COUNT; index < count; index += LANE_COUNT) {
-      minima = IntVector.fromArray(SPECIES, values, index).min(minima);
-    }
-    int minimum = TYPE.cast(minima).reduceLanes(VectorOperators.MIN);
-    for (int index = 0; ; index += LANE_COUNT) {
-      int lane = IntVector.fromArray(SPECIES, values, index).eq(minimum).firstTrue();
-      if (lane < LANE_COUNT) {
-        return index + lane;
+  static int findValue(int[] values, int start, int count, int value) {
+    int end = start + count;
+    for (int offset = start; ; offset += SEARCH_WIDTH) {
+      long matches = 1L << SEARCH_WIDTH;
+      if (VectorSupport.HAS_INTRINSICS) {
+        for (int lane = 0; lane < SEARCH_WIDTH; lane += LANE_COUNT) {
+          matches |= IntVector.fromArray(SPECIES, values, offset + lane).eq(value).toLong() << lane;
+        }
+      } else {
+        for (int lane = 0; lane < SEARCH_WIDTH; lane++) {
+          matches |= (values[offset + lane] == value ? 1L : 0) << lane;
+        }
+      }
+      int index = offset + Long.numberOfTrailingZeros(matches);
+      if (index >= end) {
+        return -1;
+      }
+      if (index < offset + SEARCH_WIDTH) {
+        return index;
       }
     }
   }
 
   /**
    * In the block at {@code start}, lowers the row at {@code offsetInBlock} to the minimum, over the
-   * arcs {@code [firstArc, endArc)}, of the row at the arc's offset plus its weight.
+   * arcs {@code [firstArc, endArc)}, of the row in the low byte of the arc's ends plus its weight.
    */
   static void relaxRow(
       int[] block,
       int start,
       int offsetInBlock,
-      int[] arcOffsets,
+      int[] arcEnds,
       int[] arcWeights,
       int firstArc,
       int endArc) {
@@ -61,7 +70,7 @@ final class MinPlusKernel {
     IntVector third = IntVector.fromArray(SPECIES, block, rowOffset + 2 * LANE_COUNT);
     IntVector fourth = IntVector.fromArray(SPECIES, block, rowOffset + 3 * LANE_COUNT);
     for (int arc = firstArc; arc < endArc; arc++) {
-      int offset = start + arcOffsets[arc];
+      int offset = start + (arcEnds[arc] & 0xff) * BLOCK_WIDTH;
       IntVector weight = IntVector.broadcast(SPECIES, arcWeights[arc]);
       first = IntVector.fromArray(SPECIES, block, offset).add(weight).min(first);
       second = IntVector.fromArray(SPECIES, block, offset + LANE_COUNT).add(weight).min(second);
