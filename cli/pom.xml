@@ -30,6 +30,17 @@
     </dependency>
   </dependencies>
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../deploy</directory>
+        <includes>
+          <include>compiler-directives.json</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <!-- The single jar that bin/deltaspan runs. -->
       <plugin>

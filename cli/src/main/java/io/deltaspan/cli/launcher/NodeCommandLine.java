@@ -1,7 +1,12 @@
 package io.deltaspan.cli.launcher;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.client.LocalFiles;
+import io.deltaspan.common.Json;
 import io.deltaspan.transport.ScalingRules;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,19 +39,29 @@ record NodeCommandLine(
     return directory.path().resolve(DIRECTIVES_FILE_NAME);
   }
 
-  /** Writes the file that {@link #listJavaOptions} names, if it names one. */
-  void writeCompilerDirectives() {
-    if (settings.resources().isTiny()) {
-      LocalFiles.writePrivateJson(getDirectivesFile(), TINY_NODE_DIRECTIVES);
+  /** Returns deploy/compiler-directives.json, which keeps plumbing from the optimizing compiler. */
+  static JsonNode readDirectives() {
+    try (InputStream input =
+        NodeCommandLine.class.getResourceAsStream("/" + DIRECTIVES_FILE_NAME)) {
+      return Json.decode(input.readAllBytes(), JsonNode.class);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
+  }
+
+  /** Writes the file that {@link #listJavaOptions} names. */
+  void writeCompilerDirectives() {
+    LocalFiles.writePrivateJson(
+        getDirectivesFile(),
+        settings.resources().isTiny() ? TINY_NODE_DIRECTIVES : readDirectives());
   }
 
   List<String> listJavaOptions() {
     List<String> options = new ArrayList<>();
-    if (settings.resources().isTiny()) {
-      options.add("-XX:+UnlockDiagnosticVMOptions");
-      options.add("-XX:CompilerDirectivesFile=" + getDirectivesFile());
-    }
+    Collections.addAll(
+        options,
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + getDirectivesFile());
     options.addAll(settings.resources().listJavaOptions());
     return options;
   }

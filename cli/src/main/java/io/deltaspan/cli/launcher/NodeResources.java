@@ -49,16 +49,10 @@ public record NodeResources(long heapBytes, int threadCount) {
       Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
   /**
-   * Workers that run the same profiling code contend on its counters, which multiplies the CPU time
-   * of a node's first job. Lower thresholds reach the optimizing compiler sooner. They apply only
-   * to the code that workers run: for all code they double the CPU time of the node's start
-   * (journal/node-warm-up.md).
+   * The optimizing compiler does not inline a method again whose code has more bytes than this. The
+   * default, 2500, costs a first load a tenth more time (journal/node-warm-up.md).
    */
-  private static final List<String> EARLY_OPTIMIZATION_OPTIONS =
-      List.of(
-          "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=CompileThresholdScaling,io.deltaspan.*::*,0.1",
-          "-XX:CompileCommand=CompileThresholdScaling,it.unimi.dsi.fastutil.*::*,0.1");
+  private static final int MAX_INLINED_CODE_BYTES = 700;
 
   /**
    * Compiles each vector loop of the index's sweeps once, and not again inside every caller, and
@@ -136,7 +130,8 @@ public record NodeResources(long heapBytes, int threadCount) {
         "--add-modules=jdk.incubator.vector",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
-        "-XX:+UseCompactObjectHeaders");
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:InlineSmallCode=" + MAX_INLINED_CODE_BYTES);
     // The JVM refuses two collectors, so this one cannot be overridden by a later option.
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.add(isSmall() ? "-XX:+UseSerialGC" : "-XX:+UseG1GC");
@@ -164,7 +159,7 @@ public record NodeResources(long heapBytes, int threadCount) {
       }
     }
     if (threadCount > 1) {
-      options.addAll(EARLY_OPTIMIZATION_OPTIONS);
+      options.add("-XX:CompileCommand=quiet");
       options.addAll(SWEEP_COMPILATION_OPTIONS);
     }
     options.addAll(overrides);

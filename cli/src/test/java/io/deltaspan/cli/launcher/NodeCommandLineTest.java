@@ -11,4 +11,13 @@ class NodeCommandLineTest {
     assertThat(NodeCommandLine.OPTIMIZED_PACKAGES)
         .allSatisfy(path -> assertThat(getClass().getClassLoader().getResource(path)).isNotNull());
   }
+
+  @Test
+  void excludesPackagesThatExist() {
+    assertThat(NodeCommandLine.readDirectives().get(0).get("match"))
+        .map(pattern -> pattern.asText().replace("*.*", ""))
+        .filteredOn(path -> path.startsWith("io/") || path.startsWith("org/"))
+        .isNotEmpty()
+        .allSatisfy(path -> assertThat(getClass().getClassLoader().getResource(path)).isNotNull());
+  }
 }
