@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
@@ -10,9 +11,6 @@ import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.snapshot.CellLayout;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * What remains of a cell after contraction. Its vertices keep their order and are renumbered with
@@ -48,34 +46,26 @@ public record CoreCell(
     }
     int contractedCount = contracted.order().length;
     return new CoreCell(
-            new CellLayout(
-                layout.cellIndex(),
-                layout.boundaryCount(),
-                layout.firstHub() - contractedCount,
-                layout.ownedCount() - contractedCount,
-                layout.hubIndexes(),
-                layout.ghostAddresses()),
-            Arrays.stream(contracted.coreSources()).map(vertex -> coreIndexes[vertex]).toArray(),
-            Arrays.stream(contracted.coreTargets()).map(vertex -> coreIndexes[vertex]).toArray(),
-            contracted.coreWeights(),
-            contracted.wordCount())
-        .sortEdges();
+        new CellLayout(
+            layout.cellIndex(),
+            layout.boundaryCount(),
+            layout.firstHub() - contractedCount,
+            layout.ownedCount() - contractedCount,
+            layout.hubIndexes(),
+            layout.ghostAddresses()),
+        RadixSort.permute(coreIndexes, contracted.coreSources()),
+        RadixSort.permute(coreIndexes, contracted.coreTargets()),
+        contracted.coreWeights(),
+        contracted.wordCount());
   }
 
-  /** Returns the same graph with its edges in ascending order of their keys. */
-  public CoreCell sortEdges() {
-    int[] order = IntStream.range(0, sources.length).toArray();
-    LongArrays.radixSortIndirect(
-        order, Arrays.stream(order).mapToLong(edge -> weights[edge * wordCount]).toArray(), true);
-    long[] sortedWeights = new long[weights.length];
-    Arrays.setAll(
-        sortedWeights, word -> weights[order[word / wordCount] * wordCount + word % wordCount]);
-    return new CoreCell(
-        layout,
-        Arrays.stream(order).map(edge -> sources[edge]).toArray(),
-        Arrays.stream(order).map(edge -> targets[edge]).toArray(),
-        sortedWeights,
-        wordCount);
+  /** Copies the weight of {@code edge} to that of {@code targetEdge} in {@code target}. */
+  public void copyWeight(int edge, long[] target, int targetEdge) {
+    if (wordCount == 1) {
+      target[targetEdge] = weights[edge];
+    } else {
+      System.arraycopy(weights, edge * wordCount, target, targetEdge * wordCount, wordCount);
+    }
   }
 
   public SearchGraph buildGraph(boolean directed) {

@@ -108,6 +108,7 @@ final class TestBuild {
         new BuildInputs(
             layout,
             SnapshotReader.open(recordReads(snapshot.parts(), readSnapshotParts)),
+            stage.keepsLevels(),
             recordReads(previous, readIndexParts),
             prepared);
     MemoryArtifact output = new MemoryArtifact();

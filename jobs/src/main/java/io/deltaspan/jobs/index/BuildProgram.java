@@ -46,6 +46,7 @@ final class BuildProgram implements TaskStageProgram {
         new BuildInputs(
             layout,
             SnapshotReader.open(snapshot),
+            LoadDetail.decode(context.getSnapshot()).derivation() != null,
             openInput(parameters.previousId()),
             openInput(parameters.preparedId())),
         context.getOutputCache());

@@ -6,7 +6,6 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,24 +139,26 @@ public final class GroupMerger {
   CoreCell mergeCores(boolean directed) {
     int capacity = members.stream().mapToInt(member -> member.core().sources().length).sum();
     int wordCount = members.getFirst().core().wordCount();
-    IntArrayList sources = new IntArrayList(capacity);
-    IntArrayList targets = new IntArrayList(capacity);
-    LongArrayList weights = new LongArrayList(capacity * wordCount);
+    int[] sources = new int[capacity];
+    int[] targets = new int[capacity];
+    long[] weights = new long[capacity * wordCount];
+    int count = 0;
     for (int member = 0; member < members.size(); member++) {
       CoreCell core = members.get(member).core();
       int[] indexes = localIndexes.get(member);
       for (int edge = 0; edge < core.sources().length; edge++) {
-        if (!isSecondCopy(member, core, edge, directed)) {
-          sources.add(indexes[core.sources()[edge]]);
-          targets.add(indexes[core.targets()[edge]]);
-          for (int word = 0; word < wordCount; word++) {
-            weights.add(core.weights()[edge * wordCount + word]);
-          }
-        }
+        sources[count] = indexes[core.sources()[edge]];
+        targets[count] = indexes[core.targets()[edge]];
+        core.copyWeight(edge, weights, count);
+        count += isSecondCopy(member, core, edge, directed) ? 0 : 1;
       }
     }
     return new CoreCell(
-        layout, sources.toIntArray(), targets.toIntArray(), weights.toLongArray(), wordCount);
+        layout,
+        Arrays.copyOf(sources, count),
+        Arrays.copyOf(targets, count),
+        Arrays.copyOf(weights, count * wordCount),
+        wordCount);
   }
 
   private CellLayout getLayout(int member) {

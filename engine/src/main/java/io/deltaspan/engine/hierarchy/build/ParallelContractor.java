@@ -5,7 +5,6 @@ import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.snapshot.CellLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -53,11 +52,14 @@ final class ParallelContractor {
    *
    * @param pieces by local index, below 32; {@link #NO_PIECE} for all but interior vertices, and
    *     optionally for blocked ones. This method changes it
+   * @param acceptedEdgeCount if the pieces leave at most so many edges, their union is the core. It
+   *     may then have parallel edges
    */
   static ContractedCell contractCell(
       CoreCell graph,
       BitSet blockedVertices,
       int[] pieces,
+      long acceptedEdgeCount,
       BiFunction<CoreCell, BitSet, ContractedCell> contractor,
       Executor idleThreads) {
     ParallelContractor parallel =
@@ -67,14 +69,19 @@ final class ParallelContractor {
     }
     parallel.separatePieces();
     List<FutureTask<ContractedCell>> tasks =
-        IntStream.rangeClosed(0, Arrays.stream(pieces).max().orElse(NO_PIECE))
+        IntStream.rangeClosed(0, Math.max(0, Arrays.stream(pieces).max().orElse(0)))
             .mapToObj(piece -> new FutureTask<>(() -> parallel.contractPiece(piece)))
             .toList();
     tasks.stream().skip(1).forEach(idleThreads::execute);
     tasks.forEach(FutureTask::run);
     List<ContractedCell> steps = new ArrayList<>(tasks.stream().map(Futures::awaitResult).toList());
-    steps.add(parallel.contractRest(steps));
-    return concatenateSteps(steps);
+    CoreCell rest = parallel.uniteCores(steps);
+    if (rest.sources().length <= acceptedEdgeCount) {
+      return concatenateSteps(steps, rest.sources(), rest.targets(), rest.weights());
+    }
+    ContractedCell last = parallel.contractRest(rest, steps);
+    steps.add(last);
+    return concatenateSteps(steps, last.coreSources(), last.coreTargets(), last.coreWeights());
   }
 
   /** Lets the pieces take their interior neighbors, which may lose their other neighbors. */
@@ -134,23 +141,32 @@ final class ParallelContractor {
     for (int index = pieceLayout.boundaryCount(); index < firstHub; index++) {
       blocked.set(index, blockedVertices.get(vertices.getInt(index)));
     }
-    Edges edges = new Edges(vertices.toIntArray());
-    edges.addOwnEdges(1 << piece);
-    return edges.contractEdges(pieceLayout, blocked);
+    return contractSubgraph(
+        selectEdges(1 << piece, 0), vertices.toIntArray(), pieceLayout, blocked);
   }
 
-  private ContractedCell contractRest(List<ContractedCell> contractedPieces) {
+  /** Returns the edges that no piece has, and those that the pieces leave. */
+  private CoreCell uniteCores(List<ContractedCell> contractedPieces) {
+    int addedCount = contractedPieces.stream().mapToInt(piece -> piece.coreSources().length).sum();
+    CoreCell rest = selectEdges(0, addedCount);
+    int offset = rest.sources().length - addedCount;
+    for (ContractedCell piece : contractedPieces) {
+      int count = piece.coreSources().length;
+      int wordCount = piece.wordCount();
+      System.arraycopy(piece.coreSources(), 0, rest.sources(), offset, count);
+      System.arraycopy(piece.coreTargets(), 0, rest.targets(), offset, count);
+      System.arraycopy(
+          piece.coreWeights(), 0, rest.weights(), offset * wordCount, count * wordCount);
+      offset += count;
+    }
+    return rest;
+  }
+
+  private ContractedCell contractRest(CoreCell rest, List<ContractedCell> contractedPieces) {
     BitSet remaining = new BitSet();
     remaining.set(0, layout.getLocalCount());
     contractedPieces.forEach(piece -> Arrays.stream(piece.order()).forEach(remaining::clear));
     int[] vertices = remaining.stream().toArray();
-    Edges edges = new Edges(vertices);
-    edges.addOwnEdges(0);
-    for (ContractedCell piece : contractedPieces) {
-      for (int edge = 0; edge < piece.coreSources().length; edge++) {
-        edges.addEdge(piece.coreSources(), piece.coreTargets(), piece.coreWeights(), edge);
-      }
-    }
     BitSet blocked = new BitSet();
     for (int index = 0; index < vertices.length && vertices[index] < layout.firstHub(); index++) {
       int vertex = vertices[index];
@@ -158,7 +174,9 @@ final class ParallelContractor {
       blocked.set(index, vertex < layout.boundaryCount() || isUntouched);
     }
     int contractedCount = layout.getLocalCount() - vertices.length;
-    return edges.contractEdges(
+    return contractSubgraph(
+        rest,
+        vertices,
         new CellLayout(
             layout.cellIndex(),
             layout.boundaryCount(),
@@ -169,64 +187,66 @@ final class ParallelContractor {
         blocked);
   }
 
-  /** The edges of a subgraph, which numbers {@code vertices} consecutively. */
-  private final class Edges {
-    private final int[] vertices;
-    private final int[] indexes = new int[layout.getLocalCount()];
-    private final IntArrayList sources = new IntArrayList();
-    private final IntArrayList targets = new IntArrayList();
-    private final LongArrayList weights = new LongArrayList();
-
-    Edges(int[] vertices) {
-      this.vertices = vertices;
-      for (int index = 0; index < vertices.length; index++) {
-        indexes[vertices[index]] = index;
-      }
+  /**
+   * Returns the graph's edges in the piece of {@code mask} or, if that is 0, in none, with room for
+   * {@code addedCount} more.
+   */
+  private CoreCell selectEdges(int mask, int addedCount) {
+    int[] selected = new int[graph.sources().length];
+    int count = 0;
+    for (int edge = 0; edge < selected.length; edge++) {
+      int common = masks[graph.sources()[edge]] & masks[graph.targets()[edge]];
+      selected[count] = edge;
+      count += (mask == 0 ? common == 0 : (common & mask) != 0) ? 1 : 0;
     }
-
-    /** Adds the graph's edges in the piece of {@code mask} or, if that is 0, in none. */
-    void addOwnEdges(int mask) {
-      for (int edge = 0; edge < graph.sources().length; edge++) {
-        int common = masks[graph.sources()[edge]] & masks[graph.targets()[edge]];
-        if (mask == 0 ? common == 0 : (common & mask) != 0) {
-          addEdge(graph.sources(), graph.targets(), graph.weights(), edge);
-        }
-      }
+    int capacity = count + addedCount;
+    CoreCell edges =
+        new CoreCell(
+            layout,
+            new int[capacity],
+            new int[capacity],
+            new long[capacity * graph.wordCount()],
+            graph.wordCount());
+    for (int index = 0; index < count; index++) {
+      edges.sources()[index] = graph.sources()[selected[index]];
+      edges.targets()[index] = graph.targets()[selected[index]];
+      graph.copyWeight(selected[index], edges.weights(), index);
     }
+    return edges;
+  }
 
-    void addEdge(int[] allSources, int[] allTargets, long[] allWeights, int edge) {
-      sources.add(indexes[allSources[edge]]);
-      targets.add(indexes[allTargets[edge]]);
-      for (int word = 0; word < graph.wordCount(); word++) {
-        weights.add(allWeights[edge * graph.wordCount() + word]);
-      }
+  /**
+   * Contracts {@code edges} with {@code vertices} numbered consecutively, and returns the result in
+   * the local indexes of the whole.
+   */
+  private ContractedCell contractSubgraph(
+      CoreCell edges, int[] vertices, CellLayout subLayout, BitSet blocked) {
+    int[] indexes = new int[layout.getLocalCount()];
+    for (int index = 0; index < vertices.length; index++) {
+      indexes[vertices[index]] = index;
     }
+    ContractedCell own =
+        contractor.apply(
+            new CoreCell(
+                subLayout,
+                RadixSort.permute(indexes, edges.sources()),
+                RadixSort.permute(indexes, edges.targets()),
+                edges.weights(),
+                edges.wordCount()),
+            blocked);
+    Arcs inArcs = restoreIndexes(own.inArcs(), vertices);
+    return new ContractedCell(
+        RadixSort.permute(vertices, own.order()),
+        inArcs,
+        isUndirected(own) ? inArcs : restoreIndexes(own.outArcs(), vertices),
+        RadixSort.permute(vertices, own.coreSources()),
+        RadixSort.permute(vertices, own.coreTargets()),
+        own.coreWeights(),
+        own.wordCount());
+  }
 
-    /** Returns the contracted subgraph in the local indexes of the whole. */
-    ContractedCell contractEdges(CellLayout subLayout, BitSet blocked) {
-      ContractedCell own =
-          contractor.apply(
-              new CoreCell(
-                  subLayout,
-                  sources.toIntArray(),
-                  targets.toIntArray(),
-                  weights.toLongArray(),
-                  graph.wordCount()),
-              blocked);
-      Arcs inArcs = restoreIndexes(own.inArcs());
-      return new ContractedCell(
-          RadixSort.permute(vertices, own.order()),
-          inArcs,
-          isUndirected(own) ? inArcs : restoreIndexes(own.outArcs()),
-          RadixSort.permute(vertices, own.coreSources()),
-          RadixSort.permute(vertices, own.coreTargets()),
-          own.coreWeights(),
-          own.wordCount());
-    }
-
-    private Arcs restoreIndexes(Arcs arcs) {
-      return new Arcs(arcs.starts(), RadixSort.permute(vertices, arcs.neighbors()), arcs.weights());
-    }
+  private static Arcs restoreIndexes(Arcs arcs, int[] vertices) {
+    return new Arcs(arcs.starts(), RadixSort.permute(vertices, arcs.neighbors()), arcs.weights());
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -234,16 +254,17 @@ final class ParallelContractor {
     return contracted.inArcs() == contracted.outArcs();
   }
 
-  private static ContractedCell concatenateSteps(List<ContractedCell> steps) {
+  private static ContractedCell concatenateSteps(
+      List<ContractedCell> steps, int[] coreSources, int[] coreTargets, long[] coreWeights) {
     ContractedCell last = steps.getLast();
     Arcs inArcs = concatenateArcs(steps, ContractedCell::inArcs);
     return new ContractedCell(
         steps.stream().flatMapToInt(step -> Arrays.stream(step.order())).toArray(),
         inArcs,
         isUndirected(last) ? inArcs : concatenateArcs(steps, ContractedCell::outArcs),
-        last.coreSources(),
-        last.coreTargets(),
-        last.coreWeights(),
+        coreSources,
+        coreTargets,
+        coreWeights,
         last.wordCount());
   }
 

@@ -83,7 +83,7 @@ public record PartBuilder(
     if (contracted == null) {
       contracted =
           pieceCount > 1
-              ? contractPieces(graph, new BitSet(), divideInterior(cellLayout))
+              ? contractPieces(graph, new BitSet(), divideInterior(cellLayout), 0)
               : contractGraph(graph, new BitSet());
     }
     BuiltPart built =
@@ -127,15 +127,25 @@ public record PartBuilder(
     return CustomizationPlan.planCell(graph, arithmetic, layout.directed(), checkAborted);
   }
 
-  /** Contracts the merged cores of a group. */
-  public Output buildGroup(int partIndex, GroupMerger merger, Consumer<BuiltPart> coreListener) {
+  /**
+   * Contracts the merged cores of a group.
+   *
+   * @param acceptedEdgeCount the serial end of a contraction in pieces is omitted if they leave at
+   *     most so many edges; 0 unless the group is the whole top
+   */
+  public Output buildGroup(
+      int partIndex, GroupMerger merger, long acceptedEdgeCount, Consumer<BuiltPart> coreListener) {
     CellLayout groupLayout = merger.layout;
     List<int[]> memberIndexes = merger.listMemberIndexes();
     long inputArcCount = merger.countMemberArcs(layout.directed());
     CoreCell graph = merger.mergeCores(layout.directed());
     ContractedCell contracted =
         pieceCount > 1
-            ? contractPieces(graph, merger.findBlockedVertices(), merger.divideSeams(pieceCount))
+            ? contractPieces(
+                graph,
+                merger.findBlockedVertices(),
+                merger.divideSeams(pieceCount),
+                acceptedEdgeCount)
             : contractGraph(graph, merger.findBlockedVertices());
     BuiltPart built = new BuiltPart(CoreCell.extract(groupLayout, contracted), merger.boundary);
     coreListener.accept(built);
@@ -153,7 +163,11 @@ public record PartBuilder(
 
   /** Counts the {@code ends} that are no ghosts; of the sources, that counts a cut edge once. */
   public static long countOwnEnds(int[] ends, int firstGhost) {
-    return Arrays.stream(ends).filter(end -> end < firstGhost).count();
+    int count = 0;
+    for (int end : ends) {
+      count += end < firstGhost ? 1 : 0;
+    }
+    return count;
   }
 
   private Part.Writer beginPart(BuiltPart built, PartSize size) {
@@ -173,9 +187,10 @@ public record PartBuilder(
     return pieces;
   }
 
-  private ContractedCell contractPieces(CoreCell graph, BitSet blocked, int[] pieces) {
+  private ContractedCell contractPieces(
+      CoreCell graph, BitSet blocked, int[] pieces, long acceptedEdgeCount) {
     return ParallelContractor.contractCell(
-        graph, blocked, pieces, this::contractGraph, idleThreads);
+        graph, blocked, pieces, acceptedEdgeCount, this::contractGraph, idleThreads);
   }
 
   private ContractedCell contractGraph(CoreCell graph, BitSet blockedVertices) {

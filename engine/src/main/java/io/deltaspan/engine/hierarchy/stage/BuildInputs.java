@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record BuildInputs(
     SnapshotLayout layout,
     SnapshotReader snapshot,
+    boolean isDerived,
     @Nullable PartSource previous,
     @Nullable PartSource prepared) {
   PartSource getPrevious() {

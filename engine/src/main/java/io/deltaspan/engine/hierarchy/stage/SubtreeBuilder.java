@@ -33,6 +33,12 @@ import java.util.stream.IntStream;
 final class SubtreeBuilder {
   private static final int MAX_CONCURRENT_READS = 32;
 
+  /**
+   * A derived snapshot's index serves few runs. A top graph this small costs them a few percent, on
+   * all workers, while the serial end of its contraction would be a third of a what-if's build.
+   */
+  private static final int VERTICES_PER_ACCEPTED_TOP_EDGE = 200;
+
   /** A core, and whether it differs from the one that the base's group above was built from. */
   private record Core(BuiltPart built, boolean isChanged) {}
 
@@ -161,7 +167,14 @@ final class SubtreeBuilder {
             .toArray();
     GroupMerger merger =
         new GroupMerger(group.index(), members.stream().map(Core::built).toList(), firstCells);
-    storePart(createBuilder(group.level()).buildGroup(part, merger, coreListener));
+    boolean isDerivedTop =
+        inputs.isDerived()
+            && group.level() == stage.levels().size()
+            && stage.levels().getLast().countGroups() == 1;
+    long acceptedEdgeCount =
+        isDerivedTop ? inputs.layout().vertexCount() / VERTICES_PER_ACCEPTED_TOP_EDGE : 0;
+    storePart(
+        createBuilder(group.level()).buildGroup(part, merger, acceptedEdgeCount, coreListener));
   }
 
   private PartBuilder createBuilder(int level) {
