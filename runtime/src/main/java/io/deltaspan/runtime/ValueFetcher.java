@@ -62,13 +62,15 @@ public final class ValueFetcher {
     CompletableFuture<byte[]> computeValue(long key);
   }
 
+  /** A response that has waited for its value since {@code startNanos}. */
+  private record HeldResponse(CompletableFuture<byte[]> response, long startNanos) {}
+
   private final StageNode node;
   private final Values values;
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Owner> owners = new ConcurrentHashMap<>();
 
-  /** The responses that wait for their values, with the time of each request. */
-  private final Map<CompletableFuture<byte[]>, Long> heldResponses = new ConcurrentHashMap<>();
+  private final Set<HeldResponse> heldResponses = ConcurrentHashMap.newKeySet();
 
   private final AtomicBoolean hasTimer = new AtomicBoolean();
 
@@ -108,8 +110,9 @@ public final class ValueFetcher {
     }
     CompletableFuture<byte[]> response = value.thenApply(content -> encodeChunk(content, offset));
     if (!response.isDone()) {
-      heldResponses.put(response, clockNanos);
-      var _ = response.whenComplete((_, _) -> heldResponses.remove(response));
+      HeldResponse held = new HeldResponse(response, clockNanos);
+      heldResponses.add(held);
+      var _ = response.whenComplete((_, _) -> heldResponses.remove(held));
       startTimer();
     }
     return response;
@@ -149,9 +152,9 @@ public final class ValueFetcher {
       long nowNanos = clockNanos + scaleDuration(TICK) + Math.min(delayNanos, scaleDuration(TICK));
       clockNanos = nowNanos;
       heldResponses.forEach(
-          (response, startNanos) -> {
-            if (closed || nowNanos - startNanos > MAX_HOLD_TIME.toNanos()) {
-              response.complete(PENDING);
+          held -> {
+            if (closed || nowNanos - held.startNanos() > MAX_HOLD_TIME.toNanos()) {
+              held.response().complete(PENDING);
             }
           });
       owners.values().forEach(Owner::checkTransfers);

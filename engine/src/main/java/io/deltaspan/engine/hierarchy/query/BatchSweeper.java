@@ -153,10 +153,20 @@ final class BatchSweeper {
     int[] positions = IntStream.range(0, program.getPositionCount()).toArray();
     DistanceRows targetRows = getGroupRows();
 
-    targetRows.resize(positions.length + program.inputCount() - program.ownedCoreCount(), width);
+    int rowCount = positions.length + program.inputCount() - program.ownedCoreCount();
+    List<SweepSummary> summaries = List.of();
+    if (coreRows.fitsNarrowRows()) {
+      targetRows.resizeNarrow(rowCount, width);
+      summaries = sweeper.sweepRows(program, coreRows, searches, positions, targetRows);
+    }
+    if (summaries.isEmpty()
+        || summaries.stream()
+            .anyMatch(summary -> summary.maxDistance() > DistanceRows.MAX_NARROW_DISTANCE)) {
+      targetRows.resize(rowCount, width);
+      summaries = sweeper.sweepRows(program, coreRows, searches, positions, targetRows);
+    }
     targetRows.copyLastRows(coreRows, program.ownedCoreCount());
-    List<SweepSummary> summaries =
-        sweeper.sweepRows(program, coreRows, searches, positions, targetRows);
+
     List<byte[]> memberRows = new ArrayList<>();
     for (int[] memberPositions : group.memberPositions()) {
       memberRows.add(codec.encodeRows(targetRows, memberPositions));

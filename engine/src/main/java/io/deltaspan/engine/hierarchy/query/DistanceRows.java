@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.DistanceLayout;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
@@ -13,11 +14,18 @@ public final class DistanceRows {
   /** The sources that a group of the first level sweeps together. */
   public static final int BLOCK_WIDTH = 64;
 
+  static final long MAX_NARROW_DISTANCE = Integer.MAX_VALUE - 1;
+
   /** Rows of 512 bytes use few sets of the first-level cache, which hold this many. */
   private static final int TILE_ROW_COUNT = 48;
 
   private final DistanceLayout layout;
   private long[] distances = new long[0];
+
+  /** Replaces {@link #distances} in narrow rows. */
+  private int[] codes = new int[0];
+
+  private boolean isNarrow;
   private int rowCount;
   private int width;
 
@@ -29,9 +37,53 @@ public final class DistanceRows {
   public void resize(int newRowCount, int newWidth) {
     rowCount = newRowCount;
     width = newWidth;
+    isNarrow = false;
     distances =
         LongArrays.ensureCapacity(
             distances, Math.multiplyExact(rowCount, width * getWordCount()), 0);
+  }
+
+  /**
+   * Like {@link #resize}, for fixed-point rows that receive a group's sweep and are then encoded.
+   * They hold the 32-bit {@link #toCode} of each distance, which halves their memory traffic.
+   */
+  void resizeNarrow(int newRowCount, int newWidth) {
+    rowCount = newRowCount;
+    width = newWidth;
+    isNarrow = true;
+    codes = IntArrays.ensureCapacity(codes, Math.multiplyExact(rowCount, width), 0);
+  }
+
+  /** Returns 0 for {@code UNREACHABLE}; exact up to {@link #MAX_NARROW_DISTANCE}. */
+  public static int toCode(long distance) {
+    return (int) (distance + 1);
+  }
+
+  public boolean isNarrow() {
+    return isNarrow;
+  }
+
+  /** Returns the backing array of narrow rows, in row-major order. */
+  public int[] getCodes() {
+    return codes;
+  }
+
+  /** Returns whether no finite distance of these wide rows exceeds {@link #MAX_NARROW_DISTANCE}. */
+  boolean fitsNarrowRows() {
+    if (!layout.isFixedPoint()) {
+      return false;
+    }
+    long usedBits = 0;
+    for (int index = 0; index < rowCount * width; index++) {
+      usedBits |= distances[index] + 1;
+    }
+    return (usedBits & Long.MAX_VALUE) <= Integer.MAX_VALUE;
+  }
+
+  boolean hasDistance(int row, int source, long[] expected, int expectedIndex) {
+    return isNarrow
+        ? codes[row * width + source] - 1L == expected[expectedIndex]
+        : layout.compareDistances(expected, expectedIndex, distances, row * width + source) == 0;
   }
 
   public int getRowCount() {
@@ -51,8 +103,12 @@ public final class DistanceRows {
     return distances;
   }
 
-  void setDistance(int row, int source, long[] input, int inputIndex) {
-    layout.copyDistance(input, inputIndex, distances, row * width + source);
+  public void setDistance(int row, int source, long[] input, int inputIndex) {
+    if (isNarrow) {
+      codes[row * width + source] = toCode(input[inputIndex]);
+    } else {
+      layout.copyDistance(input, inputIndex, distances, row * width + source);
+    }
   }
 
   /** Sets the distances of {@code source} to the first elements of {@code column}. */
@@ -95,7 +151,13 @@ public final class DistanceRows {
   void copyLastRows(DistanceRows origin, int firstRow) {
     int rowLength = width * getWordCount();
     int length = (origin.rowCount - firstRow) * rowLength;
-    System.arraycopy(
-        origin.distances, firstRow * rowLength, distances, rowCount * rowLength - length, length);
+    int start = rowCount * rowLength - length;
+    if (isNarrow) {
+      for (int index = 0; index < length; index++) {
+        codes[start + index] = toCode(origin.distances[firstRow * rowLength + index]);
+      }
+    } else {
+      System.arraycopy(origin.distances, firstRow * rowLength, distances, start, length);
+    }
   }
 }

@@ -98,15 +98,9 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
   UpwardSearch retainFinalSeeds(DistanceLayout layout, DistanceRows rows, int source) {
     int[] seeds =
         IntStream.range(0, positions.length)
-            .filter(
-                seed ->
-                    layout.compareDistances(
-                            distances,
-                            seed,
-                            rows.getArray(),
-                            positions[seed] * rows.getWidth() + source)
-                        == 0)
+            .filter(seed -> rows.hasDistance(positions[seed], source, distances, seed))
             .toArray();
+
     return new UpwardSearch(
         Arrays.stream(seeds).map(seed -> positions[seed]).toArray(),
         layout.selectDistances(distances, seeds),

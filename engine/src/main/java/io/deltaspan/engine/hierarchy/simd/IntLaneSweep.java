@@ -128,6 +128,25 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     }
   }
 
+  /** The folded base of a distance that has a code is the code of that base. */
+  @Override
+  void storeCodes(int slot, int[] codes, int start) {
+    int row = FIRST_INDEX + slot * rowStride;
+    int vectorEnd = sourceCount & -LENGTH;
+    for (int lane = 0; lane < vectorEnd; lane += LENGTH) {
+      IntVector offset = fromArray(SPECIES, offsets, row + lane);
+      offset
+          .add(fromArray(SPECIES, foldedBases, lane))
+          .and(offset.sub(INFINITY).lanewise(VectorOperators.ASHR, Integer.SIZE - 1))
+          .intoArray(codes, start + lane);
+    }
+    for (int lane = vectorEnd; lane < sourceCount; lane++) {
+      int offset = offsets[row + lane];
+      codes[start + lane] =
+          (offset + foldedBases[lane]) & (offset - INFINITY) >> (Integer.SIZE - 1);
+    }
+  }
+
   @Override
   void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot) {
     int[] rows = offsets;

@@ -24,7 +24,7 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
   /** Fewer sources are faster in the scalar sweep. */
   static final int MIN_SOURCE_COUNT = 3;
 
-  private static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
+  static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
 
   private final SeedQueue seeds = new SeedQueue();
 

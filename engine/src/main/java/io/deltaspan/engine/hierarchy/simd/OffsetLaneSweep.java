@@ -100,6 +100,14 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
 
   abstract void storeLanes(int slot, long[] distances);
 
+  /** Stores the {@link DistanceRows#toCode} of the lanes that have a source from {@code start}. */
+  void storeCodes(int slot, int[] codes, int start) {
+    storeLanes(slot, gatheredDistances);
+    for (int lane = 0; lane < sourceCount; lane++) {
+      codes[start + lane] = DistanceRows.toCode(gatheredDistances[lane]);
+    }
+  }
+
   abstract void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot);
 
   abstract void relaxWideRows(SweepProgram program, int from, int to, int initialSlot);
@@ -155,8 +163,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
       if (ranges.getMinimum(source) == UNREACHABLE) {
         task.summaries()[source] = UNREACHED;
         for (int target = 0; target < task.targetPositions().length; target++) {
-          task.targetRows().getArray()[target * task.targetRows().getWidth() + source] =
-              UNREACHABLE;
+          task.targetRows().setDistance(target, source, UNREACHABLE_WORDS, 0);
         }
       } else if (fitsInLane(basesBySource[source], ranges.getMaximum(source))) {
         selected.add(source);
@@ -248,15 +255,18 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
 
   @Override
   final void storeRow(int slot, DistanceRows targetRows, int row, int[] sources) {
-    long[] distances = targetRows.getArray();
-    int start = row * targetRows.getWidth();
+    int start = row * targetRows.getWidth() + sources[0];
+    if (areConsecutive(sources) && targetRows.isNarrow()) {
+      storeCodes(slot, targetRows.getCodes(), start);
+      return;
+    }
     storeLanes(slot, gatheredDistances);
     if (areConsecutive(sources)) {
-      System.arraycopy(gatheredDistances, 0, distances, start + sources[0], sources.length);
+      System.arraycopy(gatheredDistances, 0, targetRows.getArray(), start, sources.length);
       return;
     }
     for (int lane = 0; lane < sources.length; lane++) {
-      distances[start + sources[lane]] = gatheredDistances[lane];
+      targetRows.setDistance(row, sources[lane], gatheredDistances, lane);
     }
   }
 

@@ -16,7 +16,9 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import java.util.List;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -41,6 +43,9 @@ public final class RowCodec {
   /** Prevents boxing, as in {@link IntLaneSweep}. */
   private static final Class<? extends LongVector> TYPE = LongVector.zero(LONGS).getClass();
 
+  private static final VectorSpecies<Integer> CODES = LONGS.withLanes(int.class);
+  private static final VectorSpecies<Short> CODE_SHORTS = INTS.withLanes(short.class);
+  private static final Class<? extends IntVector> CODE_TYPE = IntVector.zero(CODES).getClass();
   private static final int LENGTH = LONGS.length();
 
   /** No vector holds the shorts of fewer than four longs. */
@@ -51,6 +56,9 @@ public final class RowCodec {
 
   /** Returns the encoding of the selected {@code rows}. */
   public byte[] encodeRows(DistanceRows input, int[] rows) {
+    if (input.isNarrow()) {
+      return encodeNarrowRows(input.getCodes(), input.getWidth(), rows);
+    }
     int width = input.getWidth() * input.getWordCount();
     long[] codes = new long[width];
     long[] differences = new long[width];
@@ -66,8 +74,82 @@ public final class RowCodec {
       writeRow(differences, byteCount, bytes, size + 1);
       size += 1 + width * byteCount;
     }
-    // The padding lets the scalar code read a whole long for the last word.
-    return Arrays.copyOf(bytes, size + Long.BYTES);
+    return copyPadded(size);
+  }
+
+  /** Gives the same bytes as the wide rows of these {@code codes}. */
+  private byte[] encodeNarrowRows(int[] codes, int width, int[] rows) {
+    bytes = ByteArrays.grow(bytes, rows.length * (1 + width * Integer.BYTES) + Long.BYTES, 0);
+    int[] zeros = new int[width];
+    int size = 0;
+    for (int index = 0; index < rows.length; index++) {
+
+      int[] previous = index == 0 ? zeros : codes;
+      int previousStart = index == 0 ? 0 : rows[index - 1] * width;
+      int start = rows[index] * width;
+      int byteCount = Short.BYTES;
+      if (writeShortRow(codes, start, previous, previousStart, width, size + 1) > Short.MAX_VALUE) {
+        byteCount = Integer.BYTES;
+        writeIntRow(codes, start, previous, previousStart, width, size + 1);
+      }
+      bytes[size] = (byte) byteCount;
+      size += 1 + width * byteCount;
+    }
+    return copyPadded(size);
+  }
+
+  /** The padding lets the scalar code read a whole long for the last word. */
+  private byte[] copyPadded(int size) {
+    byte[] content = new byte[size + Long.BYTES];
+    System.arraycopy(bytes, 0, content, 0, size);
+    return content;
+  }
+
+  /** Writes the differences' low halves, and returns the bits of their magnitudes. */
+  private int writeShortRow(
+      int[] codes, int start, int[] previous, int previousStart, int width, int position) {
+    int vectorEnd = USES_VECTORS ? width & -CODES.length() : 0;
+    int usedBits =
+        vectorEnd == 0
+            ? 0
+            : writeShortVectors(codes, start, previous, previousStart, vectorEnd, position);
+    for (int index = vectorEnd; index < width; index++) {
+      int difference = codes[start + index] - previous[previousStart + index];
+      usedBits |= difference ^ (difference >> 31);
+      LittleEndian.LONG.set(bytes, position + index * Short.BYTES, (long) difference);
+    }
+    return usedBits;
+  }
+
+  private int writeShortVectors(
+      int[] codes, int start, int[] previous, int previousStart, int length, int position) {
+    IntVector usedBits = IntVector.zero(CODES);
+    for (int index = 0; index < length; index += CODES.length()) {
+      IntVector difference =
+          IntVector.fromArray(CODES, codes, start + index)
+              .sub(IntVector.fromArray(CODES, previous, previousStart + index));
+      usedBits = difference.lanewise(ASHR, 31).lanewise(XOR, difference).or(usedBits);
+      difference
+          .convertShape(VectorOperators.I2S, CODE_SHORTS, 0)
+          .reinterpretAsBytes()
+          .intoArray(bytes, position + index * Short.BYTES);
+    }
+    return CODE_TYPE.cast(usedBits).reduceLanes(OR);
+  }
+
+  private void writeIntRow(
+      int[] codes, int start, int[] previous, int previousStart, int width, int position) {
+    int vectorEnd = USES_VECTORS ? width & -CODES.length() : 0;
+    for (int index = 0; index < vectorEnd; index += CODES.length()) {
+      IntVector.fromArray(CODES, codes, start + index)
+          .sub(IntVector.fromArray(CODES, previous, previousStart + index))
+          .reinterpretAsBytes()
+          .intoArray(bytes, position + index * Integer.BYTES);
+    }
+    for (int index = vectorEnd; index < width; index++) {
+      long difference = (long) codes[start + index] - previous[previousStart + index];
+      LittleEndian.LONG.set(bytes, position + index * Integer.BYTES, difference);
+    }
   }
 
   private static int getVectorEnd(int width) {

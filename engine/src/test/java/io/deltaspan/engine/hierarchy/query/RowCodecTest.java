@@ -11,8 +11,34 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowCodecTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 15, 16, 52, 64})
+  void encodesNarrowRowsLikeWideOnes(int width) {
+    SplittableRandom random = new SplittableRandom(width);
+    DistanceRows wide = new DistanceRows(DistanceLayout.FIXED_POINT);
+    DistanceRows narrow = new DistanceRows(DistanceLayout.FIXED_POINT);
+    wide.resize(310, width);
+    narrow.resizeNarrow(310, width);
+    long[] extremes = {0, DistanceRows.MAX_NARROW_DISTANCE, WeightFormat.UNREACHABLE};
+    Arrays.setAll(
+        wide.getArray(),
+        index ->
+            index / width < 300
+                ? random.nextLong(2L << (index / width / 10))
+                : extremes[random.nextInt(3)]);
+    narrow.copyLastRows(wide, 0);
+    int[] rows = IntStream.range(0, 310).toArray();
+
+    assertThat(wide.fitsNarrowRows()).isTrue();
+    assertThat(new RowCodec().encodeRows(narrow, rows))
+        .isEqualTo(new RowCodec().encodeRows(wide, rows));
+    wide.getArray()[0] = DistanceRows.MAX_NARROW_DISTANCE + 1;
+    assertThat(wide.fitsNarrowRows()).isFalse();
+  }
+
   /** The changes are of every size, so some also change the byte count of their rows. */
   @ParameterizedTest
   @CsvSource({"1, 1", "3, 1", "52, 1", "64, 1", "64, 2", "7, 3"})
