@@ -2,10 +2,14 @@ package io.deltaspan.query.artifact;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobId;
+import java.util.Comparator;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +21,14 @@ public final class PartCache {
 
   private static final int NO_PART = -1;
 
-  private record Entry(Object value, int sizeKibibytes) {
+  private record Entry(Object value, int sizeKibibytes, AtomicLong usedAtNanos) {
     static Entry create(Object value, long sizeInBytes) {
-      return new Entry(value, 1 + (int) (sizeInBytes >> 10));
+      return new Entry(value, 1 + (int) (sizeInBytes >> 10), new AtomicLong(System.nanoTime()));
+    }
+
+    Object useValue() {
+      usedAtNanos.setOpaque(System.nanoTime());
+      return value;
     }
   }
 
@@ -72,19 +81,37 @@ public final class PartCache {
           reachableValues.put(key, value);
           return Entry.create(value, sizeInBytes.applyAsLong(value));
         };
-    return (T) loads.getOrLoad(entries.asMap(), key, loader).value();
+    return (T) loads.getOrLoad(entries.asMap(), key, loader).useValue();
   }
 
-  public <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
-    entries.put(
-        new Key(id.artifactId(), id.partIndex(), decoder),
-        Entry.create(value, decoder.sizeInBytes().applyAsLong(value)));
+  /**
+   * Adds a part that was just built, in place of the least recently used entries. The cache's own
+   * policy would prefer those, since they have been read and the new part has not.
+   */
+  public synchronized <T> void putDecoded(BlobId id, PartSource.Decoder<T> decoder, T value) {
+    Entry entry = Entry.create(value, decoder.sizeInBytes().applyAsLong(value));
+    Policy.Eviction<Key, Entry> eviction = entries.policy().eviction().orElseThrow();
+    long excess = eviction.weightedSize().orElse(0) + entry.sizeKibibytes() - eviction.getMaximum();
+    if (excess > 0 && entry.sizeKibibytes() <= eviction.getMaximum()) {
+      record Use(Key key, long nanos, int sizeKibibytes) {}
+      PriorityQueue<Use> uses = new PriorityQueue<>(Comparator.comparingLong(Use::nanos));
+      entries
+          .asMap()
+          .forEach(
+              (key, old) -> uses.add(new Use(key, old.usedAtNanos().get(), old.sizeKibibytes())));
+      while (excess > 0 && !uses.isEmpty()) {
+        Use oldest = uses.remove();
+        entries.invalidate(oldest.key());
+        excess -= oldest.sizeKibibytes();
+      }
+    }
+    entries.put(new Key(id.artifactId(), id.partIndex(), decoder), entry);
   }
 
   @SuppressWarnings("unchecked")
   <T> @Nullable T findDerived(long artifactId, PartSource.DerivedKey<T> key) {
     Entry entry = entries.getIfPresent(new Key(artifactId, NO_PART, key));
-    return entry == null ? null : (T) entry.value();
+    return entry == null ? null : (T) entry.useValue();
   }
 
   <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {

@@ -1,0 +1,38 @@
+package io.deltaspan.query.artifact;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.format.PartSource;
+import io.deltaspan.storage.BlobId;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PartCacheTest {
+  private static final int PART_COUNT = 20;
+  private static final int PART_BYTES = 1 << 20;
+  private static final PartSource.Decoder<String> DECODER =
+      new PartSource.Decoder<>(_ -> "decoded", _ -> PART_BYTES);
+
+  private final PartCache cache = new PartCache(5L * PART_COUNT * PART_BYTES / 2);
+
+  @Test
+  void keepsABuiltIndexInPlaceOfTheLeastRecentlyUsedOne() {
+    for (int artifactId = 1; artifactId <= 6; artifactId++) {
+      for (int part = 0; part < PART_COUNT; part++) {
+        cache.putDecoded(new BlobId(artifactId, part), DECODER, "built");
+      }
+      for (int run = 0; run < 3; run++) {
+        assertThat(countBuiltParts(artifactId)).isEqualTo(PART_COUNT);
+      }
+      assertThat(countBuiltParts(1)).isEqualTo(PART_COUNT);
+    }
+  }
+
+  private long countBuiltParts(long artifactId) {
+    return IntStream.range(0, PART_COUNT)
+        .mapToObj(
+            part -> cache.getDecoded(new BlobId(artifactId, part), DECODER, () -> new byte[0]))
+        .filter("built"::equals)
+        .count();
+  }
+}
