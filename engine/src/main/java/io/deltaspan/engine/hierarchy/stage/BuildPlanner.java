@@ -7,10 +7,12 @@ import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -50,7 +52,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         0,
         false,
         0,
-        0,
+        Map.of(),
         countThreads(cellCount));
   }
 
@@ -65,6 +67,15 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
   /** Returns the first stage of a build that keeps the groups of {@code base}. */
   public BuildStage planUpdate(IndexSummary base, BitSet changedCells) {
     IndexSummary.Update update = base.getUpdate();
+    Map<Integer, Long> arcCounts = new TreeMap<>();
+    IntStream changed = changedCells.stream();
+    for (IndexLevel level : base.levels) {
+      int[] groups = changed.map(level.groups()::findGroup).distinct().toArray();
+      for (int group : groups) {
+        arcCounts.put(level.firstPart() + group, level.groupArcCounts()[group]);
+      }
+      changed = IntStream.of(groups);
+    }
     return planUpdateLevel(
         new BuildStage(
             base.countCells(),
@@ -75,8 +86,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
             0,
             false,
             update.stripeCount(),
-            LevelPlanner.estimateGroupBytes(
-                update.groupSizes().stream().mapToLong(PartSize::inputArcCount)),
+            arcCounts,
             1),
         0);
   }
@@ -85,7 +95,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     boolean isLast =
         level > update.levels().size() || update.listChanged(level).length <= MAX_LAST_STAGE_WIDTH;
     return planStage(
-        update, update.levels(), level, isLast, update.stripeCount(), update.groupBytes());
+        update, update.levels(), level, isLast, update.stripeCount(), update.groupArcCounts());
   }
 
   /** Returns the stage after {@code finished}, whose {@code sizes} ascend by part. */
@@ -104,26 +114,31 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     } else {
       IndexLevel built = IndexLevel.fromSizes(levels.getLast(), sizes);
       if (level > 1 && built.remainingArcCount() > MAX_KEPT_ARC_SHARE * built.countInputArcs()) {
-        return planTop(finished, levels.subList(0, level - 1), level, memoryBytes, 0);
+        return planTop(finished, levels.subList(0, level - 1), level, memoryBytes, Map.of());
       }
       next = planner.planUpperLevel(built);
     }
     if (next.isEmpty()) {
-      return planTop(finished, levels, level + 1, memoryBytes, 0);
+      return planTop(finished, levels, level + 1, memoryBytes, Map.of());
     }
     List<CellGroups> extended = Stream.concat(levels.stream(), next.stream()).toList();
-    long groupBytes =
-        LevelPlanner.estimateGroupBytes(
-            Arrays.stream(LevelPlanner.sumGroups(extended.getLast(), arcCounts)));
+    Map<Integer, Long> groupArcCounts = new TreeMap<>();
+    for (long arcCount : LevelPlanner.sumGroups(extended.getLast(), arcCounts)) {
+      groupArcCounts.put(finished.findPart(level + 1, groupArcCounts.size()), arcCount);
+    }
     return extended.getLast().countGroups() == 1
-        ? planTop(finished, extended, level + 1, memoryBytes / TOP_SHRINKAGE, groupBytes)
-        : planStage(finished, extended, level + 1, false, 0, groupBytes);
+        ? planTop(finished, extended, level + 1, memoryBytes / TOP_SHRINKAGE, groupArcCounts)
+        : planStage(finished, extended, level + 1, false, 0, groupArcCounts);
   }
 
   private BuildStage planTop(
-      BuildStage finished, List<CellGroups> levels, int level, long topBytes, long groupBytes) {
+      BuildStage finished,
+      List<CellGroups> levels,
+      int level,
+      long topBytes,
+      Map<Integer, Long> groupArcCounts) {
     int stripeCount = TopGraphStripes.countStripes(topBytes, levels.getLast().countGroups());
-    return planStage(finished, levels, level, true, stripeCount, groupBytes);
+    return planStage(finished, levels, level, true, stripeCount, groupArcCounts);
   }
 
   private BuildStage planStage(
@@ -132,7 +147,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
       int level,
       boolean isLast,
       int stripeCount,
-      long groupBytes) {
+      Map<Integer, Long> groupArcCounts) {
     int taskCount =
         isLast
             ? 1
@@ -148,7 +163,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         level,
         isLast,
         stripeCount,
-        groupBytes,
+        groupArcCounts,
         countThreads(taskCount));
   }
 

@@ -5,6 +5,7 @@ import io.deltaspan.format.index.CellGroups;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * @param levels the groups of level 1 and above, as far as they are planned
  * @param keepsLevels whether the levels are those of the base's index
  * @param stripeCount the top graph's parts per group; 0 until the levels are planned
- * @param groupBytes the memory for contracting the stage's largest group
+ * @param groupArcCounts by part, the input of the groups to contract; of an update, the base's
  * @param threadCount the threads that each of its tasks can expect
  */
 public record BuildStage(
@@ -29,7 +30,7 @@ public record BuildStage(
     int firstLevel,
     boolean isLast,
     int stripeCount,
-    long groupBytes,
+    Map<Integer, Long> groupArcCounts,
     int threadCount) {
   /** A cell or a group. In the level above the last, it stands for a top group's stripes. */
   record Unit(int level, int index) {}

@@ -76,23 +76,26 @@ public final class BuildTasks implements TaskSet {
         .toList();
   }
 
-  /** The groups of a level are planned to be of similar size. */
+  /** Returns the edges of a cell or the arcs of a group, and 0 for stripes. */
   private long countEdges(Unit unit) {
-    return unit.level() == 0 ? inputs.layout().countDecodedEdges(unit.index()) : 0;
+    return unit.level() == 0
+        ? inputs.layout().countDecodedEdges(unit.index())
+        : stage.groupArcCounts().getOrDefault(stage.findPart(unit.level(), unit.index()), 0L);
   }
 
+  /** The cells of a task are contracted at once, and then few groups at a time. */
   @Override
   public long estimateMemoryBytes(int taskIndex) {
-    List<Unit> units = works.get(taskIndex).units();
-    // A part is encoded while the group above it is contracted, but the lowest level is widest.
-    return units.stream()
-        .filter(unit -> unit.level() <= Math.max(1, stage.firstLevel()))
-        .mapToLong(
-            unit ->
-                unit.level() == 0
-                    ? estimateCellBytes(inputs.layout(), countEdges(unit))
-                    : stage.groupBytes())
-        .sum();
+    long cellBytes = 0;
+    long groupBytes = 0;
+    for (Unit unit : works.get(taskIndex).units()) {
+      if (unit.level() == 0) {
+        cellBytes += estimateCellBytes(inputs.layout(), countEdges(unit));
+      } else {
+        groupBytes = Math.max(groupBytes, LevelPlanner.BYTES_PER_GROUP_ARC * countEdges(unit));
+      }
+    }
+    return cellBytes + groupBytes;
   }
 
   /** Returns the memory for contracting a cell of {@code edgeCount} edges. */

@@ -4,7 +4,6 @@ import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.format.index.CellGroups;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.stream.LongStream;
 
 /**
  * Chooses the group count of each level of an index (journal/index-levels.md).
@@ -18,7 +17,7 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
   private static final long MAX_GROUP_ARCS = 5_000_000;
 
   /** The peak memory of contracting or sweeping a group, with a margin for the worker's cells. */
-  private static final int BYTES_PER_GROUP_ARC = 200;
+  static final int BYTES_PER_GROUP_ARC = 200;
 
   /** The first level's groups are not made smaller than this to occupy more workers. */
   private static final int MIN_CELLS_PER_GROUP = 8;
@@ -72,11 +71,6 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
         group ->
             Arrays.stream(memberArcCounts, firstMembers[group], firstMembers[group + 1]).sum());
     return sums;
-  }
-
-  /** Returns the memory for contracting the largest of groups with {@code arcCounts}. */
-  static long estimateGroupBytes(LongStream arcCounts) {
-    return BYTES_PER_GROUP_ARC * arcCounts.max().orElse(0);
   }
 
   private long getTargetGroupArcs() {
