@@ -172,7 +172,7 @@ class IndexTest {
             "sssp", name, "--sources-file", cluster.writeFile(String.join("\n", sources)));
     assertThat(job.search().method()).isEqualTo(expectedMethod);
     // A replicated search of the top graph has no supersteps.
-    assertThat(job.metrics().superstepCount()).isGreaterThan(5);
+    assertThat(job.metrics().superstepCount() > 5).isEqualTo(expectedState.equals("unused"));
     OracleAssertions.assertDistances(cluster, job, graph, sources);
     assertThat(cluster.runJob("verify", job.jobId()).summary().valid()).isTrue();
   }

@@ -16,7 +16,8 @@ import java.util.Arrays;
  * @param bytesPerSource memory that this worker needs for each source
  * @param largestColumnLength the most distances that this worker stores per source in one part
  * @param estimatedNanosPerSource this worker's time per source, used for a job's first batch
- * @param minWidth the width below which barriers and imbalance dominate; only memory overrides it
+ * @param minWidth the width below which barriers and imbalance dominate; only memory and {@link
+ *     #MAX_NANOS} override it
  * @param widthStep the sources that cost as much as one, being the lanes of one SIMD pass
  */
 public record BatchSizer(
@@ -28,6 +29,11 @@ public record BatchSizer(
     int widthStep) {
 
   private static final double TARGET_NANOS = 2e9;
+
+  /**
+   * A lost machine repeats its batch. Only a single {@code widthStep} may take longer than this.
+   */
+  public static final double MAX_NANOS = 55e9;
 
   /** Bounds the barrier's operand, which has six words per source. */
   public static final int MAX_WIDTH = 1024;
@@ -49,11 +55,16 @@ public record BatchSizer(
     long columnBytes = SourceBatchPart.getMaxColumnBytes(largestColumnLength);
     long budgetBytes = worker.getMemoryBudgetBytes();
     long memoryWidth = (budgetBytes - fixedBytes) / (bytesPerSource + columnBytes);
+    long recoveryWidth =
+        widthStep
+            * (long)
+                Math.clamp(MAX_NANOS / estimateNanosPerSource(request) / widthStep, 1, MAX_WIDTH);
     long partWidth = Math.max(1, SourceBatchPart.MAX_BYTES / columnBytes);
     long timeWidth = Math.max(minWidth, (long) (TARGET_NANOS / estimateNanosPerSource(request)));
     long width =
         Math.min(
-            Math.min(memoryWidth, partWidth), roundUpToStep((int) Math.min(timeWidth, MAX_WIDTH)));
+            Math.min(Math.min(memoryWidth, partWidth), recoveryWidth),
+            roundUpToStep((int) Math.min(timeWidth, MAX_WIDTH)));
     record Limit(long width, long neededBytes, long budgetBytes) {}
     Limit narrowest =
         Reductions.reduceRecord(

@@ -19,6 +19,7 @@ public final class SourceBatchTotals {
   private final long[] reachedCounts;
   private final long[] maxDistances;
   private final ExactSum[] sums;
+  private int[] vertexKeys = new int[0];
 
   public SourceBatchTotals(WeightFormat format, int sourceCount) {
     this.format = format;
@@ -29,26 +30,23 @@ public final class SourceBatchTotals {
     Arrays.setAll(sums, _ -> new ExactSum(format));
   }
 
-  /** Adds the first {@code count} of {@code distances}. */
-  public void addDistances(int source, long[] distances, int count) {
-    long reachedCount = 0;
-    long maxDistance = 0;
-    long wrappingSum = 0;
-    for (int index = 0; index < count; index++) {
-      if (distances[index] != WeightFormat.UNREACHABLE) {
-        reachedCount++;
-        maxDistance = Math.max(maxDistance, distances[index]);
-        wrappingSum += distances[index];
-      }
-    }
+  /** Adds the first {@code count} of {@code distances}, and returns their summary. */
+  public ColumnSummary addDistances(int source, long[] distances, int count) {
+    vertexKeys = ColumnSummary.extendKeys(vertexKeys, count);
+    ColumnSummary summary = ColumnSummary.compute(distances, count, vertexKeys);
+    long maxDistance = summary.maximum();
     boolean sumIsExact = !format.float64() && maxDistance <= Long.MAX_VALUE / Math.max(1, count);
     addAggregate(
-        source, reachedCount, maxDistance, BigInteger.valueOf(sumIsExact ? wrappingSum : 0));
+        source,
+        summary.reachedCount(),
+        maxDistance,
+        BigInteger.valueOf(sumIsExact ? summary.wrappingSum() : 0));
     for (int index = 0; !sumIsExact && index < count; index++) {
       if (distances[index] < WeightFormat.OVERFLOW) {
         sums[source].add(distances[index]);
       }
     }
+    return summary;
   }
 
   /** Adds distances whose {@code sum} is in the unit of {@link ExactSum#toInteger}. */

@@ -22,8 +22,18 @@ public record BucketLimits(
       new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096);
 
   /**
-   * For lanes. Their supersteps send to all workers, and scanning a row again mostly serves other
-   * lanes, so larger buckets add few relaxations (journal/plain-frames.md).
+   * For lanes. Larger buckets let a tile's repeated scans hit the cache, and make larger frames.
    */
-  public static final BucketLimits LANES = new BucketLimits(1, 1.0 / 4, 2, 1, 100_000);
+  public static final BucketLimits LANES =
+      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000);
+
+  /** Returns these limits with every share of the graph's arcs at least {@code share}. */
+  public BucketLimits raiseShares(double share) {
+    return new BucketLimits(
+        Math.max(graphShare, share),
+        Math.max(repeatShare, share),
+        targetWaste,
+        Math.max(visitShare, share),
+        minArcLimit);
+  }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.deltastepping;
 
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.function.DoubleConsumer;
 
@@ -17,6 +19,15 @@ public interface SourceBatchSearch {
    * @param distance the words of one distance, which the caller must not change afterwards
    */
   void addSeed(int source, int cellIndex, int localIndex, long[] distance);
+
+  /** Adds a seed for each reachable element of {@code distances}, which is by local index. */
+  default void addSeeds(int source, int cellIndex, long[] distances, DistanceLayout layout) {
+    for (int vertex = 0; vertex * layout.getWordCount() < distances.length; vertex++) {
+      if (distances[vertex * layout.getWordCount()] != WeightFormat.UNREACHABLE) {
+        addSeed(source, cellIndex, vertex, layout.getDistance(distances, vertex));
+      }
+    }
+  }
 
   /**
    * Collective: runs the search. Returns cluster-wide work counters; the traffic counters are zero

@@ -4,7 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
-import io.deltaspan.engine.deltastepping.single.MergedGraph;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
@@ -45,13 +45,13 @@ public final class IndexSummary {
   /** A cache entry that reserves memory for the merged graph; its first user fills it. */
   private static final class MergedEntry {
     final TopGraphStripes stripes;
-    private @Nullable MergedGraph graph;
+    private @Nullable MultiSourceGraph graph;
 
     MergedEntry(byte[] content) {
       stripes = new IndexSummary(content).locateStripes();
     }
 
-    synchronized MergedGraph getGraph(PartSource indexParts) {
+    synchronized MultiSourceGraph getGraph(PartSource indexParts) {
       if (graph == null) {
         graph = stripes.readGraph(indexParts);
       }
@@ -133,7 +133,7 @@ public final class IndexSummary {
    * Merges the whole top graph, once for all of a node's batches. They share it for as long as one
    * of them holds the returned supplier.
    */
-  public Supplier<MergedGraph> loadMergedGraph(PartSource indexParts) {
+  public Supplier<MultiSourceGraph> loadMergedGraph(PartSource indexParts) {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {

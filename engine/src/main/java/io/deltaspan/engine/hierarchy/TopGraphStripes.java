@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.deltastepping.single.MergedGraph;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
 import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
@@ -43,8 +43,8 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
   }
 
   /** Reads many stripes at once, since each may need a new connection, and decodes in parallel. */
-  MergedGraph readGraph(PartSource indexParts) {
-    return new MergedGraph(
+  MultiSourceGraph readGraph(PartSource indexParts) {
+    return MultiSourceGraph.mergeCells(
         BoundaryAddresses.resolveGhosts(
             mapConcurrently(top.groups().countGroups(), group -> readGroup(indexParts, group))));
   }

@@ -15,6 +15,7 @@ import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.engine.strategy.SearchProblem.IndexAvailability;
 import io.deltaspan.engine.strategy.SearchStrategy;
 import io.deltaspan.engine.strategy.SearchStrategy.Applicability;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -23,7 +24,7 @@ import java.util.List;
  * CollectiveBatchRunner} tries the others on the workers (journal/search-planner.md).
  */
 public final class SearchPlanner {
-  /** In order of preference. The last one applies to every problem and never declines. */
+  /** The last one applies to every problem and never declines. */
   private static final List<SearchStrategy> STRATEGIES =
       List.of(
           new ReplicatedTopStrategy(),
@@ -37,16 +38,22 @@ public final class SearchPlanner {
 
   private SearchPlanner() {}
 
-  /** Returns the strategies to try, in order. */
+  /**
+   * Returns the strategies to try: those of the index, and then the others by their predicted time.
+   */
   public static List<SearchStrategy> listStrategies(SearchProblem problem) {
     return STRATEGIES.stream()
         .filter(strategy -> strategy.assessProblem(problem) != Applicability.NEVER)
+        .sorted(
+            Comparator.comparingDouble(
+                strategy ->
+                    strategy.getMethod().usesIndex() ? -1 : strategy.estimateNanos(problem)))
         .toList();
   }
 
   /** Returns the plan of the strategy that is expected to run. */
   public static SearchPlan predictPlan(SearchProblem problem, int workerCount) {
-    return STRATEGIES.stream()
+    return listStrategies(problem).stream()
         .filter(strategy -> strategy.assessProblem(problem) == Applicability.LIKELY)
         .findFirst()
         .map(strategy -> describeStrategy(problem, strategy, workerCount))

@@ -6,7 +6,8 @@ import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.SortedCell;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
-import io.deltaspan.engine.deltastepping.multisource.MultiSourceTable;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
 import io.deltaspan.engine.deltastepping.single.CellTable;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.DistanceLayout;
@@ -53,6 +54,8 @@ class SourceBatchSearchTest {
         randomSeed % 3 == 0
             ? RandomGraphs.createExactGraph(randomSeed, maxVertexCount).splitTwoWayRows()
             : RandomGraphs.createGraph(randomSeed, maxVertexCount);
+    // The two arcs of a split row share its id.
+    Arrays.setAll(graph.edges().edgeIds(), edge -> edge);
     int hubDegree = new int[] {1, 5, 30, Integer.MAX_VALUE}[random.nextInt(4)];
     TestSnapshot snapshot =
         TestSnapshots.createSnapshot(graph, 1 + random.nextInt(7), hubDegree, randomSeed);
@@ -79,10 +82,9 @@ class SourceBatchSearchTest {
           SearchOptions options = SearchOptions.withInitialDelta(0);
           SourceBatchSearch search =
               usesRowTable
-                  ? new MultiSourceTable(
+                  ? new MultiSourceSearch(
                       exchange,
-                      ranks,
-                      own,
+                      new MultiSourceGraph(exchange, ranks, own, arithmetic.getWordCount(), null),
                       format,
                       new SplittableRandom(randomSeed).longs(seeds.size()).toArray())
                   : new CellTable(exchange, ranks, own, format, seeds.size(), options);

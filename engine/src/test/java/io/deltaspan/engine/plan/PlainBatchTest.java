@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -187,10 +188,23 @@ class PlainBatchTest {
     int[] expectedWidths = {64, 64, 32, 16};
     for (int halvingCount = 0; halvingCount < expectedWidths.length; halvingCount++) {
       SourceBatchRequest request =
-          new SourceBatchRequest(addresses, 0, previous, 60_000, halvingCount, MemoryBackoff.NONE);
+          new SourceBatchRequest(addresses, 0, previous, 500, halvingCount, MemoryBackoff.NONE);
       assertThat(runBatch(snapshot, request, 1L << 30).sources())
           .hasSize(expectedWidths[halvingCount]);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 11", "60000, 1"})
+  void endsABatchWithinAMinute(long millisPerSource, int expectedWidth) {
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(createChain(50), 2, NO_HUBS, 0);
+    SourceBatchOutput previous =
+        new SourceBatchOutput(List.of(new SourceTotals(1, 0, BigDecimal.ZERO)), WorkCounters.ZERO);
+    SourceBatchRequest request =
+        new SourceBatchRequest(
+            TestJobs.findAddresses(snapshot, new long[64]), 0, previous, millisPerSource);
+
+    assertThat(runBatch(snapshot, request, 1L << 30).sources()).hasSize(expectedWidth);
   }
 
   @Test

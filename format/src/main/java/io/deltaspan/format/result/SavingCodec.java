@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.IntStream;
 
 /**
@@ -17,17 +18,25 @@ public final class SavingCodec {
   /** The symbol of all savings from this value upwards; the other symbols are savings. */
   private static final int ESCAPE = 31;
 
+  private static final int SAMPLE_SIZE = 2048;
+
   private SavingCodec() {}
 
+  /**
+   * Ranks the symbols by a sample of {@code savings}. Those that it misses get the longest codes.
+   */
   static void writeSavings(ByteWriter output, long[] savings) {
     int[] frequencies = new int[ESCAPE + 1];
     long usedBits = 0;
-    for (long saving : savings) {
-      frequencies[toSymbol(saving)]++;
-      usedBits |= saving;
+    int stride = savings.length / SAMPLE_SIZE | 1;
+    for (int index = 0; index < savings.length; index += stride) {
+      frequencies[toSymbol(savings[index])]++;
+      usedBits |= savings[index];
     }
     int[] symbols =
-        IntStream.rangeClosed(0, ESCAPE).filter(symbol -> frequencies[symbol] > 0).toArray();
+        IntStream.rangeClosed(0, ESCAPE)
+            .filter(symbol -> stride > 1 || frequencies[symbol] > 0)
+            .toArray();
     IntArrays.stableSort(symbols, (left, right) -> frequencies[right] - frequencies[left]);
     int[] codeLengths = new int[ESCAPE + 1];
     long codeBits = 0;
@@ -35,29 +44,27 @@ public final class SavingCodec {
       codeLengths[symbols[rank]] = rank + 1;
       codeBits += (rank + 1L) * frequencies[symbols[rank]];
     }
-    if (codeBits
-        >= (long) (savings.length - frequencies[ESCAPE]) * LaneFormat.countBits(usedBits)) {
+    long symbolCount = Math.ceilDiv(savings.length, stride) - frequencies[ESCAPE];
+    if (codeBits >= symbolCount * (Long.SIZE - Long.numberOfLeadingZeros(usedBits))) {
       output.putPackedInts(new int[0]).putPackedLongs(savings);
       return;
     }
     output.putPackedInts(symbols).putVarLong(savings.length);
-    long[] escapes = new long[frequencies[ESCAPE]];
-    writeCodes(output, savings, codeLengths, escapes);
-    output.putPackedLongs(escapes);
+    writeCodes(output, savings, codeLengths);
   }
 
-  /** Writes each rank as that many zero bits and a one, in words, and collects the escapes. */
-  private static void writeCodes(
-      ByteWriter output, long[] savings, int[] codeLengths, long[] escapes) {
-    int escapeCount = 0;
+  /** Writes each rank as that many zero bits and a one, in words, and then the escapes. */
+  private static void writeCodes(ByteWriter output, long[] savings, int[] codeLengths) {
+    LongArrayList escapes = new LongArrayList();
     long word = 0;
     int lastBit = -1;
     for (long saving : savings) {
-      int symbol = toSymbol(saving);
-      if (symbol == ESCAPE) {
-        escapes[escapeCount++] = saving;
+      if (saving < ESCAPE) {
+        lastBit += codeLengths[(int) saving];
+      } else {
+        lastBit += codeLengths[ESCAPE];
+        escapes.add(saving);
       }
-      lastBit += codeLengths[symbol];
       if (lastBit >= Long.SIZE) {
         output.putLong(word);
         word = 0;
@@ -65,7 +72,7 @@ public final class SavingCodec {
       }
       word |= 1L << lastBit;
     }
-    output.putLong(word);
+    output.putLong(word).putPackedLongs(escapes.elements(), 0, escapes.size());
   }
 
   static long[] readSavings(ByteReader input) {

@@ -11,8 +11,6 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -77,7 +75,7 @@ final class DetourFilter {
           filter.filterCell(
               cell, cellOffsets, Objects.requireNonNull(potentials.remove(cellIndex)));
       offsets.remove(cellIndex);
-      CellLayout layout = dropUnusedCopies(cell.getLayout(), kept);
+      CellLayout layout = kept.dropUnusedCopies(cell.getLayout());
       graphs.add(kept.buildGraph(layout, filter.directed));
       if (filter.directed) {
         reverseGraphs.add(kept.reverseArcs().buildGraph(layout, true));
@@ -208,40 +206,5 @@ final class DetourFilter {
     kept.sources().addElements(kept.sources().size(), sources, 0, keptCount);
     kept.targets().addElements(kept.targets().size(), targets, 0, keptCount);
     kept.weights().addElements(kept.weights().size(), weights, 0, keptCount);
-  }
-
-  /**
-   * Returns the layout without the mirrors and ghosts of no edge, and renumbers the edges to it.
-   */
-  private static CellLayout dropUnusedCopies(CellLayout layout, ArcColumns edges) {
-    boolean[] used = new boolean[layout.getLocalCount()];
-    Arrays.fill(used, 0, layout.ownedCount(), true);
-    for (int edge = 0; edge < edges.sources().size(); edge++) {
-      used[edges.sources().getInt(edge)] = true;
-      used[edges.targets().getInt(edge)] = true;
-    }
-    int[] newIndexes = new int[used.length];
-    IntArrayList hubIndexes = new IntArrayList();
-    LongArrayList ghostAddresses = new LongArrayList();
-    int usedCount = 0;
-    for (int index = 0; index < used.length; index++) {
-      if (used[index]) {
-        newIndexes[index] = usedCount++;
-        if (index >= layout.getFirstGhost()) {
-          ghostAddresses.add(layout.ghostAddresses()[index - layout.getFirstGhost()]);
-        } else if (index >= layout.firstHub()) {
-          hubIndexes.add(layout.hubIndexes()[index - layout.firstHub()]);
-        }
-      }
-    }
-    edges.sources().replaceAll((int index) -> newIndexes[index]);
-    edges.targets().replaceAll((int index) -> newIndexes[index]);
-    return new CellLayout(
-        layout.cellIndex(),
-        layout.boundaryCount(),
-        layout.firstHub(),
-        layout.ownedCount(),
-        hubIndexes.toIntArray(),
-        ghostAddresses.toLongArray());
   }
 }

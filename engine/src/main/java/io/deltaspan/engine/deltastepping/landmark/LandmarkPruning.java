@@ -32,7 +32,8 @@ final class LandmarkPruning {
    */
   record Result(@Nullable LandmarkGraph graph, WorkCounters work) {}
 
-  private record CacheKey(int rank, IntList rankOfCell) implements PartSource.DerivedKey<Result> {}
+  private record CacheKey(int rank, int workerCount, IntList rankOfCell)
+      implements PartSource.DerivedKey<Result> {}
 
   private static final Result NOT_PRUNED = new Result(null, WorkCounters.ZERO);
 
@@ -54,7 +55,9 @@ final class LandmarkPruning {
    */
   static Result loadGraph(Worker worker, AssignedSnapshot snapshot, int sourceCount) {
     Exchange exchange = worker.getExchange();
-    CacheKey key = new CacheKey(exchange.getRank(), IntList.of(snapshot.rankOfCell()));
+    CacheKey key =
+        new CacheKey(
+            exchange.getRank(), exchange.getWorkerCount(), IntList.of(snapshot.rankOfCell()));
     Result cached = snapshot.parts().findDerived(key);
     // The caches may differ: one worker may have evicted its entry, and another have NOT_PRUNED.
     record Votes(long missCount, long notPrunedCount) {}
@@ -116,8 +119,8 @@ final class LandmarkPruning {
       return new Result(null, work);
     }
     return new Result(
-        new LandmarkGraph(
-            snapshot.layout(), inputs, potentials.detachedDistance(), offsets.detachedDistance()),
+        LandmarkGraph.build(
+            exchange, snapshot, inputs, potentials.detachedDistance(), offsets.detachedDistance()),
         work);
   }
 
@@ -160,15 +163,11 @@ final class LandmarkPruning {
         }
       }
     }
-    long requiredBytes =
-        inputBytes
-            + rowCount
-                * (LandmarkGraph.BYTES_PER_ROW + LandmarkStrategy.MAX_ONE_SOURCE_BYTES_PER_ROW)
-            + keptCount * LandmarkGraph.BYTES_PER_ARC;
     boolean fits =
-        requiredBytes <= worker.getMemoryBudgetBytes()
-            && rowCount <= LandmarkGraph.MAX_ROW_COUNT
-            && keptCount <= LandmarkGraph.MAX_ARC_COUNT;
+        inputBytes
+                + rowCount * LandmarkGraph.BYTES_PER_ROW
+                + keptCount * LandmarkGraph.BYTES_PER_ARC
+            <= worker.getMemoryBudgetBytes();
     record Counts(long overBudgetWorkers, long kept, long nonlocal) {}
     Counts total =
         Reductions.reduceRecord(

@@ -1,54 +1,50 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
-import static io.deltaspan.format.result.LaneFormat.MAX_LANE_COUNT;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.SearchOptions;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceBatch;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.LaneFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Runs a {@link LandmarkSearch}, which suits a small-world graph. It declines unless {@link
- * LandmarkPruning} yields a graph.
+ * Runs a {@link MultiSourceSearch} on the {@link LandmarkGraph}, which suits a power-law graph. It
+ * declines unless {@link LandmarkPruning} yields that graph.
+ *
+ * <p>The distance from s to v is at most A(s) + D(v). A lane holds a ceiling less the
+ * <em>saving</em> of the best known path against that. All savings start at 0, except A(s) + D(s)
+ * at the source. Most stay small, so few arcs can carry one, and all sources reach the landmark at
+ * the same priority.
  */
 public final class LandmarkStrategy extends PlainStrategy {
-  private static final double JOB_NANOS_PER_ARC = 3;
+  private static final double JOB_NANOS_PER_ARC = 1;
   private static final double BYTES_PER_DISTANCE = 0.25;
 
   /** Sizes the first batch; later ones follow the measured time. */
-  private static final double ESTIMATED_NANOS_PER_ROW = 60;
+  private static final double ESTIMATED_NANOS_PER_VERTEX = 15;
 
   /** A narrower batch costs as much as one of this many sources. */
   private static final int MIN_WIDTH = 16;
 
-  private static final double SEARCH_SHARE = 0.6;
-
   /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
   private static final int BOUNDARY_SHARE_DIVISOR = 8;
-
-  /**
-   * Bounds {@link #createBatchSizer} for one source; five words are its lane, column, padding and
-   * share of a block.
-   */
-  static final int MAX_ONE_SOURCE_BYTES_PER_ROW =
-      LandmarkQueue.BYTES_PER_ROW + (LandmarkEncoder.ENCODING_ARRAY_COUNT + 5) * Long.BYTES;
 
   @Override
   public SearchMethod getMethod() {
@@ -90,7 +86,7 @@ public final class LandmarkStrategy extends PlainStrategy {
     LandmarkPruning.Result pruning =
         LandmarkPruning.loadGraph(worker, snapshot, request.sourceAddresses().length);
     return Optional.ofNullable(pruning.graph())
-        .map(graph -> searchBatch(worker, snapshot, request, graph, pruning.work()))
+        .flatMap(graph -> searchBatch(worker, snapshot, request, graph, pruning.work()))
         .map(output -> output.addCounters(WorkCounters.collectTraffic(worker.getExchange())));
   }
 
@@ -118,76 +114,92 @@ public final class LandmarkStrategy extends PlainStrategy {
             new SourceBatchRequest(sourceAddresses, 0, null, 0),
             pruning.graph(),
             pruning.work())
-        .counters();
+        .map(SourceBatchOutput::counters)
+        .orElse(pruning.work());
   }
 
-  /** Collective: searches and stores a encoder. Its counters lack the traffic. */
-  private static SourceBatchOutput searchBatch(
+  /** Collective: searches and stores a batch. Its counters lack the traffic. */
+  private static Optional<SourceBatchOutput> searchBatch(
       Worker worker,
       AssignedSnapshot snapshot,
       SourceBatchRequest request,
       LandmarkGraph graph,
       WorkCounters pruningWork) {
     Exchange exchange = worker.getExchange();
-    WeightFormat weightFormat = snapshot.layout().weightFormat();
-    int[] sourceRows =
-        Arrays.stream(request.sourceAddresses())
-            .limit(BatchSizer.MAX_WIDTH)
-            .mapToInt(graph::findRow)
+    WeightFormat format = snapshot.layout().weightFormat();
+    long[] addresses =
+        Arrays.stream(request.sourceAddresses()).limit(BatchSizer.MAX_WIDTH).toArray();
+    long[] allOffsets = collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::offsets);
+    long[] potentials =
+        collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::potentials);
+    long ceiling =
+        IntStream.range(0, addresses.length)
+            .mapToLong(source -> allOffsets[source] + potentials[source])
+            .max()
+            .orElse(0);
+
+    // A saving is narrower than the 64-bit distance that a column's length stands for.
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(ceiling | 1);
+    int[] columnLengths =
+        graph.cells().values().stream()
+            .mapToInt(
+                cell -> (int) Math.ceilDiv((long) cell.potentials().length * bitCount, Long.SIZE))
             .toArray();
-    // values has the offset of each source, then the largest saving of any source.
-    long[] values = new long[sourceRows.length + 1];
-    for (int source = 0; source < sourceRows.length; source++) {
-      if (sourceRows[source] >= 0) {
-        values[source] = graph.getOffset(sourceRows[source]);
-        long saving = values[source] + graph.getPotential(sourceRows[source]);
-        values[sourceRows.length] = Math.max(values[sourceRows.length], saving);
+    long vertexCount =
+        graph.cells().values().stream().mapToLong(cell -> cell.potentials().length).sum();
+    MultiSourceBatch batch =
+        MultiSourceBatch.planBatch(
+            worker,
+            request,
+            graph.rows(),
+            graph.getMemoryBytes()
+                + MultiSourceBatch.estimateEncoderBytes(graph.rows().findLargestCell(), 1),
+            columnLengths,
+            ESTIMATED_NANOS_PER_VERTEX * (double) vertexCount,
+            MIN_WIDTH);
+    if (batch.width() == 0) {
+      return Optional.empty();
+    }
+    long[] offsets = Arrays.copyOf(allOffsets, batch.width());
+    MultiSourceSearch search =
+        new MultiSourceSearch(exchange, graph.rows(), format, new long[offsets.length]);
+    search.setOptions(SearchOptions.withInitialDelta(request.delta()));
+    search.setCeiling(ceiling);
+    for (int source = 0; source < offsets.length; source++) {
+      int cellIndex = VertexAddress.getCellIndex(addresses[source]);
+      if (graph.cells().containsKey(cellIndex)) {
+        search.addSeed(
+            source,
+            cellIndex,
+            VertexAddress.getLocalIndex(addresses[source]),
+            new long[] {ceiling - offsets[source] - potentials[source]});
       }
     }
-    values = exchange.allReduce(values, Exchange.Reducer.MAX);
-    LaneFormat format = new LaneFormat(values[sourceRows.length]);
-    int width = createBatchSizer(graph, format).chooseWidth(worker, request);
-    long[] offsets = Arrays.copyOf(values, width);
-    LandmarkEncoder encoder = new LandmarkEncoder(graph, format, offsets, weightFormat);
-    long originKey = Arrays.stream(offsets).max().orElse(0);
-    LandmarkSearch search =
-        new LandmarkSearch(exchange, snapshot.rankOfCell(), graph, encoder.tables, originKey);
-    for (int source = 0; source < width; source++) {
-      if (sourceRows[source] >= 0) {
-        search.addSource(source, sourceRows[source]);
-      }
-    }
-    WorkCounters work =
-        search.runSearch(
-            weightFormat,
-            request.delta(),
-            fraction -> worker.reportProgress("search", SEARCH_SHARE * fraction));
-    worker.reportProgress("store", SEARCH_SHARE);
-    for (LandmarkGraph.OwnedCell cell : graph.cells) {
-      exchange.checkAborted();
-      worker.writePart(cell.cellIndex(), encoder.encodeCell(cell));
-    }
-    long reachedArcCount = Reductions.sumValue(exchange, encoder.countReachedArcs());
-    return new SourceBatchOutput(
-        encoder.totals.collectTotals(exchange),
-        work.withRelaxations(0, reachedArcCount).add(pruningWork));
+    LandmarkEncoder encoder = new LandmarkEncoder(worker, graph, offsets, ceiling, format);
+    return search
+        .streamBlocks(
+            batch.windowBytes(),
+            block -> block.visitColumns(encoder::appendColumn, exchange),
+            share -> worker.reportProgress("search", share))
+        .map(
+            work ->
+                new SourceBatchOutput(
+                    encoder.totals.collectTotals(exchange), work.add(pruningWork)));
   }
 
-  private static BatchSizer createBatchSizer(LandmarkGraph graph, LaneFormat format) {
-    long rowCount = graph.getRowCount();
-    int largestCell = LandmarkEncoder.findLargestCell(graph);
-    // One more word per row covers the unused lanes of its last word.
-    long blockBytes = rowCount * (LandmarkQueue.BYTES_PER_ROW + Long.BYTES);
-    return new BatchSizer(
-        graph.getMemoryBytes()
-            + blockBytes
-            + (long) LandmarkEncoder.ENCODING_ARRAY_COUNT * Long.BYTES * largestCell,
-        Math.ceilDiv((rowCount + largestCell) * Long.BYTES, format.lanesPerWord)
-            + Math.ceilDiv(blockBytes, MAX_LANE_COUNT),
-        // A saving is narrower than the 64-bit distance that the column length stands for.
-        (int) Math.ceilDiv((long) largestCell * format.laneBits, Long.SIZE),
-        ESTIMATED_NANOS_PER_ROW * (double) rowCount,
-        MIN_WIDTH,
-        MAX_LANE_COUNT);
+  /** Collective: returns the value of each vertex at {@code addresses}. */
+  private static long[] collectValues(
+      Exchange exchange,
+      LandmarkGraph graph,
+      long[] addresses,
+      Function<LandmarkGraph.OwnedCell, long[]> column) {
+    long[] values = new long[addresses.length];
+    for (int index = 0; index < values.length; index++) {
+      LandmarkGraph.OwnedCell cell =
+          graph.cells().get(VertexAddress.getCellIndex(addresses[index]));
+      values[index] =
+          cell == null ? 0 : column.apply(cell)[VertexAddress.getLocalIndex(addresses[index])];
+    }
+    return exchange.allReduce(values, Exchange.Reducer.MAX);
   }
 }

@@ -1,172 +1,269 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import io.deltaspan.engine.deltastepping.multisource.rows.RowArcs;
+import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
+
+import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
-import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * All cells of one worker as one graph for a {@link MultiSourceTable}. Its rows are the other
- * vertices of each cell, followed by one row for each hub that any of the cells has.
+ * All cells of one worker as one graph of rows ({@link RowNumbering}), for a {@link
+ * MultiSourceSearch}. Any number of searches may share it.
  *
- * <p>Hub k has its <em>home</em> on rank k modulo the worker count. Arcs of weight zero join that
- * row with the hub's row on each other worker, in both directions. A worker therefore relaxes only
- * its own share of a hub's arcs, and combines its updates of the hub into one.
+ * <p>A graph may have a <em>potential</em> D per vertex. Its weights are then <em>reduced</em>: w +
+ * D(u) - D(v) for an arc (u, v). A row's priority includes its potential, and its lanes start at a
+ * finite ceiling.
  */
-final class MultiSourceGraph {
+public final class MultiSourceGraph {
   private interface ArcConsumer {
     void acceptArc(int row, int targetRank, int targetRow, long[] weight);
   }
 
-  final int firstHubRow;
+  /**
+   * The counts of all workers.
+   *
+   * @param crossingCount the arcs that leave their tile
+   */
+  record Totals(long maxRowCount, long arcCount, long crossingCount, long maxCellSize) {}
+
   final int rowCount;
   final RowArcs localArcs;
 
-  /** The arcs to rows of other workers, and the rank of each. */
+  /** The arcs to rows of other workers. */
   final RowArcs cutArcs;
 
-  final int[] cutRanks;
-  final long arcCount;
+  /** Per tile, the arcs that leave it. */
+  final int[] crossingCounts;
 
-  private final int rank;
-  private final int[] rankOfCell;
-  private final int[] firstRowOfCell;
-  private final Int2IntMap rowOfHub = new Int2IntLinkedOpenHashMap();
+  /** Per row, its potential and its smallest weight; empty without potentials. */
+  final long[] potentials;
 
-  /** The arcs between rows of one hub: each one's row, target rank and target row. */
-  private final IntArrayList hubLinks = new IntArrayList();
+  final Totals totals;
 
-  /** Collective: {@code graphs} are this worker's cells, ascending. */
-  MultiSourceGraph(Exchange exchange, int[] rankOfCell, List<SearchGraph> graphs, int wordCount) {
-    this.rankOfCell = rankOfCell;
-    rank = exchange.getRank();
-    long[] firstRows = new long[rankOfCell.length];
-    int nextRow = 0;
-    for (SearchGraph graph : graphs) {
-      firstRows[graph.getLayout().cellIndex()] = nextRow;
-      nextRow = Math.addExact(nextRow, graph.getLayout().firstHub());
-    }
-    firstHubRow = nextRow;
-    firstRowOfCell =
-        Arrays.stream(exchange.allReduce(firstRows, Exchange.Reducer.SUM))
-            .mapToInt(Math::toIntExact)
-            .toArray();
-    graphs.forEach(graph -> Arrays.stream(graph.getLayout().hubIndexes()).forEach(this::addHub));
-    linkHubs(exchange);
-    rowCount = firstHubRow + rowOfHub.size();
+  /** Narrower lanes have saturated in a search of this graph. */
+  volatile int minLaneBits;
 
+  private final RowNumbering numbering;
+  private final List<CellLayout> layouts;
+
+  /**
+   * Collective: {@code graphs} are the cells that {@code rankOfCell} assigns to this worker.
+   *
+   * @param potentialsOfCell by local index, or null on all workers
+   */
+  public MultiSourceGraph(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> graphs,
+      int wordCount,
+      @Nullable Map<Integer, long[]> potentialsOfCell) {
+    layouts = graphs.stream().map(SearchGraph::getLayout).toList();
+    numbering = new RowNumbering(exchange, graphs, potentialsOfCell);
+    rowCount = numbering.rowCount;
+    Map<Integer, long[]> targetRows = fetchTargetRows(exchange, rankOfCell);
+    int rank = exchange.getRank();
     localArcs = new RowArcs(rowCount, wordCount);
     cutArcs = new RowArcs(rowCount, wordCount);
+    crossingCounts = new int[Math.ceilDiv(rowCount, TILE_LENGTH)];
     visitArcs(
         graphs,
         wordCount,
-        (row, targetRank, _, weight) ->
-            (targetRank == rank ? localArcs : cutArcs).countArc(row, weight[0]));
-    cutRanks = new int[cutArcs.allocateArcs()];
-    arcCount = (long) localArcs.allocateArcs() + cutRanks.length;
-    visitArcs(
-        graphs,
-        wordCount,
+        targetRows,
+        exchange,
         (row, targetRank, targetRow, weight) -> {
-          if (targetRank == rank) {
-            localArcs.addArc(row, targetRow, weight);
-          } else {
-            cutRanks[cutArcs.addArc(row, targetRow, weight)] = targetRank;
-          }
+          (targetRank == rank ? localArcs : cutArcs).countArc(row, weight[0]);
+          crossingCounts[row / TILE_LENGTH] +=
+              targetRank != rank || (row ^ targetRow) >= TILE_LENGTH ? 1 : 0;
         });
+    localArcs.allocateArcs(false);
+    cutArcs.allocateArcs(true);
+    visitArcs(
+        graphs,
+        wordCount,
+        targetRows,
+        exchange,
+        (row, targetRank, targetRow, weight) ->
+            (targetRank == rank ? localArcs : cutArcs).addArc(row, targetRank, targetRow, weight));
+    cutArcs.sortRows(0, rowCount);
+    potentials =
+        potentialsOfCell == null ? new long[0] : collectPotentials(exchange, potentialsOfCell);
+    totals =
+        Reductions.reduceRecord(
+            exchange,
+            new Totals(
+                rowCount,
+                countArcs(0, rowCount),
+                Arrays.stream(crossingCounts).asLongStream().sum(),
+                findLargestCell()),
+            (left, right) ->
+                new long[] {
+                  Math.max(left[0], right[0]),
+                  left[1] + right[1],
+                  left[2] + right[2],
+                  Math.max(left[3], right[3])
+                });
   }
 
-  /** Returns the row of an owned vertex or a mirror of one of this worker's cells. */
-  int findRow(CellLayout layout, int localIndex) {
-    return localIndex < layout.firstHub()
-        ? firstRowOfCell[layout.cellIndex()] + localIndex
-        : rowOfHub.get(layout.hubIndexes()[localIndex - layout.firstHub()]);
+  /** Returns the graph of one worker that has all {@code cells}, in the order of their indexes. */
+  public static MultiSourceGraph mergeCells(List<SearchGraph> cells) {
+    return new MultiSourceGraph(
+        new SingleWorkerExchange(() -> {}),
+        new int[cells.size()],
+        cells,
+        cells.getFirst().wordCount,
+        null);
   }
 
-  private int addHub(int hub) {
-    rowOfHub.putIfAbsent(hub, firstHubRow + rowOfHub.size());
-    return rowOfHub.get(hub);
+  /** Returns the memory of {@code cells} and of a graph of them while it is built. */
+  public static long estimateBuildBytes(List<SearchGraph> cells) {
+    return cells.stream()
+        .mapToLong(cell -> 5 * cell.getMemoryBytes() / 2 + 24L * cell.layout.getLocalCount())
+        .sum();
   }
 
-  /** Collective: registers each hub row with the hub's home, which answers with its own row. */
-  private void linkHubs(Exchange exchange) {
-    int[] hubs = rowOfHub.keySet().toIntArray();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int hub : hubs) {
-            int home = hub % exchange.getWorkerCount();
-            if (home != rank) {
-              outbox.beginRecord(home).putInt(hub).putInt(rowOfHub.get(hub));
-            }
-          }
-        },
-        (sender, records) -> {
-          while (records.hasRemaining()) {
-            addLink(addHub(records.getInt()), sender, records.getInt());
-          }
-        });
-    int[] links = hubLinks.toIntArray();
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int link = 0; link < links.length; link += 3) {
-            outbox.beginRecord(links[link + 1]).putInt(links[link + 2]).putInt(links[link]);
-          }
-        },
-        (sender, records) -> {
-          while (records.hasRemaining()) {
-            addLink(records.getInt(), sender, records.getInt());
-          }
-        });
+  /** Returns the layouts of this worker's cells. */
+  public List<CellLayout> getLayouts() {
+    return layouts;
   }
 
-  private void addLink(int row, int targetRank, int targetRow) {
-    hubLinks.add(row);
-    hubLinks.add(targetRank);
-    hubLinks.add(targetRow);
+  /** Returns the most owned vertices and mirrors in one of this worker's cells. */
+  public int findLargestCell() {
+    return layouts.stream().mapToInt(CellLayout::getFirstGhost).max().orElse(0);
   }
 
-  private void visitArcs(List<SearchGraph> graphs, int wordCount, ArcConsumer consumer) {
+  /** Returns the row of each owned vertex and mirror of one of this worker's cells. */
+  int[] getRows(int cellIndex) {
+    return numbering.rowsOfCell.get(cellIndex);
+  }
+
+  /** Returns the row that a seed at an owned vertex or a mirror starts in. */
+  int findSeedRow(int cellIndex, int localIndex) {
+    return numbering.findTargetRow(getRows(cellIndex)[localIndex]);
+  }
+
+  /** Returns the arcs of all workers. */
+  public long getArcCount() {
+    return totals.arcCount();
+  }
+
+  boolean hasCell(int cellIndex) {
+    return numbering.rowsOfCell.containsKey(cellIndex);
+  }
+
+  boolean hasPotentials() {
+    return potentials.length > 0;
+  }
+
+  long countTileArcs(int tile) {
+    return countArcs(tile * TILE_LENGTH, Math.min(rowCount, (tile + 1) * TILE_LENGTH));
+  }
+
+  long countArcs(int fromRow, int toRow) {
+    return (long) localArcs.countArcs(fromRow, toRow) + cutArcs.countArcs(fromRow, toRow);
+  }
+
+  public long getMemoryBytes() {
+    return localArcs.getMemoryBytes()
+        + cutArcs.getMemoryBytes()
+        + 4L * rowCount
+        + 8L * potentials.length
+        + layouts.stream()
+            .mapToLong(layout -> 8L * (layout.getLocalCount() - layout.firstHub()))
+            .sum();
+  }
+
+  /** Collective: returns, by cell and local index, each arc target's rank above its row. */
+  private Map<Integer, long[]> fetchTargetRows(Exchange exchange, int[] rankOfCell) {
+    Map<Integer, long[]> targetRows = new HashMap<>();
+    for (CellLayout layout : layouts) {
+      long[] targets = new long[layout.getLocalCount()];
+      int[] rows = getRows(layout.cellIndex());
+      for (int vertex = 0; vertex < rows.length; vertex++) {
+        targets[vertex] =
+            (long) exchange.getRank() << Integer.SIZE | numbering.findTargetRow(rows[vertex]);
+      }
+      targetRows.put(layout.cellIndex(), targets);
+    }
+    GhostValues.fetchGhostValues(exchange, rankOfCell, layouts, targetRows);
+    return targetRows;
+  }
+
+  private void visitArcs(
+      List<SearchGraph> graphs,
+      int wordCount,
+      Map<Integer, long[]> targetRows,
+      Exchange exchange,
+      ArcConsumer consumer) {
     long[] weight = new long[wordCount];
-    for (int link = 0; link < hubLinks.size(); link += 3) {
+    IntArrayList links = numbering.hubLinks;
+    for (int link = 0; link < links.size(); link += 3) {
       consumer.acceptArc(
-          hubLinks.getInt(link), hubLinks.getInt(link + 1), hubLinks.getInt(link + 2), weight);
+          links.getInt(link), links.getInt(link + 1), links.getInt(link + 2), weight);
     }
     for (SearchGraph graph : graphs) {
-      long[] locations = locateVertices(graph.getLayout());
-      // A loop of its own, in which the cache misses overlap.
-      long[] targets = new long[graph.getArcCount()];
-      for (int arc = 0; arc < targets.length; arc++) {
-        targets[arc] = locations[graph.getTarget(arc)];
-      }
-      for (int vertex = 0; vertex < graph.getLayout().getFirstGhost(); vertex++) {
+      exchange.checkAborted();
+      int[] rows = getRows(graph.layout.cellIndex());
+      long[] targets = Objects.requireNonNull(targetRows.get(graph.layout.cellIndex()));
+      for (int vertex = 0; vertex < rows.length; vertex++) {
         for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
           graph.copyWeight(arc, weight);
-          consumer.acceptArc(
-              (int) locations[vertex], (int) (targets[arc] >>> 32), (int) targets[arc], weight);
+          long target = targets[graph.getTarget(arc)];
+          consumer.acceptArc(rows[vertex], (int) (target >>> Integer.SIZE), (int) target, weight);
         }
       }
     }
   }
 
-  /** Returns, by local index, the rank of each vertex above its row. */
-  private long[] locateVertices(CellLayout layout) {
-    long[] locations = new long[layout.getLocalCount()];
-    for (int vertex = 0; vertex < layout.getFirstGhost(); vertex++) {
-      locations[vertex] = (long) rank << 32 | findRow(layout, vertex);
+  /** Collective: a hub's home gets its potential over the combiners' arcs. */
+  private long[] collectPotentials(Exchange exchange, Map<Integer, long[]> potentialsOfCell) {
+    // The last pair keeps the array of a worker without rows from being empty.
+    long[] values = new long[2 * rowCount + 2];
+    potentialsOfCell.forEach(
+        (cell, cellPotentials) -> {
+          int[] rows = getRows(cell);
+          for (int vertex = 0; vertex < rows.length; vertex++) {
+            values[2 * rows[vertex]] = cellPotentials[vertex];
+            values[2 * numbering.findTargetRow(rows[vertex])] = cellPotentials[vertex];
+          }
+        });
+    IntArrayList links = numbering.hubLinks;
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int link = 0; link < links.size(); link += 3) {
+            if (links.getInt(link) >= numbering.hubRowCount) {
+              outbox
+                  .beginRecord(links.getInt(link + 1))
+                  .putInt(links.getInt(link + 2))
+                  .putLong(values[2 * links.getInt(link)]);
+            }
+          }
+        },
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            values[2 * records.getInt()] = records.getLong();
+          }
+        });
+    localArcs.sortRows(0, numbering.hubRowCount);
+    for (int row = 0; row < rowCount; row++) {
+      long minimum =
+          localArcs.countArcs(row, row + 1) == 0
+              ? WeightFormat.OVERFLOW
+              : localArcs.arcs[localArcs.starts[row]] >>> Integer.SIZE;
+      for (int arc = cutArcs.starts[row]; arc < cutArcs.starts[row + 1]; arc++) {
+        minimum = Math.min(minimum, cutArcs.getWeightWord(arc, 0));
+      }
+      values[2 * row + 1] = minimum;
     }
-    for (int ghost = 0; ghost < layout.ghostAddresses().length; ghost++) {
-      long address = layout.ghostAddresses()[ghost];
-      int cell = VertexAddress.getCellIndex(address);
-      locations[layout.getFirstGhost() + ghost] =
-          (long) rankOfCell[cell] << 32
-              | firstRowOfCell[cell] + VertexAddress.getLocalIndex(address);
-    }
-    return locations;
+    return values;
   }
 }

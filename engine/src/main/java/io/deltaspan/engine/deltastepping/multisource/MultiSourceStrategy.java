@@ -1,44 +1,36 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import static io.deltaspan.engine.deltastepping.multisource.rows.RowStore.MAX_LANE_COUNT;
-
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
-import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
- * Searches the whole snapshot with a {@link MultiSourceTable}, which suits a graph without
- * locality. It declines if one lane does not fit the memory, or if paths have too many hops.
+ * Searches the whole snapshot with a {@link MultiSourceSearch}. It declines if one source does not
+ * fit the memory, or if the search gives up.
  */
 public final class MultiSourceStrategy extends PlainStrategy {
-  private static final double JOB_NANOS_PER_ARC = 30;
+  /** The more sources a batch has, the nearer to each other are those of a block. */
+  private static final int MIN_WIDTH = 512;
 
-  /** A search from fewer sources costs as much as one from this many. */
-  private static final int MIN_COST_SOURCE_COUNT = 24;
-
-  /** Sizes the first batch; later ones follow the measured time. */
-  private static final double ESTIMATED_NANOS_PER_ARC = 20;
-
-  private static final double SEARCH_PROGRESS_SHARE = 0.8;
-
-  /** The sources that are transposed in one pass over a cell's rows. */
-  private static final int MAX_COLUMN_COUNT = 16;
+  private record CacheKey(int rank, int workerCount, IntList rankOfCell)
+      implements PartSource.DerivedKey<MultiSourceGraph> {}
 
   @Override
   public SearchMethod getMethod() {
@@ -48,98 +40,90 @@ public final class MultiSourceStrategy extends PlainStrategy {
   /** Giving up costs most of a search, so a job whose previous batch did so does not try again. */
   @Override
   public Applicability assessProblem(SearchProblem problem) {
-    SearchMethod previous = problem.previousMethod();
-    return problem.sourceCount() >= MIN_LANE_SOURCE_COUNT
-            && GraphShape.hasMostlyCutEdges(problem.layout())
-            && !GraphShape.isPowerLaw(problem.layout())
-            && (previous == null || previous == getMethod() || previous.usesIndex())
-        ? Applicability.LIKELY
-        : Applicability.NEVER;
+    return problem.previousMethod() == SearchMethod.DELTA_STEPPING
+        ? Applicability.NEVER
+        : Applicability.LIKELY;
   }
 
   @Override
   public double estimateNanos(SearchProblem problem) {
-    return JOB_NANOS_PER_ARC
-        * problem.getLaneCostFactor()
-        * problem.countSourceArcs(MIN_COST_SOURCE_COUNT);
+    return MultiSourceCosts.forSnapshot(problem.layout())
+        .estimatePartitionedNanos(problem.sourceCount());
   }
 
   @Override
   public Optional<SourceBatchOutput> runBatch(
       Worker worker, Input input, SourceBatchRequest request) {
-    Exchange exchange = worker.getExchange();
     AssignedSnapshot snapshot = input.interleavedSnapshot();
-    List<SearchGraph> graphs = SearchGraph.loadOwned(exchange, snapshot);
-    BatchSizer sizer = createBatchSizer(graphs);
-    if (!sizer.fitsMemory(worker)) {
+    return ReplicatedBatch.runIfFaster(worker, snapshot, request)
+        .or(
+            () ->
+                loadGraph(worker, snapshot)
+                    .flatMap(graph -> searchBatch(worker, snapshot, request, graph)));
+  }
+
+  /**
+   * Collective: returns this worker's graph from the cache or builds it, unless one exceeds the
+   * memory.
+   */
+  private static Optional<MultiSourceGraph> loadGraph(Worker worker, AssignedSnapshot snapshot) {
+    Exchange exchange = worker.getExchange();
+    CacheKey key =
+        new CacheKey(
+            exchange.getRank(), exchange.getWorkerCount(), IntList.of(snapshot.rankOfCell()));
+    MultiSourceGraph cached = snapshot.parts().findDerived(key);
+    if (Reductions.minValue(exchange, cached == null ? 0 : 1) > 0) {
+      return Optional.of(Objects.requireNonNull(cached));
+    }
+    List<SearchGraph> cells = SearchGraph.loadOwned(exchange, snapshot);
+    if (Reductions.minValue(
+            exchange, worker.getMemoryBudgetBytes() - MultiSourceGraph.estimateBuildBytes(cells))
+        < 0) {
       return Optional.empty();
     }
-    WeightFormat format = snapshot.layout().weightFormat();
-    DistanceLayout arithmetic = format.toDistanceLayout();
-    int width = sizer.chooseWidth(worker, request);
-    // The table sorts its lanes by source address. All-zero addresses keep the order of the
-    // request.
-    MultiSourceTable table =
-        new MultiSourceTable(exchange, snapshot.rankOfCell(), graphs, format, new long[width]);
-    for (int source = 0; source < width; source++) {
-      long address = request.sourceAddresses()[source];
-      int cell = VertexAddress.getCellIndex(address);
-      if (snapshot.rankOfCell()[cell] == exchange.getRank()) {
-        table.addSeed(
-            source,
-            cell,
-            VertexAddress.getLocalIndex(address),
-            new long[arithmetic.getWordCount()]);
-      }
-    }
-    long[] sourceAddresses = Arrays.copyOf(request.sourceAddresses(), width);
-    return table
-        .runSearchIfEfficient(
-            share -> worker.reportProgress("search", SEARCH_PROGRESS_SHARE * share))
-        .map(
-            work -> storeBatch(worker, format, graphs, table, sourceAddresses).collectOutput(work));
+    MultiSourceGraph graph =
+        new MultiSourceGraph(
+            exchange, snapshot.rankOfCell(), cells, GraphShape.countWords(snapshot.layout()), null);
+    snapshot.parts().putDerived(key, graph, graph.getMemoryBytes());
+    return Optional.of(graph);
   }
 
-  private static PlainBatchWriter storeBatch(
+  private static Optional<SourceBatchOutput> searchBatch(
       Worker worker,
-      WeightFormat format,
-      List<SearchGraph> graphs,
-      MultiSourceTable table,
-      long[] sourceAddresses) {
-    int width = sourceAddresses.length;
-    PlainBatchWriter writer = new PlainBatchWriter(worker, format, sourceAddresses);
-    long[][] columns = new long[Math.clamp(width / 4, 1, MAX_COLUMN_COUNT)][countWords(graphs)];
-    for (int index = 0; index < graphs.size(); index++) {
-      CellLayout cell = graphs.get(index).getLayout();
-      for (int source = 0; source < width; source++) {
-        if (source % columns.length == 0) {
-          worker.getExchange().checkAborted();
-          int count = Math.min(columns.length, width - source);
-          table.copyColumns(cell.cellIndex(), source, Arrays.copyOf(columns, count));
-        }
-        writer.appendColumn(source, cell, columns[source % columns.length]);
-      }
-      worker.reportProgress(
-          "store", 1 - (1 - SEARCH_PROGRESS_SHARE) * (graphs.size() - 1 - index) / graphs.size());
+      AssignedSnapshot snapshot,
+      SourceBatchRequest request,
+      MultiSourceGraph graph) {
+    Exchange exchange = worker.getExchange();
+    SnapshotLayout layout = snapshot.layout();
+    int wordCount = GraphShape.countWords(layout);
+    MultiSourceBatch batch =
+        MultiSourceBatch.planBatch(
+            worker,
+            request,
+            graph,
+            // The cells' own graphs may still be in the cache.
+            2 * graph.getMemoryBytes()
+                + MultiSourceBatch.estimateEncoderBytes(graph.findLargestCell(), wordCount),
+            graph.getLayouts().stream()
+                .mapToInt(cell -> PlainBatchWriter.countStoredWords(cell, wordCount))
+                .toArray(),
+            MultiSourceCosts.forSnapshot(layout).estimatePartitionedNanos(MIN_WIDTH)
+                / MIN_WIDTH
+                / exchange.getWorkerCount(),
+            MIN_WIDTH);
+    if (batch.width() == 0) {
+      return Optional.empty();
     }
-    return writer;
-  }
-
-  /** Returns the words of the largest cell's distances. */
-  private static int countWords(List<SearchGraph> graphs) {
-    return graphs.stream()
-        .mapToInt(graph -> graph.wordCount * graph.getLayout().getFirstGhost())
-        .max()
-        .orElse(0);
-  }
-
-  private static BatchSizer createBatchSizer(List<SearchGraph> graphs) {
-    return new BatchSizer(
-        MultiSourceTable.estimateFixedBytes(graphs),
-        MultiSourceTable.estimateBytesPerSource(graphs) + (long) Long.BYTES * countWords(graphs),
-        countWords(graphs),
-        ESTIMATED_NANOS_PER_ARC * graphs.stream().mapToDouble(SearchGraph::getArcCount).sum(),
-        MAX_LANE_COUNT,
-        MAX_LANE_COUNT);
+    long[] addresses = Arrays.copyOf(request.sourceAddresses(), batch.width());
+    MultiSourceSearch search =
+        MultiSourceSearch.startAtVertices(exchange, graph, layout.weightFormat(), addresses);
+    search.setOptions(SearchOptions.withInitialDelta(request.delta()));
+    PlainBatchWriter writer = new PlainBatchWriter(worker, layout.weightFormat(), addresses);
+    return search
+        .streamBlocks(
+            batch.windowBytes(),
+            block -> block.visitColumns(writer::appendColumn, exchange),
+            share -> worker.reportProgress("search", share))
+        .map(writer::collectOutput);
   }
 }

@@ -1,224 +1,107 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import static io.deltaspan.common.LittleEndian.LONG;
-import static io.deltaspan.engine.deltastepping.multisource.rows.RowStore.MAX_LANE_COUNT;
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.engine.deltastepping.BucketLimits;
 import io.deltaspan.engine.deltastepping.BucketSchedule;
-import io.deltaspan.engine.deltastepping.DeltaStepping;
 import io.deltaspan.engine.deltastepping.DistanceTable;
-import io.deltaspan.engine.deltastepping.SearchOptions;
-import io.deltaspan.engine.deltastepping.SourceBatchSearch;
 import io.deltaspan.engine.deltastepping.SuperstepReport;
 import io.deltaspan.engine.deltastepping.WorkBudget;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
-import io.deltaspan.engine.graph.SearchGraph;
-import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.WorkCounters;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.DoubleConsumer;
-import java.util.stream.IntStream;
 
 /**
- * A {@link DistanceTable} whose sources are the lanes of one row per vertex, so that they share
- * every cache miss, instruction and message header. It suits any graph in which the sources reach a
- * vertex after about equally many hops (journal/row-search.md). Sources are sorted by address, so
- * that the lanes of a {@link MultiSourceBlock} are near each other.
+ * A {@link DistanceTable} whose searches are blocks of sources. The sources of a block are the
+ * lanes of one row per vertex, so they share every cache miss, instruction and message header
+ * (journal/multi-source-search.md).
  *
- * <p>A record is an int with the row and the block, a lane mask, and an update of the {@link
- * RowStore}, in that block's lane type.
+ * <p>Two limits end a block's superstep. Where paths have many hops, its Δ does, which adapts to
+ * the scans that a late update has forced. Where they have few, the frontier grows faster than Δ
+ * can adapt, so each tile also has a budget of arcs, which is small if most of its arcs leave it.
  */
-public final class MultiSourceTable implements DistanceTable, SourceBatchSearch {
-  private static final int BLOCK_BITS = 4;
-  public static final int MAX_SOURCE_COUNT = MAX_LANE_COUNT << BLOCK_BITS;
+final class MultiSourceTable implements DistanceTable {
+  /** The share of its arcs that a tile scans in a superstep, if all of them leave it. */
+  private static final double TILE_SHARE = 0.1;
 
-  private static final double USUAL_RELAXATIONS_PER_ARC = 2.7;
+  private static final int MIN_TILE_ARC_COUNT = 1000;
 
-  /** With more relaxations than both of these, a search may give up. */
-  private static final int MAX_RELAXATIONS_PER_ARC = 9;
+  /** A barrier costs each worker as much as this many scans, so no Δ should save fewer. */
+  private static final double BARRIER_SCAN_COUNT = 1000;
 
-  private static final long MIN_WASTED_COUNT = 1 << 23;
+  final MultiSourceBlock[] blocks;
+  final RelaxationList list;
 
-  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  /** The position of the block that started first. */
+  int oldestPosition;
 
-  /** The records whose cache misses overlap. */
-  private static final int BATCH_LENGTH = 64;
+  /** Set on all workers between two supersteps, to end all searches. */
+  boolean isCancelled;
 
-  /** The rows that are transposed together, while they are in the cache. */
-  private static final int TILE_LENGTH = 64;
-
-  private interface TileConsumer {
-    void acceptLane(RowStore store, int lane, int[] rows, int firstVertex, int column);
-  }
+  /** The arcs that this worker's scans have reached for the first time. */
+  long reachedArcCount;
 
   private final Exchange exchange;
-  private final WeightFormat format;
   private final MultiSourceGraph graph;
-  private final Int2ObjectMap<CellLayout> layouts = new Int2ObjectOpenHashMap<>();
-  private final MultiSourceBlock[] blocks;
+  private final RowUpdates updates;
+  private final TileScanner scanner;
+  private final long[] tileBudgets;
+  private final double scansPerArc;
 
-  /** The position of each source among the lanes of all blocks. */
-  private final int[] laneOfSource;
+  /** The priority from which the lanes are saturated. */
+  private final long capacity;
 
-  private final int[] headers = new int[BATCH_LENGTH];
+  /** By position: the arcs that all workers have scanned for its block. */
+  private final long[] scannedArcCounts;
 
-  /** Of all workers: the relaxations so far, and the arcs times the sources. */
-  private long relaxationCount;
-
-  private long laneArcCount;
-  private boolean mayGiveUp;
-
-  /** A padded copy of the frame that is being received. */
-  private byte[] frame = new byte[0];
-
-  /** Keeps the compiler from removing the loads that prefetch. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
+  private final long maxScannedArcCount;
 
   /**
-   * Collective: creates a table without seeds.
-   *
-   * @param graphs the graphs of exactly the cells that {@code rankOfCell} assigns to this worker
-   * @param sourceAddresses at most {@link #MAX_SOURCE_COUNT}; they only order the lanes
+   * @param ceiling the initial value of the lanes
+   * @param maxScannedArcCount the work of one block at which the table is cancelled
    */
-  public MultiSourceTable(
+  MultiSourceTable(
       Exchange exchange,
-      int[] rankOfCell,
-      List<SearchGraph> graphs,
-      WeightFormat format,
-      long[] sourceAddresses) {
+      MultiSourceGraph graph,
+      RowFormat format,
+      long ceiling,
+      int windowSize,
+      long maxScannedArcCount) {
     this.exchange = exchange;
-    this.format = format;
-    DistanceLayout layout = format.toDistanceLayout();
-    graph = new MultiSourceGraph(exchange, rankOfCell, graphs, layout.getWordCount());
-    graphs.forEach(cell -> layouts.put(cell.getLayout().cellIndex(), cell.getLayout()));
-    int sourceCount = sourceAddresses.length;
-    int[] order = IntStream.range(0, sourceCount).toArray();
-    IntArrays.mergeSort(
-        order, (left, right) -> Long.compare(sourceAddresses[left], sourceAddresses[right]));
-    laneOfSource = new int[sourceCount];
-    IntStream.range(0, sourceCount).forEach(lane -> laneOfSource[order[lane]] = lane);
-    blocks = new MultiSourceBlock[Math.ceilDiv(sourceCount, MAX_LANE_COUNT)];
-    Arrays.setAll(
-        blocks,
-        index ->
-            new MultiSourceBlock(
-                graph,
-                layout,
-                index,
-                Math.min(MAX_LANE_COUNT, sourceCount - index * MAX_LANE_COUNT)));
+    this.graph = graph;
+    scansPerArc =
+        graph.hasPotentials() ? 1 : MultiSourceCosts.estimateScansPerArc(format.laneCount());
+    this.maxScannedArcCount = maxScannedArcCount;
+    blocks = new MultiSourceBlock[windowSize];
+    Arrays.setAll(blocks, _ -> new MultiSourceBlock(graph, format, ceiling));
+    scannedArcCounts = new long[windowSize];
+    list = new RelaxationList(format.layout().getWordCount());
+    updates = new RowUpdates(graph, format, list);
+    scanner = new TileScanner(exchange, graph, format, list, updates);
+    capacity =
+        graph.hasPotentials() || format.laneBits() == Long.SIZE
+            ? UNREACHABLE
+            : format.getSaturation();
+    tileBudgets = new long[graph.crossingCounts.length];
+    Arrays.setAll(tileBudgets, this::computeTileBudget);
   }
 
-  /** Returns the memory of {@code graphs} and of a table of them without its lanes. */
-  public static long estimateFixedBytes(List<SearchGraph> graphs) {
-    long bytes = countRows(graphs) * (MultiSourceBlock.STATE_BYTES_PER_ROW + 2 * Integer.BYTES);
-    for (SearchGraph graph : graphs) {
-      // An arc has a target, a narrow weight and perhaps a rank and the words of a wide weight.
-      boolean isWide = graph.wordCount > 1 || graph.maxKey > Integer.MAX_VALUE;
-      long arcBytes = 3L * Integer.BYTES + (isWide ? (long) Long.BYTES * graph.wordCount : 0);
-      bytes += graph.getMemoryBytes() + arcBytes * graph.getArcCount();
+  private long computeTileBudget(int tile) {
+    if (graph.hasPotentials()) {
+      return Long.MAX_VALUE;
     }
-    return bytes;
+    double arcCount = (double) graph.countTileArcs(tile);
+    double locality = arcCount / (1.0 + graph.crossingCounts[tile]);
+    return MIN_TILE_ARC_COUNT + (long) (TILE_SHARE * arcCount * locality * Math.sqrt(locality));
   }
 
-  /** Returns the memory of one source in the widest lane type. */
-  public static long estimateBytesPerSource(List<SearchGraph> graphs) {
-    int wordCount = graphs.isEmpty() ? 1 : graphs.getFirst().wordCount;
-    return countRows(graphs) * (Long.BYTES * (long) wordCount + 1);
-  }
-
-  private static long countRows(List<SearchGraph> graphs) {
-    return graphs.stream().mapToLong(graph -> graph.getLayout().firstHub()).sum()
-        + graphs.stream()
-            .flatMapToInt(graph -> Arrays.stream(graph.getLayout().hubIndexes()))
-            .distinct()
-            .count();
-  }
-
-  @Override
-  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
-    int lane = laneOfSource[source];
-    blocks[lane / MAX_LANE_COUNT].addSeed(
-        graph.findRow(layouts.get(cellIndex), localIndex), lane % MAX_LANE_COUNT, distance);
-  }
-
-  @Override
-  public WorkCounters runSearch(DoubleConsumer progressListener) {
-    return DeltaStepping.runSearch(
-        exchange,
-        this,
-        format,
-        SearchOptions.withInitialDelta(0),
-        reachedShare -> progressListener.accept(Math.min(reachedShare, estimateProgress())));
-  }
-
-  /**
-   * Like {@link #runSearch}, but gives up on a graph whose paths have so many hops that the lanes
-   * are corrected again and again. All workers have the same outcome.
-   */
-  Optional<WorkCounters> runSearchIfEfficient(DoubleConsumer progressListener) {
-    mayGiveUp = true;
-    WorkCounters work = runSearch(progressListener);
-    return hasGivenUp() ? Optional.empty() : Optional.of(work);
-  }
-
-  private boolean hasGivenUp() {
-    return mayGiveUp
-        && relaxationCount > Math.max(MIN_WASTED_COUNT, MAX_RELAXATIONS_PER_ARC * laneArcCount);
-  }
-
-  /**
-   * All lanes are reached in half of the time, and corrected in the other half. So this is the
-   * share of the usual relaxations, bent to stay below 1 if a search needs more.
-   */
-  private double estimateProgress() {
-    double share = relaxationCount / USUAL_RELAXATIONS_PER_ARC / (double) Math.max(1, laneArcCount);
-    return share / Math.pow(1 + Math.pow(share, 4), 0.25);
-  }
-
-  @Override
-  public void takeRows(int cellIndex, int firstSource, int width, long[] output) {
-    visitTiles(
-        cellIndex,
-        firstSource,
-        width,
-        (store, lane, rows, vertex, column) ->
-            store.copyLane(lane, rows, output, vertex * width + column, width));
-  }
-
-  /** Like {@link #takeRows}, with one array per source. */
-  void copyColumns(int cellIndex, int firstSource, long[][] columns) {
-    visitTiles(
-        cellIndex,
-        firstSource,
-        columns.length,
-        (store, lane, rows, vertex, column) ->
-            store.copyLane(lane, rows, columns[column], vertex, 1));
-  }
-
-  private void visitTiles(int cellIndex, int firstSource, int width, TileConsumer consumer) {
-    CellLayout layout = layouts.get(cellIndex);
-    for (int vertex = 0; vertex < layout.getFirstGhost(); vertex += TILE_LENGTH) {
-      int[] rows = new int[Math.min(TILE_LENGTH, layout.getFirstGhost() - vertex)];
-      for (int index = 0; index < rows.length; index++) {
-        rows[index] = graph.findRow(layout, vertex + index);
-      }
-      for (int column = 0; column < width; column++) {
-        int lane = laneOfSource[firstSource + column];
-        consumer.acceptLane(
-            blocks[lane / MAX_LANE_COUNT].store, lane % MAX_LANE_COUNT, rows, vertex, column);
-      }
-    }
+  /** Returns the block at {@code position}, prepared for new sources. */
+  MultiSourceBlock startBlock(int position) {
+    blocks[position].reset();
+    scannedArcCounts[position] = 0;
+    return blocks[position];
   }
 
   @Override
@@ -226,15 +109,16 @@ public final class MultiSourceTable implements DistanceTable, SourceBatchSearch 
     return blocks.length;
   }
 
-  /** Work is counted by lane. */
   @Override
   public long getArcCount() {
-    return graph.arcCount * laneOfSource.length / Math.max(1, blocks.length);
+    return (long) (scansPerArc * (double) graph.countArcs(0, graph.rowCount));
   }
 
   @Override
   public BucketLimits getBucketLimits() {
-    return BucketLimits.LANES;
+    double barrierArcCount = BARRIER_SCAN_COUNT * (exchange.getWorkerCount() - 1);
+    return BucketLimits.LANES.raiseShares(
+        Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())));
   }
 
   @Override
@@ -243,74 +127,72 @@ public final class MultiSourceTable implements DistanceTable, SourceBatchSearch 
       BucketSchedule[] schedules,
       WorkBudget budget,
       SuperstepReport report) {
-    // All blocks are widened first: under back pressure, relaxBuckets receives records of any
-    // block.
-    for (int index = 0; index < blocks.length; index++) {
-      blocks[index].ensureCapacity(schedules[index].getMinimum());
+    for (MultiSourceBlock block : blocks) {
+      System.arraycopy(tileBudgets, 0, block.tileBudgets, 0, tileBudgets.length);
+      block.superstepArcCount = 0;
+      block.sentMinimum = UNREACHABLE;
     }
-    for (int index = 0; index < blocks.length; index++) {
-      if (!schedules[index].isFinished() && !hasGivenUp()) {
-        blocks[index].relaxBuckets(exchange, outbox, report);
+    for (int pass = 0; pass < budget.getPassCount() && !isCancelled; pass++) {
+      for (int age = 0; age < blocks.length; age++) {
+        int position = (oldestPosition + age) % blocks.length;
+        BucketSchedule schedule = schedules[position];
+        if (!schedule.isFinished()) {
+          long threshold = Math.min(capacity, budget.getThreshold(pass, schedule));
+          long arcCount = budget.getArcLimit(pass) - report.getTotalWork();
+          visitBlock(outbox, position, threshold, arcCount, schedule.getArcLimit(), report);
+        }
       }
     }
-    return new long[] {report.getTotalWork(), graph.arcCount * laneOfSource.length};
+    for (int position = 0; position < blocks.length && !isCancelled; position++) {
+      MultiSourceBlock block = blocks[position];
+      report.addCellArcCount(position, block.superstepArcCount);
+      report.addPendingDistance(position, Math.min(block.sentMinimum, block.queue.findMinimum()));
+      report.ignorePendingFrom(position, capacity);
+    }
+    return Arrays.stream(blocks).mapToLong(block -> block.superstepArcCount).toArray();
   }
 
-  /** Hubs are ordinary rows, so the barrier only adds up the relaxations and the arcs. */
+  /**
+   * Only the late scans count as repeated in {@code report}. Lanes that reach a row by different
+   * paths need several scans with any Δ.
+   */
+  private void visitBlock(
+      Exchange.Outbox outbox,
+      int position,
+      long threshold,
+      long maxArcCount,
+      long blockArcLimit,
+      SuperstepReport report) {
+    MultiSourceBlock block = blocks[position];
+    RowQueue queue = block.queue;
+    long startCount = block.superstepArcCount;
+    long arcLimit = startCount + Math.min(maxArcCount, blockArcLimit - startCount);
+    long largestPriority = scanner.scanTiles(outbox, block, position, threshold, arcLimit);
+    long arcCount = block.superstepArcCount - startCount;
+    report.addVisit(
+        position, largestPriority, arcCount, queue.lateArcCount, arcCount - queue.lateArcCount);
+    exchange.recordWork(arcCount, arcCount - queue.reachedArcCount);
+    reachedArcCount += queue.reachedArcCount;
+    queue.lateArcCount = 0;
+    queue.reachedArcCount = 0;
+  }
+
+  @Override
+  public void receiveUpdates(ByteReader records) {
+    updates.receiveRows(blocks, records);
+  }
+
+  /** Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs. */
   @Override
   public long[] mergeHubUpdates(long[] left, long[] right) {
     return Exchange.Reducer.SUM.merge(left, right);
   }
 
   @Override
-  public void applyHubUpdates(long[] totals) {
-    relaxationCount += totals[0];
-    laneArcCount = totals[1];
-  }
-
-  static int packHeader(int blockIndex, int row) {
-    return row << BLOCK_BITS | blockIndex;
-  }
-
-  private MultiSourceBlock getBlock(int header) {
-    return blocks[header & (1 << BLOCK_BITS) - 1];
-  }
-
-  @Override
-  public void receiveUpdates(ByteReader records) {
-    int length = records.getRemaining();
-    frame = ByteArrays.grow(frame, length + RowStore.UPDATE_PADDING, 0);
-    records.getBytes(frame, length);
-    for (int position = 0; position < length; ) {
-      position = mergeRecords(position, prefetchRecords(position, length));
+  public void applyHubUpdates(long[] arcCounts) {
+    for (int position = 0; position < blocks.length; position++) {
+      scannedArcCounts[position] += arcCounts[position];
+      isCancelled |= scannedArcCounts[position] > maxScannedArcCount;
     }
-  }
-
-  /** Loads the rows of the next records into the cache, and returns where those records end. */
-  private int prefetchRecords(int from, int frameLength) {
-    int count = 0;
-    int position = from;
-    for (; count < BATCH_LENGTH && position < frameLength; count++) {
-      headers[count] = (int) (long) LONG.get(frame, position);
-      long lanes = (long) LONG.get(frame, position + Integer.BYTES);
-      position += HEADER_BYTES + getBlock(headers[count]).store.countUpdateBytes(lanes);
-    }
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += getBlock(headers[index]).prefetchRow(headers[index] >>> BLOCK_BITS);
-    }
-    prefetchSink += sum;
-    return position;
-  }
-
-  private int mergeRecords(int from, int to) {
-    for (int index = 0, position = from; position < to; index++) {
-      MultiSourceBlock block = getBlock(headers[index]);
-      long lanes = (long) LONG.get(frame, position + Integer.BYTES);
-      position += HEADER_BYTES;
-      block.store.mergeUpdate(headers[index] >>> BLOCK_BITS, lanes, frame, position, block.marks);
-      position += block.store.countUpdateBytes(lanes);
-    }
-    return to;
   }
 }

@@ -1,11 +1,11 @@
 package io.deltaspan.engine.deltastepping.single;
 
+import io.deltaspan.engine.batch.ColumnSummary;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchTotals;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
@@ -14,6 +14,8 @@ import io.deltaspan.runtime.Worker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Stores one worker's distances of a plain batch, as a {@link SourceBatchPart} per cell, and sums
@@ -24,7 +26,7 @@ public final class PlainBatchWriter {
   private final DistanceLayout arithmetic;
   private final long[] sourceAddresses;
   private final SourceBatchTotals totals;
-  private final Map<Integer, SourceBatchPart> openParts = new HashMap<>();
+  private final Map<Integer, SortedMap<Integer, byte[]>> columnsOfCell = new HashMap<>();
 
   public PlainBatchWriter(Worker worker, WeightFormat format, long[] sourceAddresses) {
     this.worker = worker;
@@ -33,27 +35,43 @@ public final class PlainBatchWriter {
     totals = new SourceBatchTotals(format, sourceAddresses.length);
   }
 
-  /**
-   * Appends the unrounded distances of a cell's vertices and mirrors. Each cell takes the sources
-   * in order, and its part is written after the last.
-   */
+  /** Returns the words that a batch stores per source of {@code cell}. */
+  public static int countStoredWords(CellLayout cell, int wordCount) {
+    return wordCount * BoundaryColumn.countStoredValues(cell);
+  }
+
+  /** Encodes and adds the unrounded distances of a cell's vertices and mirrors. */
   public void appendColumn(int source, CellLayout cell, long[] words) {
+    addColumn(cell.cellIndex(), source, encodeColumn(source, cell, words));
+  }
+
+  /** Adds the distances to the totals, and returns them as a part of one source. */
+  public byte[] encodeColumn(int source, CellLayout cell, long[] words) {
     int ownedCount = cell.ownedCount();
-    long[] distances = arithmetic.roundDistances(words, ownedCount);
-    totals.addDistances(source, distances, ownedCount);
-    SourceBatchPart part =
-        openParts.computeIfAbsent(
-            cell.cellIndex(), _ -> new SourceBatchPart(sourceAddresses.length));
+    ColumnSummary summary =
+        totals.addDistances(source, arithmetic.roundDistances(words, ownedCount), ownedCount);
+    SourceBatchPart part = new SourceBatchPart(1);
     part.appendColumn(
         BoundaryColumn.selectStoredValues(
             cell, words, arithmetic.getWordCount(), sourceAddresses[source]),
         BoundaryColumn.countStoredValues(cell),
         arithmetic.getWordCount(),
-        DistanceChecksum.computeChecksum(distances, ownedCount),
-        SourceBatchPart.findMinimum(distances, ownedCount));
-    if (source == sourceAddresses.length - 1) {
-      openParts.remove(cell.cellIndex());
-      worker.writePart(cell.cellIndex(), part.toByteArray());
+        summary.checksum(),
+        summary.minimum());
+    return part.toByteArray();
+  }
+
+  /**
+   * Takes a result of {@link #encodeColumn}, in any order, and writes a cell's part after its last.
+   */
+  public void addColumn(int cellIndex, int source, byte[] column) {
+    SortedMap<Integer, byte[]> columns =
+        columnsOfCell.computeIfAbsent(cellIndex, _ -> new TreeMap<>());
+    columns.put(source, column);
+    if (columns.size() == sourceAddresses.length) {
+      columnsOfCell.remove(cellIndex);
+      worker.writePart(
+          cellIndex, SourceBatchPart.concatenate(List.copyOf(columns.values()), new byte[0]));
     }
   }
 

@@ -8,8 +8,10 @@ import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchProblem;
+import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
@@ -22,6 +24,7 @@ import java.util.function.ToLongFunction;
 /** Searches a sliding window of sources in a {@link CellTable}. It suits every graph. */
 public final class SingleSourceStrategy extends PlainStrategy {
   private static final double JOB_NANOS_PER_ARC = 20;
+  private static final double NANOS_PER_CUT_ARC = 200;
 
   /** A source keeps about this many workers busy, which sets the smallest efficient window. */
   private static final int WORKERS_PER_SOURCE = 4;
@@ -52,7 +55,15 @@ public final class SingleSourceStrategy extends PlainStrategy {
 
   @Override
   public double estimateNanos(SearchProblem problem) {
-    return JOB_NANOS_PER_ARC * Math.sqrt(problem.getLaneCostFactor()) * problem.countSourceArcs(1);
+    SnapshotLayout layout = problem.layout();
+    double cutShare = (double) layout.cutEdgeCount() / (double) Math.max(1, layout.edgeCount());
+    return estimateArcNanos(layout.weightFormat().toDistanceLayout(), cutShare)
+        * problem.countSourceArcs(1);
+  }
+
+  /** Returns the time per arc and source, if {@code cutShare} of the arcs join different cells. */
+  public static double estimateArcNanos(DistanceLayout layout, double cutShare) {
+    return JOB_NANOS_PER_ARC * layout.getWordCount() + NANOS_PER_CUT_ARC * cutShare;
   }
 
   @Override
@@ -109,7 +120,7 @@ public final class SingleSourceStrategy extends PlainStrategy {
   }
 
   private static int getColumnLength(SearchGraph graph) {
-    return graph.wordCount * BoundaryColumn.countStoredValues(graph.layout);
+    return PlainBatchWriter.countStoredWords(graph.layout, graph.wordCount);
   }
 
   private static long getColumnBytes(SearchGraph graph) {

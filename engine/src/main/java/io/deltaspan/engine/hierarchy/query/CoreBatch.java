@@ -9,7 +9,8 @@ import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.batch.SourceBatchTotals;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.SourceBatchSearch;
-import io.deltaspan.engine.deltastepping.multisource.MultiSourceTable;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
 import io.deltaspan.engine.deltastepping.single.CellTable;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
@@ -40,10 +41,6 @@ import java.util.stream.IntStream;
 
 /** One worker's part of a batch of the {@link CoreSearchStrategy}. */
 public final class CoreBatch {
-  /** The cost per source of a search in lanes, and of a separate one, on a small-world core. */
-  static final double NANOS_PER_LANE_ARC = 4;
-
-  static final double NANOS_PER_SEPARATE_ARC = 40;
   private static final double NANOS_PER_SWEPT_VERTEX = 3;
 
   /** The lanes of the widest sweep. Only the memory makes a batch narrower. */
@@ -74,7 +71,7 @@ public final class CoreBatch {
   private long sweptArcCount;
 
   /**
-   * Collective. Searches with a {@link MultiSourceTable} if {@code usesLanes}, or else a {@link
+   * Collective. Searches with a {@link MultiSourceSearch} if {@code usesLanes}, or else a {@link
    * CellTable}.
    */
   public CoreBatch(
@@ -88,8 +85,8 @@ public final class CoreBatch {
     level = IndexSummary.load(indexParts, snapshot.layout().countCells()).levels.getFirst();
     groups = level.groups();
     searchNanos =
-        (usesLanes ? NANOS_PER_LANE_ARC : NANOS_PER_SEPARATE_ARC)
-            * (double) level.remainingArcCount();
+        CoreSearchStrategy.estimateSearchNanos(snapshot.layout(), level, FULL_WIDTH, usesLanes)
+            / FULL_WIDTH;
     searchProgressShare =
         searchNanos
             / (searchNanos + NANOS_PER_SWEPT_VERTEX * (double) snapshot.layout().vertexCount() + 1);
@@ -116,7 +113,11 @@ public final class CoreBatch {
     WeightFormat format = snapshot.layout().weightFormat();
     SourceBatchSearch search =
         usesLanes
-            ? new MultiSourceTable(exchange, rankOfGroup, ownGraphs, format, sourceAddresses)
+            ? new MultiSourceSearch(
+                exchange,
+                new MultiSourceGraph(exchange, rankOfGroup, ownGraphs, layout.getWordCount(), null),
+                format,
+                sourceAddresses)
             : new CellTable(
                 exchange,
                 rankOfGroup,
@@ -158,12 +159,17 @@ public final class CoreBatch {
     return new BatchSizer(
         programs.stream().mapToLong(SweepProgram::getMemoryBytes).sum()
             + (usesLanes
-                ? MultiSourceTable.estimateFixedBytes(ownGraphs)
+                ? MultiSourceGraph.estimateBuildBytes(ownGraphs)
                 : ownGraphs.stream().mapToLong(SearchGraph::getMemoryBytes).sum())
             + programs.stream().mapToLong(BatchSweeper::estimateGroupBytes).max().orElse(0),
         // The encoded rows of the cells arrive while the table is still in use.
         (usesLanes
-                ? MultiSourceTable.estimateBytesPerSource(ownGraphs)
+                ? MultiSourceSearch.estimateLaneBytes(layout.getWordCount())
+                    * ownGraphs.stream()
+                        .mapToLong(
+                            graph ->
+                                graph.layout.getFirstGhost() + graph.layout.hubIndexes().length)
+                        .sum()
                 : ownGraphs.stream().mapToLong(SearchGraph::getBytesPerSource).sum())
             + (long) Long.BYTES * layout.getWordCount() * vertexCount,
         programs.stream().mapToInt(SweepProgram::countInputWords).max().orElse(0),
@@ -199,18 +205,10 @@ public final class CoreBatch {
                     Objects.requireNonNull(ownGroups.get(group)),
                     cell - groups.firstMembers()[group],
                     DistanceCodec.readDistances(records, wordCount));
-            addSeeds(search, source, group, upward.coreDistances());
+            search.addSeeds(source, group, upward.coreDistances(), layout);
             groupSearches.put(new SearchKey(group, source), upward.dropCoreDistances());
           }
         });
-  }
-
-  private void addSeeds(SourceBatchSearch search, int source, int group, long[] distances) {
-    for (int vertex = 0; vertex * layout.getWordCount() < distances.length; vertex++) {
-      if (distances[vertex * layout.getWordCount()] != WeightFormat.UNREACHABLE) {
-        search.addSeed(source, group, vertex, layout.getDistance(distances, vertex));
-      }
-    }
   }
 
   private SweepProgram loadProgram(int cell) {

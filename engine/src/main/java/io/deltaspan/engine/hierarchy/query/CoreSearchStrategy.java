@@ -2,6 +2,8 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceCosts;
+import io.deltaspan.engine.deltastepping.single.SingleSourceStrategy;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.strategy.CollectiveStrategy;
@@ -16,39 +18,61 @@ import java.util.Optional;
  * Δ-stepping, which suits a large top graph. It declines if one source does not fit the memory.
  */
 public final class CoreSearchStrategy extends IndexStrategy implements CollectiveStrategy {
-  /** A top graph with less than one arc per this many vertices costs less than the sweeps. */
-  private static final int MAX_VERTICES_PER_TOP_ARC = 16;
+  /** The share of a core's arcs that miss the cache. */
+  private static final double CUT_SHARE = 0.1;
 
-  /** With this many hubs, most paths through the core have few hops. */
-  private static final int MIN_SMALL_WORLD_HUB_COUNT = 32;
+  /** What a batch spends on barriers and on its sequential steps, whatever its size. */
+  private static final double FIXED_NANOS = 0.5e9;
+
+  private static final double IMBALANCE = 1.5;
 
   @Override
   public Optional<SourceBatchOutput> runBatch(
       Worker worker, Input input, SourceBatchRequest request) {
     PartSource indexParts = Objects.requireNonNull(input.indexParts());
     SnapshotLayout layout = input.snapshot().layout();
-    boolean usesLanes = isSmallWorld(layout, IndexSummary.load(indexParts, layout.countCells()));
+    IndexLevel core = IndexSummary.load(indexParts, layout.countCells()).levels.getFirst();
+    int sourceCount = request.sourceAddresses().length;
+    boolean usesLanes =
+        estimateSearchNanos(layout, core, sourceCount, true)
+            < estimateSearchNanos(layout, core, sourceCount, false);
     return new CoreBatch(worker, input.snapshot(), indexParts, usesLanes).runBatch(request);
   }
 
   /**
-   * Returns whether this strategy beats separate searches of the top graph. It does where long
-   * edges or hubs have kept that graph large: a single search then misses the cache at every arc,
-   * while all sources reach a vertex after about equally many hops (journal/row-search.md).
+   * Returns whether this strategy is predicted to beat the searches of copies of the top graph in
+   * {@code plan}.
    */
-  static boolean isFasterThanReplication(SnapshotLayout layout, IndexSummary summary) {
-    IndexLevel top = summary.levels.getLast();
-    return isSmallWorld(layout, summary)
-        && top.remainingArcCount() > layout.vertexCount() / MAX_VERTICES_PER_TOP_ARC
-        && CoreBatch.NANOS_PER_LANE_ARC * (double) summary.levels.getFirst().remainingArcCount()
-            < CoreBatch.NANOS_PER_SEPARATE_ARC * (double) top.remainingArcCount();
+  static boolean isFasterThanReplication(
+      SnapshotLayout layout, IndexSummary summary, IndexedBatchPlan plan, int workerCount) {
+    int sourceCount = plan.sourceAddresses().length;
+    int blockWidth = Math.min(sourceCount, plan.blockWidths()[summary.levels.size()]);
+    double replicatedNanos =
+        Math.ceilDiv(Math.ceilDiv(sourceCount, blockWidth), workerCount)
+            * describeCosts(layout, summary.levels.getLast()).estimateReplicatedNanos(blockWidth);
+    IndexLevel core = summary.levels.getFirst();
+    double searchNanos =
+        Math.min(
+            estimateSearchNanos(layout, core, sourceCount, true),
+            estimateSearchNanos(layout, core, sourceCount, false));
+    return FIXED_NANOS
+            + IMBALANCE * searchNanos / Math.min(workerCount, core.groups().countGroups())
+        < replicatedNanos;
   }
 
-  /** Returns whether the top graph has many hubs, or consists of the ends of long edges. */
-  private static boolean isSmallWorld(SnapshotLayout layout, IndexSummary summary) {
-    long topCount = summary.levels.getLast().remainingVertexCount();
-    return layout.hubCount() >= MIN_SMALL_WORLD_HUB_COUNT
-        || (topCount <= 2 * layout.boundaryVertexCount()
-            && layout.boundaryVertexCount() <= 4 * topCount);
+  /** Returns the processor time of a distributed search of what {@code level} leaves. */
+  static double estimateSearchNanos(
+      SnapshotLayout layout, IndexLevel level, int sourceCount, boolean usesLanes) {
+    MultiSourceCosts costs = describeCosts(layout, level);
+    return usesLanes
+        ? costs.estimatePartitionedNanos(sourceCount)
+        : SingleSourceStrategy.estimateArcNanos(costs.layout(), CUT_SHARE)
+            * costs.arcCount()
+            * sourceCount;
+  }
+
+  private static MultiSourceCosts describeCosts(SnapshotLayout layout, IndexLevel level) {
+    return new MultiSourceCosts(
+        layout.weightFormat().toDistanceLayout(), (double) level.remainingArcCount(), CUT_SHARE);
   }
 }

@@ -40,7 +40,7 @@ public record IndexedBatchPlan(
   private static final int MIN_BLOCK_WIDTH = 16;
 
   /** Each searcher's node loads the top graph, so their number is bounded. */
-  static final int MAX_SEARCHER_COUNT = 128;
+  private static final int MAX_SEARCHER_COUNT = 128;
 
   /** A top graph with fewer arcs is searched where the last level needs its distances. */
   private static final long SMALL_TOP_ARC_COUNT = 50_000;
@@ -117,8 +117,12 @@ public record IndexedBatchPlan(
       blockWidths[level] =
           Integer.highestOneBit(Math.clamp(share, MIN_BLOCK_WIDTH, blockWidths[level - 1]));
     }
-    int sourcesPerSearcher = Math.ceilDiv(width, Math.min(MAX_SEARCHER_COUNT, 4 * workerCount));
-    int maxTopWidth = blockWidths[levels.size() - 1];
+    int sourcesPerSearcher = Math.ceilDiv(width, Math.min(MAX_SEARCHER_COUNT, workerCount));
+    long topWordCount = levels.getLast().remainingVertexCount() * GraphShape.countWords(layout);
+    long fittingWidth =
+        workerMemoryBytes / SWEEP_MEMORY_DIVISOR / (1 + TopSearch.BYTES_PER_WORD * topWordCount);
+    int maxTopWidth =
+        Integer.highestOneBit(Math.clamp(fittingWidth, 1, blockWidths[levels.size() - 1]));
     blockWidths[levels.size()] =
         levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
             ? maxTopWidth

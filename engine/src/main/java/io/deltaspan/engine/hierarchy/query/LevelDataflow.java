@@ -3,7 +3,7 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Futures;
-import io.deltaspan.engine.deltastepping.single.MergedGraph;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -20,7 +20,7 @@ import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.ValueFetcher;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +89,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final LongAdder sweptArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
-  private final FutureCache<Integer, Supplier<MergedGraph>> topGraph = new FutureCache<>();
+  private final FutureCache<Integer, Supplier<MultiSourceGraph>> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
@@ -402,7 +402,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     CompletableFuture<List<long[]>> exits =
         FutureCache.collectResults(
             IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
-    CompletableFuture<Supplier<MergedGraph>> graph =
+    CompletableFuture<Supplier<MultiSourceGraph>> graph =
         topGraph.getFuture(
             0,
             _ ->
@@ -413,7 +413,9 @@ final class LevelDataflow implements ValueFetcher.Values {
         .thenCompose(
             _ ->
                 node.submitWork(
-                    limitReservation(wordCount * (SEARCH_BYTES_PER_WORD + 8L * (to - from))),
+                    limitReservation(
+                        wordCount
+                            * (SEARCH_BYTES_PER_WORD + TopSearch.BYTES_PER_WORD * (to - from))),
                     () ->
                         callTraced(
                             "search",
@@ -427,26 +429,21 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   /** Returns the rows of each group of the last level, and then the searches' totals. */
-  private List<byte[]> searchTopGraph(MergedGraph graph, int firstSource, List<long[]> exits) {
-    int groupCount = getGroups(topLevel).countMembers();
-    DistanceRows rows = new DistanceRows(layout);
-    rows.resize(graph.getCellStart(groupCount), exits.size());
-    SweepTotals totals = new SweepTotals(0);
+  private List<byte[]> searchTopGraph(MultiSourceGraph graph, int firstSource, List<long[]> exits) {
+    TopSearch search =
+        new TopSearch(
+            graph,
+            format,
+            Arrays.copyOfRange(plan.sourceAddresses(), firstSource, firstSource + exits.size()));
     for (int index = 0; index < exits.size(); index++) {
-      MergedGraph.Search search =
-          graph.searchFromCell(
-              format, findGroup(topLevel - 1, firstSource + index), exits.get(index));
-      rows.setColumn(index, search.distances());
-      totals.addSearch(search.scannedArcCount());
-      sweptArcCount.add(search.scannedArcCount());
+      search.addExit(index, findGroup(topLevel - 1, firstSource + index), exits.get(index));
     }
-    RowCodec codec = new RowCodec();
-    List<byte[]> outputs = new ArrayList<>();
-    for (int group = 0; group < groupCount; group++) {
-      int[] vertices =
-          IntStream.range(graph.getCellStart(group), graph.getCellStart(group + 1)).toArray();
-      outputs.add(codec.encodeRows(rows, vertices));
-    }
+    SweepTotals totals = new SweepTotals(0);
+    sweptArcCount.add(search.runSearch());
+    // The totals are stored, so they cannot have the scans, which depend on the node's vector
+    // width.
+    totals.addSearch(graph.getArcCount() * exits.size());
+    List<byte[]> outputs = search.encodeGroups();
     outputs.add(totals.encode());
     return outputs;
   }

@@ -18,17 +18,8 @@ import java.util.Optional;
  */
 public final class ReplicatedTopStrategy extends IndexStrategy
     implements TaskStrategy<IndexedBatchPlan> {
-  /** A top graph of this size is always replicated. One worker searches it in about 1 s. */
-  private static final long SMALL_TOP_BYTES = 256 << 20;
-
-  /** The arcs of the merged graph are one array of ints. */
+  /** The arcs of the merged graph are one array. */
   private static final long MAX_TOP_BYTES = 6L << 30;
-
-  /**
-   * A larger top graph is replicated if at least one worker in this many has a source to search.
-   * The distributed search leaves workers idle by that factor (journal/uniform-regions.md).
-   */
-  private static final int DISTRIBUTED_IMBALANCE = 4;
 
   /** Retries keep replicating a top graph whose merge takes at most this share. */
   private static final double MIN_MERGE_SHARE = IndexedBatchPlan.MAX_MERGE_SHARE / 4;
@@ -46,9 +37,6 @@ public final class ReplicatedTopStrategy extends IndexStrategy
     IndexLevel top = summary.levels.getLast();
     int workerCount = input.workerCount();
     long workerBytes = input.workerMemoryBytes();
-    int searcherCount = Math.min(sourceAddresses.length, IndexedBatchPlan.MAX_SEARCHER_COUNT);
-    long maxTopBytes =
-        DISTRIBUTED_IMBALANCE * searcherCount >= workerCount ? MAX_TOP_BYTES : SMALL_TOP_BYTES;
     long searchBytes =
         top.remainingVertexCount()
             * GraphShape.countWords(layout)
@@ -56,14 +44,18 @@ public final class ReplicatedTopStrategy extends IndexStrategy
     double mergeShare = IndexedBatchPlan.computeMergeShare(summary, input.nodeMemoryBytes());
     boolean fits =
         IndexedBatchPlan.estimateSourceBytes(layout, summary, 1) <= workerCount * workerBytes
-            && top.remainingBytes() <= maxTopBytes
+            && top.remainingBytes() <= MAX_TOP_BYTES
             && mergeShare <= computeMaxMergeShare(backoff)
             && mergeShare + (double) searchBytes / (double) workerBytes <= 1;
-    return fits && !CoreSearchStrategy.isFasterThanReplication(layout, summary)
-        ? Optional.of(
+    if (!fits) {
+      return Optional.empty();
+    }
+    return Optional.of(
             IndexedBatchPlan.create(
                 layout, summary, sourceAddresses, workerCount, workerBytes, backoff))
-        : Optional.empty();
+        .filter(
+            plan ->
+                !CoreSearchStrategy.isFasterThanReplication(layout, summary, plan, workerCount));
   }
 
   /** Even a batch of one source shrinks, once its top graph exceeds the halved share. */

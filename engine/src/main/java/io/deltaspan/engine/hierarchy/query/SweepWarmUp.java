@@ -6,7 +6,7 @@ import com.sun.management.ThreadMXBean;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.VectorSupport;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowWarmUp;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceWarmUp;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -86,7 +86,7 @@ public final class SweepWarmUp {
   }
 
   private void runRound() {
-    RowWarmUp.runRound(layout, random);
+    MultiSourceWarmUp.runRound(layout, random);
     for (long scale : layout.isFixedPoint() ? WEIGHT_SCALES : new long[] {1}) {
       SweepProgram program = createProgram(scale);
       for (int sourceCount : SOURCE_COUNTS) {

@@ -74,8 +74,8 @@ class LandmarkSearchTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
     long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 64);
     WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, 0);
-    assertThat(counters.relaxationCount()).isLessThan((long) (1.3 * counters.reachedArcCount()));
-    assertThat(counters.reachedArcCount()).isLessThan(64L * graph.edges().getEdgeCount());
+    // Separate searches scan each edge 128 times. The count includes the pruning.
+    assertThat(counters.relaxationCount()).isLessThan(10L * graph.edges().getEdgeCount());
   }
 
   @Test
@@ -130,7 +130,7 @@ class LandmarkSearchTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
     assertThat(SearchPlanner.predictPlan(createProblem(snapshot, 4), 3).method())
         .isEqualTo(SearchMethod.LANDMARK_LANES);
-    assertThat(runAndReportMethod(snapshot, 4)).isEqualTo(SearchMethod.DELTA_STEPPING);
+    assertThat(runAndReportMethod(snapshot, 4)).isEqualTo(SearchMethod.SOURCE_LANES);
   }
 
   private static SearchProblem createProblem(TestSnapshot snapshot, int sourceCount) {

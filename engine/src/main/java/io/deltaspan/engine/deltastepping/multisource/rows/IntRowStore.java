@@ -6,7 +6,7 @@ import static jdk.incubator.vector.IntVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.MIN;
 
-import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.engine.VectorSupport;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -15,17 +15,21 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of non-negative 32-bit lanes. */
 final class IntRowStore extends RowStore {
+  static final int SATURATION = Integer.MAX_VALUE - 1;
+
   private static final VectorSpecies<Integer> SPECIES = VectorSpecies.of(int.class, SHAPE);
   private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
   private static final int LENGTH = SPECIES.length();
-  private static final int SATURATION = Integer.MAX_VALUE - 1;
 
   private final int[] values;
 
-  IntRowStore(DistanceLayout layout, int rowCount, int laneCount) {
-    super(layout, rowCount, laneCount, Integer.SIZE, SATURATION);
+  /** From a column's first vector to its second; 0 if a row is one vector. */
+  private final int secondOffset;
+
+  IntRowStore(RowFormat format, int rowCount) {
+    super(format, rowCount, 2 * LENGTH);
+    secondOffset = Math.min(LENGTH, wordStride - LENGTH);
     values = new int[countElements()];
-    Arrays.fill(values, 0, findIndex(rowCount), SATURATION + 1);
   }
 
   @Override
@@ -39,93 +43,157 @@ final class IntRowStore extends RowStore {
   }
 
   @Override
-  long findVectorMinimum(int row, long lanes) {
-    int minimum = Integer.MAX_VALUE;
-    for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
-      int lane = Long.numberOfTrailingZeros(rest);
-      IntVector keys = fromArray(SPECIES, values, findIndex(row) + lane);
-      IntVector selected =
-          keys.blend(Integer.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
-      minimum = Math.min(minimum, selected.reduceLanes(MIN));
-    }
-    return minimum;
+  public void fillLanes(int fromRow, int toRow, long key) {
+    Arrays.fill(values, findIndex(fromRow), findIndex(toRow), (int) key);
   }
 
   @Override
-  long selectExactVectors(int row, long lanes) {
-    long selected = 0;
-    for (int lane = 0; lane < wordStride; lane += LENGTH) {
-      selected |=
-          fromArray(SPECIES, values, findIndex(row) + lane).compare(LT, SATURATION).toLong()
-              << lane;
+  public long prefetchHeads(RelaxationList list, int lane) {
+    long sum = 0;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int index = findIndex((int) list.arcs[arc]) + lane;
+      sum += values[index] + values[index + secondOffset];
     }
-    return selected & lanes;
+    return sum;
   }
 
   @Override
-  void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    for (long rest = findVectorStarts(lanes, 2 * LENGTH); rest != 0; rest &= rest - 1) {
-      relaxPair(row, Long.numberOfTrailingZeros(rest), arcs, marks);
-    }
-  }
-
-  /** Relaxes two vectors from {@code lane} on. Most arcs improve neither, and store nothing. */
-  private void relaxPair(int row, int lane, RowArcs arcs, RowMarks marks) {
+  public int relaxColumn(RelaxationList list, int lane) {
     int[] rows = values;
-    int[] pairs = arcs.arcs;
+    int[] tails = list.tails;
+    long[] arcs = list.arcs;
     int first = firstIndex + lane;
-    // If a row is one vector, second is 0 and both halves of the loop relax the same lanes.
-    int second = Math.min(LENGTH, rowStride - LENGTH);
     int stride = rowStride;
-    IntVector tail0 = fromArray(SPECIES, rows, first + row * stride);
-    IntVector tail1 = fromArray(SPECIES, rows, first + row * stride + second);
-    IntVector headroom0 = computeHeadroom(tail0);
-    IntVector headroom1 = computeHeadroom(tail1);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int index = first + pairs[2 * arc] * stride;
-      IntVector weight = broadcast(SPECIES, pairs[2 * arc + 1]);
-      IntVector sum0 = weight.min(headroom0).add(tail0);
-      IntVector sum1 = weight.min(headroom1).add(tail1);
-      IntVector head0 = fromArray(SPECIES, rows, index);
-      IntVector head1 = fromArray(SPECIES, rows, index + second);
-      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << second;
-      if (improved != 0) {
-        head0.min(sum0).intoArray(rows, index);
-        head1.min(sum1).intoArray(rows, index + second);
-        marks.markLanes(pairs[2 * arc], improved << lane);
+    int second = secondOffset;
+    int count = 0;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int head = (int) arcs[arc];
+      int weight = (int) (arcs[arc] >>> Integer.SIZE);
+      int tailIndex = first + tails[arc] * stride;
+      int headIndex = first + head * stride;
+      long improved = relaxVector(rows, tailIndex, headIndex, weight);
+      if (second != 0) {
+        improved |= relaxVector(rows, tailIndex + second, headIndex + second, weight) << LENGTH;
+      }
+      count = list.addImprovement(count, head, improved << lane);
+    }
+    return count;
+  }
+
+  /** Returns the improved lanes. */
+  private static long relaxVector(int[] rows, int tailIndex, int headIndex, int weight) {
+    IntVector tail = fromArray(SPECIES, rows, tailIndex);
+    IntVector head = fromArray(SPECIES, rows, headIndex);
+    IntVector sum =
+        broadcast(SPECIES, SATURATION)
+            .sub(tail)
+            .max(0)
+            .lanewise(MIN, broadcast(SPECIES, weight))
+            .add(tail);
+    sum.lanewise(MIN, head).intoArray(rows, headIndex);
+    return sum.compare(LT, head).toLong();
+  }
+
+  @Override
+  public void findPriorities(RelaxationList list, int count, int lane) {
+    int second = secondOffset;
+    for (int improvement = 0; improvement < count; improvement++) {
+      int index = findIndex(list.heads[improvement]) + lane;
+      long others = ~list.lanes[improvement] >>> lane;
+      IntVector left =
+          fromArray(SPECIES, values, index)
+              .blend(Integer.MAX_VALUE, VectorMask.fromLong(SPECIES, others));
+      IntVector right =
+          fromArray(SPECIES, values, index + second)
+              .blend(Integer.MAX_VALUE, VectorMask.fromLong(SPECIES, others >>> second));
+      list.priorities[improvement] = left.min(right).reduceLanes(MIN);
+    }
+  }
+
+  @Override
+  public boolean hasSaturatedLane(int count) {
+    for (int index = firstIndex, end = findIndex(count); index < end; index += LENGTH) {
+      if (fromArray(SPECIES, values, index).eq(SATURATION).anyTrue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void transposeRows(int[] rows, RowStore columns) {
+    int[] output = ((IntRowStore) columns).values;
+    int[] tile = new int[TRANSPOSED_ROW_COUNT * rowStride];
+    for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
+      int count = Math.min(TRANSPOSED_ROW_COUNT, rows.length - from);
+      gatherRows(rows, from, count, tile);
+      for (int lane = 0; lane < format.laneCount(); lane++) {
+        copyStrided(tile, lane, rowStride, output, lane * rows.length + from, count);
       }
     }
   }
 
-  /** Returns what can be added to each lane before it saturates; 0 for an unreachable one. */
-  private static IntVector computeHeadroom(IntVector distances) {
-    return broadcast(SPECIES, SATURATION).sub(distances).max(0);
+  private void gatherRows(int[] rows, int from, int count, int[] tile) {
+    for (int lane = 0; lane < rowStride; lane += LENGTH) {
+      for (int index = 0; index < count; index++) {
+        fromArray(SPECIES, values, findIndex(rows[from + index]) + lane)
+            .intoArray(tile, index * rowStride + lane);
+      }
+    }
+  }
+
+  private static void copyStrided(
+      int[] input, int from, int stride, int[] output, int to, int count) {
+    for (int index = 0, position = from; index < count; index++, position += stride) {
+      output[to + index] = input[position];
+    }
   }
 
   @Override
-  void packVectors(int row, long lanes, byte[] update) {
+  public void copyColumn(int lane, int count, long[] output) {
+    int first = lane * count;
+    for (int index = 0; index < count; index++) {
+      long value = getElement(first + index);
+      output[index] = value | (SATURATION - value) >> 63 >>> 1;
+    }
+  }
+
+  @Override
+  public void copyLane(
+      int lane, int[] rows, int from, int to, long[] output, int step, int offset) {
+    for (int index = from; index < to; index++) {
+      long value = getElement(findIndex(rows[index]) + lane);
+      output[index * step + offset] = value | (SATURATION - value) >> 63 >>> 1;
+    }
+  }
+
+  @Override
+  public void packLanes(int row, long lanes, byte[] output) {
+    if (!VectorSupport.HAS_COMPRESSION) {
+      super.packLanes(row, lanes, output);
+      return;
+    }
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       fromArray(SPECIES, values, findIndex(row) + lane)
           .compress(VectorMask.fromLong(SPECIES, lanes >>> lane))
           .reinterpretAsBytes()
-          .intoArray(update, Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES);
+          .intoArray(output, Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES);
     }
   }
 
   @Override
-  long mergeVectors(int row, long lanes, byte[] updates, int offset, long weight) {
-    long improved = 0;
+  public void unpackLanes(int row, long lanes, byte[] input, int offset) {
+    if (!VectorSupport.HAS_COMPRESSION) {
+      super.unpackLanes(row, lanes, input, offset);
+      return;
+    }
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       int position = offset + Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES;
-      VectorMask<Integer> mask = VectorMask.fromLong(SPECIES, lanes >>> lane);
-      IntVector tail =
-          ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsInts().expand(mask);
-      IntVector sum = broadcast(SPECIES, (int) weight).min(computeHeadroom(tail)).add(tail);
-      IntVector head = fromArray(SPECIES, values, findIndex(row) + lane);
-      VectorMask<Integer> smaller = sum.compare(LT, head).and(mask);
-      head.blend(sum, smaller).intoArray(values, findIndex(row) + lane);
-      improved |= smaller.toLong() << lane;
+      ByteVector.fromArray(BYTE_SPECIES, input, position)
+          .reinterpretAsInts()
+          .expand(VectorMask.fromLong(SPECIES, lanes >>> lane))
+          .blend((SATURATION + 1), VectorMask.fromLong(SPECIES, ~lanes >>> lane))
+          .intoArray(values, findIndex(row) + lane);
     }
-    return improved;
   }
 }

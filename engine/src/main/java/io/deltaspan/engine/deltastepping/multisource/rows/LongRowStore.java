@@ -6,27 +6,22 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static jdk.incubator.vector.LongVector.broadcast;
 import static jdk.incubator.vector.LongVector.fromArray;
 import static jdk.incubator.vector.VectorOperators.LT;
-import static jdk.incubator.vector.VectorOperators.MIN;
 
 import io.deltaspan.format.DistanceLayout;
 import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
-/** Rows of 64-bit lanes. With several words, a row has the first word of all lanes, and so on. */
-sealed class LongRowStore extends RowStore permits PairRowStore {
+/** Rows of 64-bit lanes, whose sentinels are those of the {@link DistanceLayout}. */
+sealed class LongRowStore extends RowStore permits PairRowStore, ScalarRowStore {
   static final VectorSpecies<Long> SPECIES = VectorSpecies.of(long.class, SHAPE);
-  static final int LENGTH = SPECIES.length();
 
   final long[] values;
+  private final long[] distance = new long[wordCount];
 
-  LongRowStore(DistanceLayout layout, int rowCount, int laneCount) {
-    super(layout, rowCount, laneCount, Long.SIZE, OVERFLOW);
+  LongRowStore(RowFormat format, int rowCount) {
+    super(format, rowCount, format.isVectorized() ? SPECIES.length() : 1);
     values = new long[countElements()];
-    for (int row = 0; row < rowCount; row++) {
-      Arrays.fill(values, findIndex(row), findIndex(row) + wordStride, UNREACHABLE);
-    }
   }
 
   @Override
@@ -40,54 +35,85 @@ sealed class LongRowStore extends RowStore permits PairRowStore {
   }
 
   @Override
-  final long findVectorMinimum(int row, long lanes) {
-    long minimum = UNREACHABLE;
-    for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
-      int lane = Long.numberOfTrailingZeros(rest);
-      LongVector keys = fromArray(SPECIES, values, findIndex(row) + lane);
-      LongVector selected = keys.blend(UNREACHABLE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
-      minimum = Math.min(minimum, selected.reduceLanes(MIN));
+  public final void fillLanes(int fromRow, int toRow, long key) {
+    Arrays.fill(values, findIndex(fromRow), findIndex(toRow), key);
+    for (int row = fromRow; wordCount > 1 && row < toRow; row++) {
+      Arrays.fill(values, findIndex(row) + wordStride, findIndex(row + 1), 0);
     }
-    return minimum;
   }
 
   @Override
-  void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    for (long rest = findVectorStarts(lanes, 2 * LENGTH); rest != 0; rest &= rest - 1) {
-      relaxPair(row, Long.numberOfTrailingZeros(rest), arcs, marks);
+  public final long prefetchHeads(RelaxationList list, int lane) {
+    long sum = 0;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      sum += values[findIndex((int) list.arcs[arc]) + lane];
+    }
+    return sum;
+  }
+
+  @Override
+  public int relaxColumn(RelaxationList list, int lane) {
+    int count = 0;
+    long[] rows = values;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int index = findIndex((int) list.arcs[arc]) + lane;
+      LongVector tail = fromArray(SPECIES, rows, findIndex(list.tails[arc]) + lane);
+      LongVector head = fromArray(SPECIES, rows, index);
+      LongVector headroom = broadcast(SPECIES, OVERFLOW).sub(tail).max(0L);
+      LongVector sum = headroom.min(list.words[arc]).add(tail);
+      count =
+          list.addImprovement(count, (int) list.arcs[arc], sum.compare(LT, head).toLong() << lane);
+      sum.min(head).intoArray(rows, index);
+    }
+    return count;
+  }
+
+  /** Visits the improved lanes one by one, since the priority of several words is a rounded sum. */
+  @Override
+  public final void findPriorities(RelaxationList list, int count, int lane) {
+    for (int index = 0; index < count; index++) {
+      long minimum = UNREACHABLE;
+      for (long rest = list.lanes[index]; rest != 0; rest &= rest - 1) {
+        loadDistance(findIndex(list.heads[index]) + Long.numberOfTrailingZeros(rest), distance, 0);
+        long gain = format.layout().getPriority(distance, 0) - minimum;
+        minimum += gain & gain >> 63;
+      }
+      list.priorities[index] = minimum;
     }
   }
 
-  /** Relaxes two vectors from {@code lane} on. Most arcs improve neither, and store nothing. */
-  private void relaxPair(int row, int lane, RowArcs arcs, RowMarks marks) {
-    long[] rows = values;
-    int[] pairs = arcs.arcs;
-    int first = firstIndex + lane;
-    // If a row is one vector, second is 0 and both halves of the loop relax the same lanes.
-    int second = Math.min(LENGTH, rowStride - LENGTH);
-    int stride = rowStride;
-    LongVector tail0 = fromArray(SPECIES, rows, first + row * stride);
-    LongVector tail1 = fromArray(SPECIES, rows, first + row * stride + second);
-    LongVector headroom0 = computeHeadroom(tail0);
-    LongVector headroom1 = computeHeadroom(tail1);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int index = first + pairs[2 * arc] * stride;
-      LongVector weight = broadcast(SPECIES, arcs.getWeightWord(arc, 0));
-      LongVector sum0 = weight.min(headroom0).add(tail0);
-      LongVector sum1 = weight.min(headroom1).add(tail1);
-      LongVector head0 = fromArray(SPECIES, rows, index);
-      LongVector head1 = fromArray(SPECIES, rows, index + second);
-      long improved = sum0.compare(LT, head0).toLong() | sum1.compare(LT, head1).toLong() << second;
-      if (improved != 0) {
-        head0.min(sum0).intoArray(rows, index);
-        head1.min(sum1).intoArray(rows, index + second);
-        marks.markLanes(pairs[2 * arc], improved << lane);
+  @Override
+  public final boolean hasSaturatedLane(int count) {
+    return false;
+  }
+
+  @Override
+  public final void copyLane(
+      int lane, int[] rows, int from, int to, long[] output, int step, int offset) {
+    for (int index = from; index < to; index++) {
+      loadDistance(findIndex(rows[index]) + lane, output, index * step + offset);
+    }
+  }
+
+  @Override
+  public final void transposeRows(int[] rows, RowStore columns) {
+    for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
+      int to = Math.min(rows.length, from + TRANSPOSED_ROW_COUNT);
+      for (int lane = 0; lane < format.laneCount(); lane++) {
+        copyLane(lane, rows, from, to, ((LongRowStore) columns).values, 1, lane * rows.length);
       }
     }
   }
 
-  /** Returns what can be added to each lane before it saturates; 0 for an unreachable one. */
-  static LongVector computeHeadroom(LongVector distances) {
-    return broadcast(SPECIES, OVERFLOW).sub(distances).max(0L);
+  @Override
+  public final void copyColumn(int lane, int count, long[] output) {
+    System.arraycopy(values, lane * count * wordCount, output, 0, count * wordCount);
+  }
+
+  final void loadDistance(int index, long[] output, int outputIndex) {
+    output[outputIndex * wordCount] = values[index];
+    for (int word = 1; word < wordCount; word++) {
+      output[outputIndex * wordCount + word] = values[index + word * wordStride];
+    }
   }
 }

@@ -10,50 +10,38 @@ import static jdk.incubator.vector.VectorOperators.GE;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 
-import io.deltaspan.format.DistanceLayout;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
 /** Rows of exact sums of two words. */
 final class PairRowStore extends LongRowStore {
-  PairRowStore(DistanceLayout layout, int rowCount, int laneCount) {
-    super(layout, rowCount, laneCount);
+  PairRowStore(RowFormat format, int rowCount) {
+    super(format, rowCount);
   }
 
   @Override
-  void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
-      relaxVector(row, Long.numberOfTrailingZeros(rest), arcs, marks);
-    }
-  }
-
-  private void relaxVector(int row, int lane, RowArcs arcs, RowMarks marks) {
+  public int relaxColumn(RelaxationList list, int lane) {
+    int count = 0;
     long[] rows = values;
     int lowOffset = wordStride;
-    LongVector tailKeys = fromArray(SPECIES, rows, findIndex(row) + lane);
-    LongVector tailLows = fromArray(SPECIES, rows, findIndex(row) + lane + lowOffset);
-    LongVector headroom = computeHeadroom(tailKeys);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int target = arcs.getTarget(arc);
-      int index = findIndex(target) + lane;
-      LongVector lowSums = broadcast(SPECIES, arcs.getWeightWord(arc, 1)).add(tailLows);
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int tail = findIndex(list.tails[arc]) + lane;
+      int head = findIndex((int) list.arcs[arc]) + lane;
+      LongVector tailKeys = fromArray(SPECIES, rows, tail);
+      LongVector lowSums = fromArray(SPECIES, rows, tail + lowOffset).add(list.words[2 * arc + 1]);
+      LongVector headroom = broadcast(SPECIES, OVERFLOW).sub(tailKeys).max(0L);
       LongVector keys =
-          lowSums
-              .lanewise(LSHR, WORD_BITS)
-              .add(arcs.getWeightWord(arc, 0))
-              .min(headroom)
-              .add(tailKeys);
+          lowSums.lanewise(LSHR, WORD_BITS).add(list.words[2 * arc]).min(headroom).add(tailKeys);
       LongVector lows = lowSums.and(WORD_MASK).blend(0L, keys.compare(GE, OVERFLOW));
-      LongVector headKeys = fromArray(SPECIES, rows, index);
-      LongVector headLows = fromArray(SPECIES, rows, index + lowOffset);
+      LongVector headKeys = fromArray(SPECIES, rows, head);
+      LongVector headLows = fromArray(SPECIES, rows, head + lowOffset);
       // A subtraction with borrow compares both words.
       VectorMask<Long> smaller =
           lows.sub(headLows).lanewise(ASHR, 63).add(keys).compare(LT, headKeys);
-      if (smaller.anyTrue()) {
-        headKeys.blend(keys, smaller).intoArray(rows, index);
-        headLows.blend(lows, smaller).intoArray(rows, index + lowOffset);
-        marks.markLanes(target, smaller.toLong() << lane);
-      }
+      headKeys.blend(keys, smaller).intoArray(rows, head);
+      headLows.blend(lows, smaller).intoArray(rows, head + lowOffset);
+      count = list.addImprovement(count, (int) list.arcs[arc], smaller.toLong() << lane);
     }
+    return count;
   }
 }

@@ -9,7 +9,7 @@ import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.UMIN;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
-import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.engine.VectorSupport;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
@@ -18,17 +18,21 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of unsigned 16-bit lanes. */
 final class ShortRowStore extends RowStore {
+  static final int SATURATION = 0xfffe;
+
   private static final VectorSpecies<Short> SPECIES = VectorSpecies.of(short.class, SHAPE);
   private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
   private static final int LENGTH = SPECIES.length();
-  private static final int SATURATION = 0xfffe;
 
   private final short[] values;
 
-  ShortRowStore(DistanceLayout layout, int rowCount, int laneCount) {
-    super(layout, rowCount, laneCount, Short.SIZE, SATURATION);
+  /** From a column's first vector to its second; 0 if a row is one vector. */
+  private final int secondOffset;
+
+  ShortRowStore(RowFormat format, int rowCount) {
+    super(format, rowCount, 2 * LENGTH);
+    secondOffset = Math.min(LENGTH, wordStride - LENGTH);
     values = new short[countElements()];
-    Arrays.fill(values, 0, findIndex(rowCount), (short) (SATURATION + 1));
   }
 
   @Override
@@ -41,100 +45,161 @@ final class ShortRowStore extends RowStore {
     values[index] = (short) value;
   }
 
+  @Override
+  public void fillLanes(int fromRow, int toRow, long key) {
+    Arrays.fill(values, findIndex(fromRow), findIndex(toRow), (short) key);
+  }
+
+  @Override
+  public long prefetchHeads(RelaxationList list, int lane) {
+    long sum = 0;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int index = findIndex((int) list.arcs[arc]) + lane;
+      sum += values[index] + values[index + secondOffset];
+    }
+    return sum;
+  }
+
+  @Override
+  public int relaxColumn(RelaxationList list, int lane) {
+    short[] rows = values;
+    int[] tails = list.tails;
+    long[] arcs = list.arcs;
+    int first = firstIndex + lane;
+    int stride = rowStride;
+    int second = secondOffset;
+    int count = 0;
+    for (int arc = 0, end = list.size; arc < end; arc++) {
+      int head = (int) arcs[arc];
+      int excess = (int) (arcs[arc] >>> Integer.SIZE) - SATURATION;
+      short weight = (short) (SATURATION + (excess & excess >> 31));
+      int tailIndex = first + tails[arc] * stride;
+      int headIndex = first + head * stride;
+      long improved = relaxVector(rows, tailIndex, headIndex, weight);
+      if (second != 0) {
+        improved |= relaxVector(rows, tailIndex + second, headIndex + second, weight) << LENGTH;
+      }
+      count = list.addImprovement(count, head, improved << lane);
+    }
+    return count;
+  }
+
+  /** Returns the improved lanes. */
+  private static long relaxVector(short[] rows, int tailIndex, int headIndex, short weight) {
+    ShortVector tail = fromArray(SPECIES, rows, tailIndex);
+    ShortVector head = fromArray(SPECIES, rows, headIndex);
+    ShortVector sum =
+        broadcast(SPECIES, (short) SATURATION)
+            .lanewise(SUSUB, tail)
+            .lanewise(UMIN, broadcast(SPECIES, weight))
+            .add(tail);
+    sum.lanewise(UMIN, head).intoArray(rows, headIndex);
+    return sum.compare(ULT, head).toLong();
+  }
+
   /** Flips the sign bits, because only the signed minimum of a vector is an instruction. */
   @Override
-  long findVectorMinimum(int row, long lanes) {
-    int minimum = Short.MAX_VALUE;
-    for (long rest = findVectorStarts(lanes, LENGTH); rest != 0; rest &= rest - 1) {
-      int lane = Long.numberOfTrailingZeros(rest);
-      ShortVector keys =
-          fromArray(SPECIES, values, findIndex(row) + lane).lanewise(XOR, Short.MIN_VALUE);
-      ShortVector selected =
-          keys.blend(Short.MAX_VALUE, VectorMask.fromLong(SPECIES, ~lanes >>> lane));
-      minimum = Math.min(minimum, selected.reduceLanes(MIN));
+  public void findPriorities(RelaxationList list, int count, int lane) {
+    int second = secondOffset;
+    for (int improvement = 0; improvement < count; improvement++) {
+      int index = findIndex(list.heads[improvement]) + lane;
+      long others = ~list.lanes[improvement] >>> lane;
+      ShortVector left =
+          fromArray(SPECIES, values, index)
+              .lanewise(XOR, Short.MIN_VALUE)
+              .blend(Short.MAX_VALUE, VectorMask.fromLong(SPECIES, others));
+      ShortVector right =
+          fromArray(SPECIES, values, index + second)
+              .lanewise(XOR, Short.MIN_VALUE)
+              .blend(Short.MAX_VALUE, VectorMask.fromLong(SPECIES, others >>> second));
+      list.priorities[improvement] = left.min(right).reduceLanes(MIN) - (long) Short.MIN_VALUE;
     }
-    return (long) minimum - Short.MIN_VALUE;
   }
 
   @Override
-  long selectExactVectors(int row, long lanes) {
-    long selected = 0;
-    for (int lane = 0; lane < wordStride; lane += LENGTH) {
-      selected |=
-          fromArray(SPECIES, values, findIndex(row) + lane)
-                  .compare(ULT, (short) SATURATION)
-                  .toLong()
-              << lane;
+  public boolean hasSaturatedLane(int count) {
+    for (int index = firstIndex, end = findIndex(count); index < end; index += LENGTH) {
+      if (fromArray(SPECIES, values, index).eq((short) SATURATION).anyTrue()) {
+        return true;
+      }
     }
-    return selected & lanes;
+    return false;
   }
 
   @Override
-  void relaxVectors(int row, long lanes, RowArcs arcs, RowMarks marks) {
-    for (long rest = findVectorStarts(lanes, 2 * LENGTH); rest != 0; rest &= rest - 1) {
-      relaxPair(row, Long.numberOfTrailingZeros(rest), arcs, marks);
-    }
-  }
-
-  /** Relaxes two vectors from {@code lane} on. Most arcs improve neither, and store nothing. */
-  private void relaxPair(int row, int lane, RowArcs arcs, RowMarks marks) {
-    short[] rows = values;
-    int[] pairs = arcs.arcs;
-    int first = firstIndex + lane;
-    // If a row is one vector, second is 0 and both halves of the loop relax the same lanes.
-    int second = Math.min(LENGTH, rowStride - LENGTH);
-    int stride = rowStride;
-    ShortVector tail0 = fromArray(SPECIES, rows, first + row * stride);
-    ShortVector tail1 = fromArray(SPECIES, rows, first + row * stride + second);
-    ShortVector headroom0 = computeHeadroom(tail0);
-    ShortVector headroom1 = computeHeadroom(tail1);
-    for (int arc = arcs.starts[row], end = arcs.starts[row + 1]; arc < end; arc++) {
-      int index = first + pairs[2 * arc] * stride;
-      ShortVector weight = broadcast(SPECIES, (short) Math.min(pairs[2 * arc + 1], SATURATION));
-      ShortVector sum0 = weight.lanewise(UMIN, headroom0).add(tail0);
-      ShortVector sum1 = weight.lanewise(UMIN, headroom1).add(tail1);
-      ShortVector head0 = fromArray(SPECIES, rows, index);
-      ShortVector head1 = fromArray(SPECIES, rows, index + second);
-      long improved =
-          sum0.compare(ULT, head0).toLong() | sum1.compare(ULT, head1).toLong() << second;
-      if (improved != 0) {
-        head0.lanewise(UMIN, sum0).intoArray(rows, index);
-        head1.lanewise(UMIN, sum1).intoArray(rows, index + second);
-        marks.markLanes(pairs[2 * arc], improved << lane);
+  public void transposeRows(int[] rows, RowStore columns) {
+    short[] output = ((ShortRowStore) columns).values;
+    short[] tile = new short[TRANSPOSED_ROW_COUNT * rowStride];
+    for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
+      int count = Math.min(TRANSPOSED_ROW_COUNT, rows.length - from);
+      gatherRows(rows, from, count, tile);
+      for (int lane = 0; lane < format.laneCount(); lane++) {
+        copyStrided(tile, lane, rowStride, output, lane * rows.length + from, count);
       }
     }
   }
 
-  /** Returns what can be added to each lane before it saturates; 0 for an unreachable one. */
-  private static ShortVector computeHeadroom(ShortVector distances) {
-    return broadcast(SPECIES, (short) SATURATION).lanewise(SUSUB, distances);
+  private void gatherRows(int[] rows, int from, int count, short[] tile) {
+    for (int lane = 0; lane < rowStride; lane += LENGTH) {
+      for (int index = 0; index < count; index++) {
+        fromArray(SPECIES, values, findIndex(rows[from + index]) + lane)
+            .intoArray(tile, index * rowStride + lane);
+      }
+    }
+  }
+
+  private static void copyStrided(
+      short[] input, int from, int stride, short[] output, int to, int count) {
+    for (int index = 0, position = from; index < count; index++, position += stride) {
+      output[to + index] = input[position];
+    }
   }
 
   @Override
-  void packVectors(int row, long lanes, byte[] update) {
+  public void copyColumn(int lane, int count, long[] output) {
+    int first = lane * count;
+    for (int index = 0; index < count; index++) {
+      long value = getElement(first + index);
+      output[index] = value | (SATURATION - value) >> 63 >>> 1;
+    }
+  }
+
+  @Override
+  public void copyLane(
+      int lane, int[] rows, int from, int to, long[] output, int step, int offset) {
+    for (int index = from; index < to; index++) {
+      long value = getElement(findIndex(rows[index]) + lane);
+      output[index * step + offset] = value | (SATURATION - value) >> 63 >>> 1;
+    }
+  }
+
+  @Override
+  public void packLanes(int row, long lanes, byte[] output) {
+    if (!VectorSupport.HAS_COMPRESSION) {
+      super.packLanes(row, lanes, output);
+      return;
+    }
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       fromArray(SPECIES, values, findIndex(row) + lane)
           .compress(VectorMask.fromLong(SPECIES, lanes >>> lane))
           .reinterpretAsBytes()
-          .intoArray(update, Long.bitCount(lanes & (1L << lane) - 1) * Short.BYTES);
+          .intoArray(output, Long.bitCount(lanes & (1L << lane) - 1) * Short.BYTES);
     }
   }
 
   @Override
-  long mergeVectors(int row, long lanes, byte[] updates, int offset, long weight) {
-    long improved = 0;
+  public void unpackLanes(int row, long lanes, byte[] input, int offset) {
+    if (!VectorSupport.HAS_COMPRESSION) {
+      super.unpackLanes(row, lanes, input, offset);
+      return;
+    }
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       int position = offset + Long.bitCount(lanes & (1L << lane) - 1) * Short.BYTES;
-      VectorMask<Short> mask = VectorMask.fromLong(SPECIES, lanes >>> lane);
-      ShortVector tail =
-          ByteVector.fromArray(BYTE_SPECIES, updates, position).reinterpretAsShorts().expand(mask);
-      ShortVector sum =
-          broadcast(SPECIES, (short) weight).lanewise(UMIN, computeHeadroom(tail)).add(tail);
-      ShortVector head = fromArray(SPECIES, values, findIndex(row) + lane);
-      VectorMask<Short> smaller = sum.compare(ULT, head).and(mask);
-      head.blend(sum, smaller).intoArray(values, findIndex(row) + lane);
-      improved |= smaller.toLong() << lane;
+      ByteVector.fromArray(BYTE_SPECIES, input, position)
+          .reinterpretAsShorts()
+          .expand(VectorMask.fromLong(SPECIES, lanes >>> lane))
+          .blend((short) (SATURATION + 1), VectorMask.fromLong(SPECIES, ~lanes >>> lane))
+          .intoArray(values, findIndex(row) + lane);
     }
-    return improved;
   }
 }

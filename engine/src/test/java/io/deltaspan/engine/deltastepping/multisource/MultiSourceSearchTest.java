@@ -8,9 +8,13 @@ import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.TestJobs;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.single.CellTable;
+import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.ChildJvm;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.ingest.partition.PartitionOptions;
+import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
@@ -24,11 +28,12 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the search with sources as lanes with sequential Dijkstra. */
-class MultiSourceTableTest {
+class MultiSourceSearchTest {
   static LongStream listSeeds() {
     return TestSnapshots.listSeeds();
   }
@@ -57,7 +62,11 @@ class MultiSourceTableTest {
               true, 0, 1, 7, 1, 2, total - 7, 0, 2, total + 1, 2, 3, 0, 3, 4, 1, 5, 0, 1);
       TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 3, TestSnapshots.NO_HUBS, total);
       verifyBatch(graph, snapshot, new long[] {0}, 2, total);
-      verifyBatch(graph, snapshot, new long[] {0, 1, 2, 3, 4, 5}, 3, total);
+      for (int sourceCount : new int[] {6, 24, 100}) {
+        long[] sourceIds = LongStream.range(0, sourceCount).map(index -> index % 6).toArray();
+        verifyBatch(graph, snapshot, sourceIds, 3, total);
+        verifySearch(graph, snapshot, sourceIds, 3, Long.MAX_VALUE, RowFormat.MAX_LANE_COUNT);
+      }
     }
   }
 
@@ -81,42 +90,114 @@ class MultiSourceTableTest {
           graph = new TestGraph(graph.edges(), graph.directed(), WeightFormat.INTEGER);
         }
         long[] sourceIds = graph.drawVertexIds(70, new SplittableRandom(factor));
-        verifyBatch(graph, TestSnapshots.createSnapshot(graph, 3, 8, 0), sourceIds, 2, 0);
+        TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 3, 8, 0);
+        verifyBatch(graph, snapshot, sourceIds, 2, 0);
+        if (factor > 0) {
+          verifySearch(graph, snapshot, sourceIds, 2, Long.MAX_VALUE, RowFormat.MAX_LANE_COUNT);
+        }
       }
       System.out.println("checked");
     }
   }
 
-  @Test
-  void sharesSuperstepsAndWorkOnRandomGraph() {
-    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("random", 14, 3));
+  /** The budgets hold several blocks, one block, and only narrower ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {2_000_000, 700_000, 300_000})
+  void passesBlocksThroughASmallWindow(long memoryBytes) {
+    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("transport", 13, 3));
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 1100));
+
+    assertThat(
+            verifySearch(
+                graph,
+                snapshot,
+                graph.drawVertexIds(70, new SplittableRandom(1)),
+                2,
+                memoryBytes,
+                16))
+        .isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"random, 64, 8", "transport, 16, 8"})
+  void scansAnArcFarLessOftenThanOncePerLane(String model, int laneCount, int maxScansPerArc) {
+    GraphGenerator generator = GraphGenerator.create(model, 14, 3);
+    TestGraph graph = TestJobs.generateGraph(generator);
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 1100));
+
     WorkCounters counters =
-        verifyBatch(graph, snapshot, graph.drawVertexIds(64, new SplittableRandom(1)), 4, 0);
-    assertThat(counters.superstepCount()).isLessThan(60);
-    assertThat(counters.relaxationCount()).isLessThan(4 * counters.reachedArcCount());
+        verifySearch(graph, snapshot, generator.drawDepots(128), 4, Long.MAX_VALUE, laneCount)
+            .orElseThrow();
+
+    assertThat(counters.relaxationCount()).isLessThan(maxScansPerArc * counters.reachedArcCount());
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
   }
 
-  /** Random cells cut nearly every edge of a lattice, whose paths have a hundred hops. */
+  /** With enough memory each worker searches a copy, and sends only its columns. */
   @Test
-  void givesUpOnGraphOfManyHops() {
-    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("express", 15, 3));
-    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, TestSnapshots.NO_HUBS, 1);
-    long[] sourceIds = graph.drawVertexIds(64, new SplittableRandom(1));
-    SourceBatchRequest request =
-        new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
-    MemoryArtifact batch = new MemoryArtifact();
-    assertThat(
-            TestWorkers.runWorkers(
-                4,
+  void replicatesAGraphWithoutLocalityIfItFits() {
+    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("random", 13, 3));
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 1100));
+    long[] sourceIds = graph.drawVertexIds(128, new SplittableRandom(1));
+
+    WorkCounters replicated = verifyBatch(graph, snapshot, sourceIds, 4, 0);
+
+    assertThat(replicated.superstepCount()).isLessThan(20);
+    assertThat(replicated.bytesSent())
+        .isLessThan(2L * sourceIds.length * snapshot.layout().vertexCount());
+  }
+
+  @Test
+  void declinesIfOneSourceExceedsTheMemory() {
+    TestGraph graph = RandomGraphs.createGraph(5, 300);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 3, 8, 1);
+
+    assertThat(verifySearch(graph, snapshot, graph.listVertexIds(), 2, 1000, 16)).isEmpty();
+  }
+
+  /** Runs the partitioned search, and compares each column that it yields with Dijkstra's. */
+  private static Optional<WorkCounters> verifySearch(
+      TestGraph graph,
+      TestSnapshot snapshot,
+      long[] sourceIds,
+      int workerCount,
+      long memoryBytes,
+      int laneCount) {
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
+    Optional<WorkCounters> counters =
+        TestWorkers.runWorkers(
+                workerCount,
                 0,
-                batch,
-                worker ->
-                    new MultiSourceStrategy()
-                        .runBatch(worker, TestJobs.createInput(snapshot.assignCells(4)), request)))
-        .containsOnly(Optional.empty());
-    assertThat(batch.getPartCount()).isZero();
+                new MemoryArtifact(),
+                worker -> {
+                  Exchange exchange = worker.getExchange();
+                  MultiSourceGraph rows =
+                      new MultiSourceGraph(
+                          exchange,
+                          assigned.rankOfCell(),
+                          SearchGraph.loadOwned(exchange, assigned),
+                          1,
+                          null);
+                  MultiSourceSearch search =
+                      MultiSourceSearch.startAtVertices(
+                          exchange,
+                          rows,
+                          graph.weightFormat(),
+                          TestJobs.findAddresses(snapshot, sourceIds));
+                  search.setLaneCount(laneCount);
+                  CellTable.ResultConsumer consumer =
+                      (source, cell, words) -> distances[source][cell.cellIndex()] = words.clone();
+                  return search.streamBlocks(
+                      memoryBytes, block -> block.visitColumns(consumer, exchange), _ -> {});
+                })
+            .getFirst();
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    for (int source = 0; counters.isPresent() && source < sourceIds.length; source++) {
+      assertThat(TestJobs.selectDistances(snapshot, distances[source], oracle.getVertexIds()))
+          .isEqualTo(oracle.computeDistances(sourceIds[source]));
+    }
+    return counters;
   }
 
   private static WorkCounters verifyBatch(

@@ -1,0 +1,62 @@
+package io.deltaspan.engine.deltastepping.multisource;
+
+import io.deltaspan.engine.batch.BatchSizer;
+import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.Worker;
+import java.util.Arrays;
+
+/**
+ * The size of a plain batch of a {@link MultiSourceSearch}, which is equal on all workers.
+ *
+ * @param width the number of sources, or 0 if one does not fit the memory
+ * @param windowBytes the memory of the blocks that are searched at a time
+ */
+public record MultiSourceBatch(int width, long windowBytes) {
+  /** The share of the free memory that is planned. */
+  static final double MEMORY_SHARE = 0.9;
+
+  /** Returns the memory of the copies of one column while it is encoded. */
+  public static long estimateEncoderBytes(int largestCell, int wordCount) {
+    return 5L * Long.BYTES * wordCount * largestCell;
+  }
+
+  /**
+   * Collective: divides the memory between the window and the stored columns, which get at most
+   * half.
+   *
+   * @param fixedBytes the memory of {@code graph} and of the encoder
+   * @param columnLengths the stored words per source of each of this worker's cells
+   */
+  public static MultiSourceBatch planBatch(
+      Worker worker,
+      SourceBatchRequest request,
+      MultiSourceGraph graph,
+      long fixedBytes,
+      int[] columnLengths,
+      double nanosPerSource,
+      int minWidth) {
+    long columnBytes =
+        Arrays.stream(columnLengths).mapToLong(SourceBatchPart::getMaxColumnBytes).sum();
+    long freeBytes = (long) (MEMORY_SHARE * (double) (worker.getMemoryBudgetBytes() - fixedBytes));
+    int sourceCount = Math.min(request.sourceAddresses().length, BatchSizer.MAX_WIDTH);
+    long windowBytes =
+        Math.max(
+            0,
+            Reductions.minValue(
+                worker.getExchange(),
+                freeBytes - Math.min(freeBytes / 2, columnBytes * sourceCount)));
+    BatchSizer sizer =
+        new BatchSizer(
+            fixedBytes + windowBytes,
+            columnBytes,
+            Arrays.stream(columnLengths).max().orElse(0),
+            nanosPerSource,
+            Math.max(1, minWidth >> Math.min(request.halvingCount(), 16)),
+            MultiSourceSearch.getPreferredLaneCount(graph));
+    return new MultiSourceBatch(
+        sizer.fitsMemory(worker) ? sizer.chooseWidth(worker, request) : 0,
+        windowBytes >> request.backoff().halvingCount());
+  }
+}

@@ -1,0 +1,306 @@
+package io.deltaspan.engine.deltastepping.multisource;
+
+import io.deltaspan.engine.deltastepping.DeltaStepping;
+import io.deltaspan.engine.deltastepping.SearchOptions;
+import io.deltaspan.engine.deltastepping.SourceBatchSearch;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One worker's part of a search from many sources. It sorts the sources by address, so that those
+ * of a block are near each other, chooses the {@link RowFormat}, and passes the blocks through a
+ * {@link MultiSourceTable}. If a block saturates its lanes, the unfinished blocks restart with
+ * wider ones, so no bound on the distances is needed.
+ */
+public final class MultiSourceSearch implements SourceBatchSearch {
+  /** With many hops, more lanes reach a row at more different times than they save scans. */
+  private static final int LOCAL_LANE_COUNT = 16;
+
+  /** A graph has few hops if this share of its arcs leaves their tiles. */
+  private static final double MIN_NONLOCAL_SHARE = 0.3;
+
+  private static final int MIN_WINDOW_SIZE = 4;
+
+  /** A block keeps about this many workers busy. */
+  private static final int WORKERS_PER_BLOCK = 4;
+
+  /**
+   * A search may give up after more scans than both of these. One per lane suffices in exact order.
+   */
+  private static final int MAX_SCANS_PER_LANE_ARC = 2;
+
+  private static final long MIN_WASTED_SCAN_COUNT = 1 << 22;
+
+  private record Seed(int row, long[] distance) {}
+
+  private final Exchange exchange;
+  private final MultiSourceGraph graph;
+  private final WeightFormat weightFormat;
+  private final List<List<Seed>> seedsOfSource;
+
+  /** The sources in the order of their lanes. */
+  private final int[] order;
+
+  private final List<SourceBlock> retainedBlocks = new ArrayList<>();
+  private SearchOptions options = SearchOptions.withInitialDelta(0);
+  private long ceiling;
+  private int maxLaneCount;
+  private int finishedCount;
+  private boolean isSaturated;
+
+  /** {@code sourceAddresses} only order the lanes; equal ones keep the order of the sources. */
+  public MultiSourceSearch(
+      Exchange exchange,
+      MultiSourceGraph graph,
+      WeightFormat weightFormat,
+      long[] sourceAddresses) {
+    this.exchange = exchange;
+    this.graph = graph;
+    this.weightFormat = weightFormat;
+    order = sortSources(sourceAddresses);
+    maxLaneCount = getPreferredLaneCount(graph);
+    seedsOfSource = Stream.<List<Seed>>generate(ArrayList::new).limit(order.length).toList();
+  }
+
+  /** Returns a search whose sources start at distance zero at {@code sourceAddresses}. */
+  static MultiSourceSearch startAtVertices(
+      Exchange exchange,
+      MultiSourceGraph graph,
+      WeightFormat weightFormat,
+      long[] sourceAddresses) {
+    MultiSourceSearch search =
+        new MultiSourceSearch(exchange, graph, weightFormat, sourceAddresses);
+    long[] zero = new long[weightFormat.toDistanceLayout().getWordCount()];
+    for (int source = 0; source < sourceAddresses.length; source++) {
+      int cellIndex = VertexAddress.getCellIndex(sourceAddresses[source]);
+      if (graph.hasCell(cellIndex)) {
+        search.addSeed(
+            source, cellIndex, VertexAddress.getLocalIndex(sourceAddresses[source]), zero);
+      }
+    }
+    return search;
+  }
+
+  static int[] sortSources(long[] sourceAddresses) {
+    int[] order = IntStream.range(0, sourceAddresses.length).toArray();
+    IntArrays.mergeSort(
+        order, (left, right) -> Long.compare(sourceAddresses[left], sourceAddresses[right]));
+    return order;
+  }
+
+  /** Returns the lanes per row with which a source costs least. */
+  public static int getPreferredLaneCount(MultiSourceGraph graph) {
+    return selectLaneCount(
+        graph.hasPotentials()
+            ? 1
+            : (double) graph.totals.crossingCount() / (1.0 + (double) graph.totals.arcCount()));
+  }
+
+  static int selectLaneCount(double nonlocalShare) {
+    return nonlocalShare > MIN_NONLOCAL_SHARE ? RowFormat.MAX_LANE_COUNT : LOCAL_LANE_COUNT;
+  }
+
+  /** Returns the memory of one source per row in {@link #runSearch}, in the widest lane type. */
+  public static int estimateLaneBytes(int wordCount) {
+    return Long.BYTES * wordCount + Math.ceilDiv(RowQueue.BYTES_PER_ROW, LOCAL_LANE_COUNT);
+  }
+
+  void setLaneCount(int laneCount) {
+    maxLaneCount = laneCount;
+  }
+
+  public void setOptions(SearchOptions newOptions) {
+    options = newOptions;
+  }
+
+  /** Sets the initial value of the lanes, which a graph with potentials needs. */
+  public void setCeiling(long newCeiling) {
+    ceiling = newCeiling;
+  }
+
+  @Override
+  public void addSeed(int source, int cellIndex, int localIndex, long[] distance) {
+    seedsOfSource.get(source).add(new Seed(graph.findSeedRow(cellIndex, localIndex), distance));
+  }
+
+  @Override
+  public WorkCounters runSearch(DoubleConsumer progressListener) {
+    return searchBlocks(Long.MAX_VALUE, true, retainedBlocks::add, progressListener).orElseThrow();
+  }
+
+  @Override
+  public void takeRows(int cellIndex, int firstSource, int width, long[] output) {
+    retainedBlocks.forEach(block -> block.copyRows(cellIndex, firstSource, width, output));
+  }
+
+  /**
+   * Collective: searches as many blocks at a time as fit {@code memoryBytes}, which is equal on all
+   * workers. Returns empty on all workers if not even one source fits, or if the lanes are
+   * corrected so often that separate searches are faster.
+   *
+   * @param consumer receives each finished block, which is valid during the call
+   */
+  public Optional<WorkCounters> streamBlocks(
+      long memoryBytes, Consumer<SourceBlock> consumer, DoubleConsumer progressListener) {
+    return searchBlocks(memoryBytes, false, consumer, progressListener);
+  }
+
+  private Optional<WorkCounters> searchBlocks(
+      long memoryBytes,
+      boolean retainsBlocks,
+      Consumer<SourceBlock> consumer,
+      DoubleConsumer progressListener) {
+    int laneBits =
+        (int)
+            Reductions.maxValue(
+                exchange, Math.max(graph.minLaneBits, RowFormat.countLaneBits(ceiling)));
+    WorkCounters work = WorkCounters.ZERO;
+    while (finishedCount < order.length) {
+      RowFormat format = selectFormat(laneBits, memoryBytes);
+      int blockCount = Math.ceilDiv(order.length - finishedCount, format.laneCount());
+      long windowSize =
+          retainsBlocks
+              ? blockCount
+              : Math.min(
+                  Math.min(blockCount, countFittingBlocks(format, memoryBytes)),
+                  Math.min(
+                      RowUpdates.MAX_WINDOW_SIZE,
+                      exchange.getWorkerCount() == 1
+                          ? 1
+                          : MIN_WINDOW_SIZE + exchange.getWorkerCount() / WORKERS_PER_BLOCK));
+      if (windowSize == 0) {
+        return Optional.empty();
+      }
+      long maxScanCount =
+          retainsBlocks
+              ? Long.MAX_VALUE
+              : Math.max(
+                  MIN_WASTED_SCAN_COUNT,
+                  MAX_SCANS_PER_LANE_ARC * format.laneCount() * graph.totals.arcCount());
+      MultiSourceTable table =
+          new MultiSourceTable(
+              exchange,
+              graph,
+              format,
+              graph.hasPotentials() ? ceiling : format.getSaturation() + 1,
+              (int) windowSize,
+              maxScanCount);
+      work = work.add(runTable(table, format, consumer, progressListener));
+      if (isSaturated) {
+        laneBits = 2 * format.laneBits();
+        graph.minLaneBits = laneBits;
+      } else if (table.isCancelled) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(work);
+  }
+
+  private long countFittingBlocks(RowFormat format, long memoryBytes) {
+    return Math.max(0, memoryBytes - MultiSourceBlock.estimateVisitBytes(graph, format))
+        / MultiSourceBlock.estimateBytes(graph, format);
+  }
+
+  /** Halves the lanes until a block fits {@code memoryBytes} and one array. */
+  private RowFormat selectFormat(int minLaneBits, long memoryBytes) {
+    int laneCount = Math.min(maxLaneCount, order.length - finishedCount);
+    while (true) {
+      RowFormat format = RowFormat.select(weightFormat.toDistanceLayout(), laneCount, minLaneBits);
+      boolean fits =
+          countFittingBlocks(format, memoryBytes) > 0
+              && graph.totals.maxRowCount() + MultiSourceBlock.SCRATCH_ROW_COUNT
+                  <= format.getMaxRowCount();
+      if (fits || laneCount == 1) {
+        return format;
+      }
+      laneCount = Integer.highestOneBit(laneCount - 1);
+    }
+  }
+
+  /** Searches the unfinished sources, until the table is cancelled. */
+  private WorkCounters runTable(
+      MultiSourceTable table,
+      RowFormat format,
+      Consumer<SourceBlock> consumer,
+      DoubleConsumer progressListener) {
+    int firstIndex = finishedCount;
+    int laneCount = format.laneCount();
+    int blockCount = Math.ceilDiv(order.length - firstIndex, laneCount);
+    int windowSize = table.getSearchCount();
+    IntFunction<int[]> listSources =
+        block ->
+            Arrays.copyOfRange(
+                order,
+                firstIndex + block * laneCount,
+                Math.min(order.length, firstIndex + (block + 1) * laneCount));
+    for (int block = 0; block < windowSize; block++) {
+      startBlock(table, block, listSources.apply(block));
+    }
+    isSaturated = false;
+    IntConsumer finishListener =
+        block -> {
+          int position = block % windowSize;
+          RowStore store = table.blocks[position].store;
+          if (!table.isCancelled && !graph.hasPotentials() && format.laneBits() < Long.SIZE) {
+            isSaturated =
+                Reductions.maxValue(exchange, store.hasSaturatedLane(graph.rowCount) ? 1 : 0) > 0;
+            table.isCancelled = isSaturated;
+          }
+          if (!table.isCancelled) {
+            int[] sources = listSources.apply(block);
+            consumer.accept(new SourceBlock(graph, store, sources));
+            finishedCount += sources.length;
+            table.oldestPosition = (position + 1) % windowSize;
+            if (block + windowSize < blockCount) {
+              startBlock(table, position, listSources.apply(block + windowSize));
+            }
+          }
+        };
+    WorkCounters work =
+        DeltaStepping.runQueue(
+            exchange,
+            table,
+            weightFormat,
+            options,
+            blockCount,
+            finishListener,
+            share -> {
+              if (!table.isCancelled) {
+                progressListener.accept(
+                    Math.min(1, (firstIndex + share * (order.length - firstIndex)) / order.length));
+              }
+            });
+    // With potentials most rows are reached over the landmark, and never scanned.
+    long reachedArcCount =
+        graph.hasPotentials()
+            ? blockCount * graph.totals.arcCount()
+            : Reductions.sumValue(exchange, table.reachedArcCount);
+    return work.withRelaxations(0, (isSaturated ? 0 : reachedArcCount) - work.reachedArcCount());
+  }
+
+  private void startBlock(MultiSourceTable table, int position, int[] sources) {
+    exchange.checkAborted();
+    MultiSourceBlock block = table.startBlock(position);
+    for (int lane = 0; lane < sources.length; lane++) {
+      for (Seed seed : seedsOfSource.get(sources[lane])) {
+        block.addSeed(table.list, seed.row(), lane, seed.distance());
+      }
+    }
+  }
+}

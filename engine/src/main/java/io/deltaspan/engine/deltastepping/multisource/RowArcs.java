@@ -1,0 +1,150 @@
+package io.deltaspan.engine.deltastepping.multisource;
+
+import io.deltaspan.engine.VectorSupport;
+import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
+import it.unimi.dsi.fastutil.Swapper;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Arcs in compressed sparse rows. The caller counts every arc, calls {@link #allocateArcs}, and
+ * then adds the same arcs.
+ */
+final class RowArcs {
+  private static final VectorSpecies<Long> LONGS =
+      VectorSpecies.of(long.class, VectorSupport.SHAPE);
+  private static final VectorSpecies<Integer> INTS =
+      VectorSpecies.of(int.class, VectorSupport.SHAPE);
+
+  /** The first arc of row r is element r; until all arcs are added, the offsets are one later. */
+  final int[] starts;
+
+  /** Per arc, {@link RelaxationList#packArc}, and then padding for vector loads. */
+  long[] arcs = new long[1];
+
+  /** The worker of each arc's target; empty if the arcs are local. */
+  int[] ranks = new int[0];
+
+  /** The words of each weight; empty if every weight is one word that {@link #arcs} holds. */
+  private long[] words = new long[0];
+
+  private final int wordCount;
+  private boolean hasWideWeights;
+
+  RowArcs(int rowCount, int wordCount) {
+    starts = new int[rowCount + 2];
+    this.wordCount = wordCount;
+    hasWideWeights = wordCount > 1;
+  }
+
+  void countArc(int row, long key) {
+    starts[row + 2]++;
+    hasWideWeights |= key > Integer.MAX_VALUE;
+  }
+
+  void allocateArcs(boolean hasRanks) {
+    for (int index = 1; index < starts.length; index++) {
+      starts[index] = Math.addExact(starts[index], starts[index - 1]);
+    }
+    int arcCount = starts[starts.length - 1];
+    arcs = new long[arcCount + RelaxationList.SLACK];
+    ranks = new int[hasRanks ? arcCount : 0];
+    words = new long[hasWideWeights ? Math.multiplyExact(arcCount, wordCount) : 0];
+  }
+
+  void addArc(int row, int rank, int target, long[] weight) {
+    int arc = starts[row + 1]++;
+    arcs[arc] = RelaxationList.packArc(target, weight[0]);
+    if (ranks.length > 0) {
+      ranks[arc] = rank;
+    }
+    for (int word = 0; hasWideWeights && word < wordCount; word++) {
+      words[arc * wordCount + word] = weight[word];
+    }
+  }
+
+  /**
+   * Sorts the arcs of each row from {@code fromRow} to {@code toRow} by rank, and then by weight.
+   */
+  void sortRows(int fromRow, int toRow) {
+    IntComparator order =
+        (left, right) ->
+            ranks.length > 0 && ranks[left] != ranks[right]
+                ? ranks[left] - ranks[right]
+                : Long.compare(arcs[left], arcs[right]);
+    Swapper swapper = this::swapArcs;
+    for (int row = fromRow; row < toRow; row++) {
+      it.unimi.dsi.fastutil.Arrays.quickSort(starts[row], starts[row + 1], order, swapper);
+    }
+  }
+
+  private void swapArcs(int left, int right) {
+    LongArrays.swap(arcs, left, right);
+    if (ranks.length > 0) {
+      IntArrays.swap(ranks, left, right);
+    }
+    if (hasWideWeights) {
+      LongArrays.swap(words, left * wordCount, right * wordCount, wordCount);
+    }
+  }
+
+  int countArcs(int fromRow, int toRow) {
+    return starts[toRow] - starts[fromRow];
+  }
+
+  int countLightArcs(int row, long weightLimit) {
+    int count = 0;
+    for (int arc = starts[row]; arc < starts[row + 1]; arc++) {
+      count += (int) ((arcs[arc] >>> Integer.SIZE) - weightLimit >>> 63);
+    }
+    return count;
+  }
+
+  /**
+   * Returns the first of the sorted arcs from {@code from} to {@code to} with at least {@code
+   * weight}.
+   */
+  int findHeavyArc(int from, int to, long weight) {
+    int arc = from;
+    while (arc < to && arcs[arc] >>> Integer.SIZE < weight) {
+      arc++;
+    }
+    return arc;
+  }
+
+  long getWeightWord(int arc, int word) {
+    return hasWideWeights ? words[arc * wordCount + word] : arcs[arc] >>> Integer.SIZE;
+  }
+
+  /** Appends {@code count} arcs of {@code row} from {@code from} on. They must fit {@code list}. */
+  void appendArcs(int row, int from, int count, RelaxationList list, boolean includesWords) {
+    int size = list.size;
+    if (VectorSupport.HAS_INTRINSICS) {
+      // Most rows take one step, so the loop's exit is predictable. The next row overwrites the
+      // excess.
+      int index = 0;
+      do {
+        IntVector.broadcast(INTS, row).intoArray(list.tails, size + index);
+        LongVector.fromArray(LONGS, arcs, from + index).intoArray(list.arcs, size + index);
+        index += LONGS.length();
+      } while (index < count);
+    } else {
+      Arrays.fill(list.tails, size, size + count, row);
+      System.arraycopy(arcs, from, list.arcs, size, count);
+    }
+    for (int index = 0; includesWords && index < count * wordCount; index++) {
+      list.words[size * wordCount + index] =
+          hasWideWeights ? words[from * wordCount + index] : arcs[from + index] >>> Integer.SIZE;
+    }
+    list.size = size + count;
+  }
+
+  long getMemoryBytes() {
+    return 4L * starts.length + 4L * ranks.length + 8L * arcs.length + 8L * words.length;
+  }
+}
