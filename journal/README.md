@@ -64,6 +64,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [The index's queries on exact sums](exact-sweep.md)
 - [Ties and exact weights in the contraction](index-ties.md)
 - [Uniform regions: `raster`](uniform-regions.md)
+- [Components of weight zero](zero-components.md)
 - [Pruning edges before the contraction](exact-pruning.md)
 - [Partitioning graphs with many long edges](long-arcs.md)
 - [Searching a large core with sources as lanes](row-search.md)

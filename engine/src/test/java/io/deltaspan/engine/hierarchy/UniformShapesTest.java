@@ -75,6 +75,17 @@ class UniformShapesTest {
     assertThat(jobs.countSweepArcs()).isLessThan(9L << 16);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void mergesFreeZonesAcrossCells(Unit unit) {
+    TestGraph graph = unit.convertWeights(generateShape("free_zones", 15, 1));
+    TestSnapshot snapshot =
+        TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 1000));
+    IndexedJobs jobs = buildIndex(graph, snapshot, 2, LARGE_BUDGET_BYTES);
+    assertThat(jobs.output().coreArcCount()).isLessThan(20);
+    jobs.verifyBatch(graph.drawVertexIds(9, new SplittableRandom(1)), 3, 1, true);
+  }
+
   @Test
   void spreadsConsecutiveLargeGroupsOverWorkers() {
     long[] arcCounts =

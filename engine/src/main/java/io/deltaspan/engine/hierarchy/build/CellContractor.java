@@ -107,9 +107,15 @@ public final class CellContractor {
       boolean directed,
       ContractionOptions options,
       Runnable checkAborted) {
+    BitSet blocked = (BitSet) blockedVertices.clone();
     CellContractor contractor =
-        new CellContractor(cell, arithmetic, directed, options, checkAborted);
-    blockedVertices.stream().forEach(vertex -> contractor.priorities[vertex] = BLOCKED);
+        new CellContractor(
+            ZeroComponents.mergeComponents(cell, directed, blocked),
+            arithmetic,
+            directed,
+            options,
+            checkAborted);
+    blocked.stream().forEach(vertex -> contractor.priorities[vertex] = BLOCKED);
     contractor.contractInterior();
     return contractor.buildResult();
   }

@@ -42,7 +42,7 @@ final class RemainingGraph {
     int[] outDegrees = new int[vertexCount];
     int[] inDegrees = directed ? new int[vertexCount] : outDegrees;
     for (int edge = 0; edge < sources.length; edge++) {
-      if (Math.max(sources[edge], targets[edge]) < vertexCount) {
+      if (Math.max(sources[edge], targets[edge]) < vertexCount && sources[edge] != targets[edge]) {
         outDegrees[sources[edge]]++;
         inDegrees[targets[edge]]++;
       }
@@ -108,6 +108,19 @@ final class RemainingGraph {
       }
     }
     return false;
+  }
+
+  /**
+   * Tests whether the arc of weight zero from {@code source} to {@code target} is on no cycle of
+   * them.
+   */
+  boolean isOneWayZeroArc(int source, int target) {
+    if (!directed) {
+      return false;
+    }
+    // ZeroComponents leaves only stars, and their shortcuts also come in opposite pairs.
+    int reverse = inArcs.findArc(source, target);
+    return reverse < 0 || inArcs.weights[reverse] != 0;
   }
 
   boolean hasFixedEdge(int source, int target) {

@@ -14,7 +14,10 @@ import io.deltaspan.format.DistanceLayout;
  * starts with another arc of positive weight, the distance from that arc's end to the target is
  * below w. No shortest path between those two uses the pruned arc, so its removal changes no
  * distance. Arcs are removed one at a time, and the first arc is one that still exists, so the
- * matrix is valid for the next test. An arc of weight zero never has a witness.
+ * matrix is valid for the next test.
+ *
+ * <p>A first arc of weight zero counts too if it is on no cycle of such arcs: the induction then
+ * follows the topological order of the {@link ZeroComponents}.
  */
 final class WitnessFinder {
   /** The out-arcs of a vertex under test are the bits of one long. */
@@ -255,7 +258,7 @@ final class WitnessFinder {
         long maxBound = maxUnits - matrix.scaleUp(weight);
         if (bound - margin <= maxBound
             && neighbor != avoided
-            && (weight > 0 || neighbor == target)
+            && (weight > 0 || neighbor == target || graph.isOneWayZeroArc(source, neighbor))
             && (bound <= maxBound || exactLengths.isAtMost(weight, row, column, first, second))) {
           return true;
         }
