@@ -207,13 +207,26 @@ public final class ByteWriter {
     LittleEndian.LONG.set(bytes, position, word);
   }
 
-  /** Packs values that fit one store each, without a branch. */
+  /** Packs values that fit one store each, without a branch; the narrowest four at a time. */
   private void storeNarrowBits(long[] block, int from, int to, long minimum, int bitWidth) {
     long mask = -1L >>> -bitWidth;
     byte[] output = bytes;
     int position = size;
     long pending = 0;
-    for (int index = from, pendingBits = 0; index < to; index++) {
+    int pendingBits = 0;
+    int index = from;
+    int groupedEnd = 4 * bitWidth < PackedColumn.MAX_SINGLE_LOAD_BITS ? to - 3 : from;
+    for (; index < groupedEnd; index += 4) {
+      long low = ((block[index] - minimum) & mask) | (((block[index + 1] - minimum) & mask) << bitWidth);
+      long high = ((block[index + 2] - minimum) & mask) | (((block[index + 3] - minimum) & mask) << bitWidth);
+      pending |= (low | (high << (2 * bitWidth))) << pendingBits;
+      LittleEndian.LONG.set(output, position, pending);
+      pendingBits += 4 * bitWidth;
+      position += pendingBits >>> 3;
+      pending >>>= pendingBits & ~7;
+      pendingBits &= 7;
+    }
+    for (; index < to; index++) {
       pending |= ((block[index] - minimum) & mask) << pendingBits;
       LittleEndian.LONG.set(output, position, pending);
       pendingBits += bitWidth;

@@ -41,7 +41,7 @@ final class ChangeRouter {
   /** A sorted batch has at least this many rows, so that its blocks for the cells are not tiny. */
   private static final int BATCH_ROWS_PER_CELL = 64;
 
-  private static final int CACHED_BATCH_LENGTH = 1 << 14;
+  private static final int CACHED_BATCH_LENGTH = 1 << 15;
 
   private final Worker worker;
   private final Exchange exchange;

@@ -50,7 +50,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -198,7 +197,7 @@ record StoredSnapshot(
   }
 
   /** Returns the rows by edge id, after it has checked the invariants of cells and directories. */
-  SortedMap<Long, Row> readRows() {
+  NavigableMap<Long, Row> readRows() {
     List<CellRows> cells = readCells();
     List<CellTopology> topologies = cells.stream().map(CellRows::topology).toList();
     NavigableMap<Long, Row> rows = new TreeMap<>();
