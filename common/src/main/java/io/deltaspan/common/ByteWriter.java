@@ -217,8 +217,11 @@ public final class ByteWriter {
     int index = from;
     int groupedEnd = 4 * bitWidth < PackedColumn.MAX_SINGLE_LOAD_BITS ? to - 3 : from;
     for (; index < groupedEnd; index += 4) {
-      long low = ((block[index] - minimum) & mask) | (((block[index + 1] - minimum) & mask) << bitWidth);
-      long high = ((block[index + 2] - minimum) & mask) | (((block[index + 3] - minimum) & mask) << bitWidth);
+      long low =
+          ((block[index] - minimum) & mask) | (((block[index + 1] - minimum) & mask) << bitWidth);
+      long high =
+          ((block[index + 2] - minimum) & mask)
+              | (((block[index + 3] - minimum) & mask) << bitWidth);
       pending |= (low | (high << (2 * bitWidth))) << pendingBits;
       LittleEndian.LONG.set(output, position, pending);
       pendingBits += 4 * bitWidth;

@@ -5,7 +5,6 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.CellTopology;
-import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -200,23 +199,13 @@ final class CellEditor {
   CellRows buildCell(CellRows edited, BitSet droppedRows) {
     CellTopology old = edited.topology();
     CellLayout oldLayout = old.layout();
-    int[] keptRows = new int[old.getRowCount()];
-    int keptCount = 0;
-    boolean[] hasRow = new boolean[oldLayout.getLocalCount()];
-    for (int row = 0; row < keptRows.length; row++) {
-      if (!droppedRows.get(row) && (promotedVertices.isEmpty() || !isSecondCopy(old, row))) {
-        keptRows[keptCount++] = row;
-        hasRow[old.sources()[row]] = true;
-        hasRow[old.targets()[row]] = true;
+    BitSet dropped = (BitSet) droppedRows.clone();
+    for (int row = 0; !promotedVertices.isEmpty() && row < old.getRowCount(); row++) {
+      if (isSecondCopy(old, row)) {
+        dropped.set(row);
       }
     }
-    BitSet linked = new BitSet();
-    IntStream.range(oldLayout.ownedCount(), hasRow.length)
-        .filter(index -> hasRow[index])
-        .forEach(linked::set);
-    IntStream.range(0, oldLayout.ownedCount())
-        .filter(index -> hasRow[index] || !promotions.hasVertex(old.vertexIds()[index]))
-        .forEach(linked::set);
+    BitSet linked = findLinkedVertices(old, dropped);
     CellLayout layout = createLayout(old, linked);
     Int2IntOpenHashMap indexOfHub = new Int2IntOpenHashMap();
     for (int position = 0; position < layout.hubIndexes().length; position++) {
@@ -245,8 +234,27 @@ final class CellEditor {
                     : indexOfGhost.applyAsInt(addressOfGhost.get(vertex.vertexId()));
     streamEndpoints()
         .forEach(vertex -> ids[indexOfEndpoint.applyAsInt(vertex)] = vertex.vertexId());
-    return mergeRows(
-        edited, Arrays.copyOf(keptRows, keptCount), layout, ids, newIndexes, indexOfEndpoint);
+    return new RowMerger(edited, dropped, addedEdges, newIndexes, indexOfEndpoint)
+        .mergeRows(layout, ids);
+  }
+
+  /** Returns the local indexes that keep a row, and those of the vertices that stay owned. */
+  private BitSet findLinkedVertices(CellTopology old, BitSet dropped) {
+    BitSet linked = new BitSet();
+    if (dropped.isEmpty() && promotedVertices.isEmpty()) {
+      linked.set(0, old.layout().getLocalCount());
+      return linked;
+    }
+    for (int row = dropped.nextClearBit(0);
+        row < old.getRowCount();
+        row = dropped.nextClearBit(row + 1)) {
+      linked.set(old.sources()[row]);
+      linked.set(old.targets()[row]);
+    }
+    IntStream.range(0, old.layout().ownedCount())
+        .filter(index -> !isPromoted(old, index))
+        .forEach(linked::set);
+    return linked;
   }
 
   /** Returns the positions in the new {@code cell} of the rows whose cells may have changed. */
@@ -308,7 +316,11 @@ final class CellEditor {
     int cellCount = base.layout().countCells();
     int[] hubIndexes =
         IntStream.concat(
-                linked.stream().map(index -> findHubIndex(old, index)),
+                IntStream.range(
+                        promotedVertices.isEmpty() ? old.layout().firstHub() : 0,
+                        old.layout().getLocalCount())
+                    .filter(linked::get)
+                    .map(index -> findHubIndex(old, index)),
                 streamEndpoints().mapToInt(Endpoint::hubIndex))
             .filter(hubIndex -> hubIndex != Endpoint.NONE)
             .distinct()
@@ -336,56 +348,6 @@ final class CellEditor {
         firstHub + ownedHubs.length,
         IntStream.concat(Arrays.stream(ownedHubs), mirrors).toArray(),
         ghostAddresses);
-  }
-
-  /** Merges {@code keptRows} and the added edges by id, and gives their ends the new indexes. */
-  private CellRows mergeRows(
-      CellRows old,
-      int[] keptRows,
-      CellLayout layout,
-      long[] vertexIds,
-      int[] newIndexes,
-      ToIntFunction<Endpoint> indexOfEndpoint) {
-    long[] oldIds = old.topology().edgeIds();
-    long[] oldCodes = old.weights().arcCodes();
-    int rowCount = keptRows.length + addedEdges.size();
-    long[] edgeIds = new long[rowCount];
-    int[] sources = new int[rowCount];
-    int[] targets = new int[rowCount];
-    long[] weights = new long[rowCount];
-    boolean hasCodes =
-        oldCodes != null || addedEdges.stream().anyMatch(edge -> edge.arcCode() != 0);
-    long[] codes = hasCodes ? new long[rowCount] : null;
-    BitSet closed = new BitSet();
-    for (int position = 0, addedCount = 0; position < rowCount; position++) {
-      int row = position - addedCount < keptRows.length ? keptRows[position - addedCount] : -1;
-      long code;
-      if (row < 0
-          || (addedCount < addedEdges.size()
-              && addedEdges.get(addedCount).edgeId() < oldIds[row])) {
-        AddedEdge edge = addedEdges.get(addedCount++);
-        edgeIds[position] = edge.edgeId();
-        sources[position] = indexOfEndpoint.applyAsInt(edge.source());
-        targets[position] = indexOfEndpoint.applyAsInt(edge.target());
-        weights[position] = edge.weight();
-        code = edge.arcCode();
-      } else {
-        edgeIds[position] = oldIds[row];
-        sources[position] = newIndexes[old.topology().sources()[row]];
-        targets[position] = newIndexes[old.topology().targets()[row]];
-        weights[position] = old.weights().weights()[row];
-        code = oldCodes == null ? 0 : oldCodes[row];
-        if (old.weights().closed().get(row)) {
-          closed.set(position);
-        }
-      }
-      if (codes != null) {
-        codes[position] = code;
-      }
-    }
-    return new CellRows(
-        new CellTopology(layout, vertexIds, edgeIds, sources, targets),
-        new CellWeights(weights, codes, closed));
   }
 
   private Stream<Endpoint> streamEndpoints() {

@@ -248,7 +248,7 @@ public final class SnapshotDeriver {
     writer.writeCell(rows);
     vertexDirectory.addCell(old, topology);
     if (editor.hasAdditions()) {
-      edgeEntries.addRows(topology, editor.selectMovedRows(topology)::get);
+      edgeEntries.addRows(topology, editor.selectMovedRows(topology).stream().toArray());
     }
     TextIds textIds = base.textIds();
     boolean renumbers = !Arrays.equals(old.vertexIds(), topology.vertexIds());

@@ -18,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -50,18 +49,20 @@ public final class EdgeDirectoryBuilder {
 
   /** Adds an entry for each primary row of {@code cell}. */
   public void addCell(CellTopology cell) {
-    addRows(cell, _ -> true);
+    int[] rows = new int[cell.getRowCount()];
+    Arrays.setAll(rows, row -> row);
+    addRows(cell, rows);
   }
 
-  /** Adds an entry for each primary row of {@code cell} whose position is {@code selected}. */
-  public void addRows(CellTopology cell, IntPredicate selected) {
+  /** Adds an entry for each of the ascending {@code rows} of {@code cell} that is primary. */
+  public void addRows(CellTopology cell, int[] rows) {
     CellLayout layout = cell.layout();
     int firstGhost = layout.getFirstGhost();
-    long[] ids = new long[cell.edgeIds().length];
+    long[] ids = new long[rows.length];
     long[] secondCells = new long[ids.length];
     int count = 0;
-    for (int row = 0; row < ids.length; row++) {
-      if (cell.sources()[row] < firstGhost && selected.test(row)) {
+    for (int row : rows) {
+      if (cell.sources()[row] < firstGhost) {
         int ghost = cell.targets()[row] - firstGhost;
         ids[count] = cell.edgeIds()[row];
         secondCells[count++] =
