@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.engine.hierarchy.build.CellContractor;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
@@ -45,11 +46,10 @@ public record CellIndex(CoreCell core, SweepProgram program) {
         SweepCompiler.compileProgram(layout, directed, contracted));
   }
 
-  /** Completes a cell's {@code part}, which has its core. */
-  public byte[] encodePart(io.deltaspan.format.Part.Writer part, int cellCount) {
+  /** Returns the output for the sweep in a cell's {@code part}, which has its core. */
+  public static ByteWriter openSweep(io.deltaspan.format.Part.Writer part, int cellCount) {
     part.openSection(CELL_COUNT).putInt(cellCount);
-    program.write(part.openSection(SWEEP));
-    return part.encode();
+    return part.openSection(SWEEP);
   }
 
   private static Part decodePart(byte[] content) {

@@ -106,7 +106,7 @@ public final class SweepArcs {
     return minima;
   }
 
-  void copyWeight(int arc, long[] output, int outputIndex) {
+  public void copyWeight(int arc, long[] output, int outputIndex) {
     output[outputIndex * wordCount] = getWeight(arc);
     for (int word = 1; word < wordCount; word++) {
       output[outputIndex * wordCount + word] = wideWeights[arc * wordCount + word];

@@ -39,10 +39,13 @@ public record SweepProgram(
   /** The positions of a block have distinct slots. Part of the stored format. */
   public static final int BLOCK_LENGTH = 64;
 
-  private static final int DIRECTED_FLAG = 1;
+  static final int DIRECTED_FLAG = 1;
 
   /** Without it, the columns are packed, as before 0.3.0. Flag 2 is obsolete. */
   private static final int PATCHED_FLAG = 4;
+
+  /** The rest is a {@link PlannedSweep}. */
+  static final int PLANNED_FLAG = 8;
 
   public SweepProgram(
       int ownedCoreCount,
@@ -116,6 +119,9 @@ public record SweepProgram(
 
   public static SweepProgram read(ByteReader input, int wordCount) {
     int flags = input.getByte();
+    if ((flags & PLANNED_FLAG) != 0) {
+      return PlannedSweep.read(input, (flags & DIRECTED_FLAG) != 0, wordCount).resolveProgram();
+    }
     int ownedCoreCount = input.getInt();
     int inputCount = input.getInt();
     int slotCount = input.getInt();

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.hierarchy.CellIndex;
@@ -7,11 +8,13 @@ import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.customize.CustomizationPlan;
+import io.deltaspan.engine.hierarchy.customize.CustomizedCell;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.format.index.PlannedSweep;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record PartBuilder(
     SnapshotLayout layout, Runnable checkAborted, Executor idleThreads, int pieceCount) {
-  /** A customization runs on one thread, so a contraction on more than this ends sooner. */
-  private static final int MAX_CUSTOMIZED_PIECE_COUNT = 2;
-
   /**
    * A part that is not stored yet.
    *
@@ -68,55 +69,66 @@ public record PartBuilder(
     CellLayout cellLayout = cell.layout();
     DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
     CoreCell graph = CoreCell.fromCell(cell, arithmetic);
-    boolean hasPlans = previousIndex != null && previousIndex.hasLayer(CustomizationPlan.LAYER);
+    long[] boundary =
+        IntStream.range(0, cellLayout.boundaryCount())
+            .map(snapshotIndexes)
+            .mapToLong(vertex -> VertexAddress.pack(cellIndex, vertex))
+            .toArray();
+    // A customization runs on one thread, so a contraction on several ends sooner.
     CustomizationPlan plan =
-        previousIndex == null || pieceCount > MAX_CUSTOMIZED_PIECE_COUNT
+        previousIndex == null || pieceCount > 1
             ? null
             : CustomizationPlan.load(previousIndex, cellIndex).orElse(null);
-    ContractedCell contracted =
+    CustomizedCell customized =
         plan == null
             ? null
             : plan.customizeCell(
                     graph, snapshotIndexes, arithmetic, layout.directed(), checkAborted)
                 .orElse(null);
-    boolean customized = contracted != null;
-    if (contracted == null) {
-      contracted =
-          pieceCount > 1
-              ? contractPieces(graph, new BitSet(), divideInterior(cellLayout), 0)
-              : contractGraph(graph, new BitSet());
+    if (customized != null) {
+      BuiltPart built = new BuiltPart(customized.extractCore(), boundary);
+      coreListener.accept(built);
+      PlannedSweep sweep = customized.compileSweep();
+      return encodeCell(built, pruned, false, sweep::write, sweep::resolveProgram);
     }
-    BuiltPart built =
-        new BuiltPart(
-            CoreCell.extract(cellLayout, contracted),
-            IntStream.range(0, cellLayout.boundaryCount())
-                .map(snapshotIndexes)
-                .mapToLong(vertex -> VertexAddress.pack(cellIndex, vertex))
-                .toArray());
+    ContractedCell contracted =
+        pieceCount > 1
+            ? contractPieces(graph, new BitSet(), divideInterior(cellLayout), 0)
+            : contractGraph(graph, new BitSet());
+    BuiltPart built = new BuiltPart(CoreCell.extract(cellLayout, contracted), boundary);
     coreListener.accept(built);
 
-    SweepProgram sweep =
-        customized
-            ? SweepCompiler.compileInReverseOrder(cellLayout, layout.directed(), contracted)
-            : SweepCompiler.compileProgram(cellLayout, layout.directed(), contracted);
-    int[] localIndexes = sweep.localIndexes();
+    SweepProgram program = SweepCompiler.compileProgram(cellLayout, layout.directed(), contracted);
+    int[] localIndexes = program.localIndexes();
     for (int position = 0; position < localIndexes.length; position++) {
       localIndexes[position] = snapshotIndexes.applyAsInt(localIndexes[position]);
     }
-    SweepProgram program = EntryCompiler.addEntrySource(sweep, built::core);
     // A cell that was planned without success is not planned again.
+    boolean hasPlans = previousIndex != null && previousIndex.hasLayer(CustomizationPlan.LAYER);
     boolean needsPlan =
-        !customized && (plan != null || !hasPlans) && CustomizationPlan.isWorthPlanning(contracted);
+        (plan != null || !hasPlans) && CustomizationPlan.isWorthPlanning(contracted);
+    return encodeCell(built, pruned, needsPlan, program::write, () -> program);
+  }
+
+  /** {@code program} is called once, after {@code sweepWriter}. */
+  private Output encodeCell(
+      BuiltPart built,
+      @Nullable PrunedCell pruned,
+      boolean needsPlan,
+      Consumer<ByteWriter> sweepWriter,
+      Supplier<SweepProgram> program) {
+    int cellIndex = built.core().layout().cellIndex();
     PartSize size = built.measureSize(cellIndex, 0, layout.directed()).withNeedsPlan(needsPlan);
     Part.Writer part = beginPart(built, size);
     if (pruned != null) {
       pruned.write(part);
     }
-    CellIndex.Part decoded = new CellIndex.Part(layout.countCells(), program);
+    sweepWriter.accept(CellIndex.openSweep(part, layout.countCells()));
+    CellIndex.Part decoded =
+        new CellIndex.Part(
+            layout.countCells(), EntryCompiler.addEntrySource(program.get(), built::core));
     return new Output(
-        size,
-        new CellIndex(built.core(), program).encodePart(part, layout.countCells()),
-        cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded));
+        size, part.encode(), cache -> cache.putDecoded(cellIndex, CellIndex.DECODER, decoded));
   }
 
   /** Returns the part of a cell in the layer of {@link CustomizationPlan}s. */

@@ -125,16 +125,6 @@ public final class SweepCompiler {
     return compiler.buildProgram();
   }
 
-  /** For a contraction whose reverse order already finishes one area after another. */
-  public static SweepProgram compileInReverseOrder(
-      CellLayout layout, boolean directed, ContractedCell contracted) {
-    SweepCompiler compiler = new SweepCompiler(layout, directed, contracted);
-    for (int rank = contracted.order().length - 1; rank >= 0; rank--) {
-      compiler.emitVertex(rank);
-    }
-    return compiler.buildProgram();
-  }
-
   /**
    * A vertex waits for one neighbor at a time: its lowest that is not emitted, which is usually the
    * last. That needs no reverse arcs.

@@ -2,14 +2,18 @@ package io.deltaspan.engine.hierarchy.customize;
 
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.hierarchy.CoreCell;
-import io.deltaspan.engine.hierarchy.build.Arcs;
-import io.deltaspan.engine.hierarchy.build.ContractedCell;
 import io.deltaspan.engine.hierarchy.customize.SubtreeCustomizer.Failure;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.FrontTree;
+import io.deltaspan.format.index.PlannedSweep;
+import io.deltaspan.format.index.SweepArcs;
+import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +58,9 @@ public final class CellCustomizer {
     int rowCount =
         fronts.getPivotCount()
             + Arrays.stream(roots, 0, roots.length - 1).map(root -> fronts.outerCounts[root]).sum();
-    kept = new KeptArcs(directed ? 2 : 1, rowCount, 2 * graph.sources().length);
+    kept =
+        new KeptArcs(
+            directed ? 2 : 1, rowCount, (directed ? 3 : 7) * graph.sources().length / 2, rounded);
   }
 
   /**
@@ -106,6 +112,7 @@ public final class CellCustomizer {
         exact.computeWeights(roots[index], roots[index + 1]);
       }
       addTopEdges(roots[index], firstRow);
+      kept.countPivotArcs(firstRow + fronts.outerCounts[roots[index]]);
       // The first roots may use twice their share, and a fifth of the budget more.
       double share =
           (double) (fronts.firstPivots[roots[index + 1]] - fronts.topCount)
@@ -125,7 +132,7 @@ public final class CellCustomizer {
           entry++) {
         for (int side = 0; side < kept.sideCount; side++) {
           if (kept.getSideBit(entry, side) != 0) {
-            int head = getTopIndex(kept.getHead(entry));
+            int head = getTopIndex(fronts.vertices[fronts.starts[root] + kept.getColumn(entry)]);
             topSources.add(side == 0 ? vertex : head);
             topTargets.add(side == 0 ? head : vertex);
             int arc = kept.sideCount * entry + side;
@@ -167,70 +174,28 @@ public final class CellCustomizer {
         wordCount);
   }
 
+  int countIncomingArcs() {
+    return kept.pivotArcCounts[kept.sideCount - 1];
+  }
+
   private int getTopIndex(int planIndex) {
     return numbering.topIndexes()[numbering.localIndexes()[planIndex]];
   }
 
-  /** Returns the contraction of the whole graph: the pivots, and then {@code top}. */
-  public ContractedCell completeContraction(ContractedCell top) {
-    int pivotCount = fronts.getPivotCount();
-    int[] order = new int[pivotCount + top.order().length];
-    for (int rank = 0; rank < order.length; rank++) {
-      order[rank] =
-          rank < pivotCount
-              ? numbering.localIndexes()[fronts.localIndexes.length - 1 - rank]
-              : numbering.topVertices()[top.order()[rank - pivotCount]];
+  /**
+   * Returns the sweep of the whole graph, with the local indexes for which the fronts were planned.
+   *
+   * @param top the sweep of {@link #extractTop}
+   */
+  public PlannedSweep compileSweep(SweepProgram top) {
+    int[] topPlanIndexes =
+        RadixSort.permute(
+            numbering.planIndexes(),
+            RadixSort.permute(numbering.topVertices(), top.localIndexes()));
+    List<SweepArcs> sides = new ArrayList<>();
+    for (int side = kept.sideCount - 1; side >= 0; side--) {
+      sides.add(PlannedSweepCompiler.collectArcs(fronts, kept, side, top, arithmetic));
     }
-    Arcs outArcs = collectArcs(0, top.outArcs(), order.length);
-    return new ContractedCell(
-        order,
-        kept.sideCount == 1 ? outArcs : collectArcs(1, top.inArcs(), order.length),
-        outArcs,
-        RadixSort.permute(numbering.topVertices(), top.coreSources()),
-        RadixSort.permute(numbering.topVertices(), top.coreTargets()),
-        top.coreWeights(),
-        wordCount);
-  }
-
-  /** Returns one side of the pivots' rows, the last first, followed by {@code topArcs}. */
-  private Arcs collectArcs(int side, Arcs topArcs, int rankCount) {
-    int pivotCount = fronts.getPivotCount();
-    int topArcCount = topArcs.starts()[rankCount - pivotCount];
-    int[] starts = new int[rankCount + 1];
-    // An arc that is not kept is written too, and then overwritten.
-    int[] neighbors = new int[kept.getEntryCount() + topArcCount];
-    long[] weights = new long[Math.multiplyExact(neighbors.length, wordCount)];
-    int count = 0;
-    for (int index = roots.length - 2, row = kept.rowCount, rank = 0; index >= 0; index--) {
-      for (int endRank = fronts.localIndexes.length - fronts.firstPivots[roots[index]];
-          rank < endRank;
-          row--) {
-        count = copyArcs(row - 1, side, neighbors, weights, count);
-        starts[++rank] = count;
-      }
-      row -= fronts.outerCounts[roots[index]];
-    }
-    for (int rank = pivotCount; rank <= rankCount; rank++) {
-      starts[rank] = count + topArcs.starts()[rank - pivotCount];
-    }
-    for (int arc = 0; arc < topArcCount; arc++) {
-      neighbors[count + arc] = numbering.topVertices()[topArcs.neighbors()[arc]];
-    }
-    System.arraycopy(topArcs.weights(), 0, weights, count * wordCount, topArcCount * wordCount);
-    return new Arcs(starts, neighbors, weights);
-  }
-
-  private int copyArcs(int row, int side, int[] neighbors, long[] weights, int count) {
-    for (int entry = kept.starts[row], end = kept.starts[row + 1]; entry != end; entry++) {
-      int arc = kept.sideCount * entry + side;
-      neighbors[count] = numbering.localIndexes()[kept.getHead(entry)];
-      if (rounded) {
-        arithmetic.copyDistance(kept.exactWeights, arc, weights, count);
-      } else {
-        weights[count] = kept.weights[arc];
-      }
-      count += kept.getSideBit(entry, side);
-    }
-    return count;
+    return new PlannedSweep(top.ownedCoreCount(), fronts, topPlanIndexes, sides);
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.customize;
 
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.PartId;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.engine.hierarchy.build.CellContractor;
@@ -8,6 +10,7 @@ import io.deltaspan.engine.hierarchy.build.ContractionOptions;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.index.FrontTree;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.Set;
@@ -16,62 +19,90 @@ import java.util.function.IntUnaryOperator;
 /**
  * How to contract a cell for any weights: its fronts, and a contraction of the top that they leave.
  * A plan affects only the cost. It is checked against the graph, so an outdated one is never wrong.
+ * The constants stem from journal/customization.md.
+ *
+ * @param maxArcCount a result with a larger sweep is refused, and the cell is planned again
+ * @param maxCoreEdgeCount the same for its core
  */
-public record CustomizationPlan(FrontTree fronts) {
+public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEdgeCount) {
   /** The layer of an index that has a part per cell. */
   public static final int LAYER = 1;
 
-  private static final String FRONTS = "fronts";
+  private static final String PLAN = "plan";
 
   /** The parameters of {@link NestedDissection} and {@link FrontPlanner}. */
-  private static final double DELAY = 0.3;
+  private static final double DELAY = 0.4;
 
-  private static final int MAX_DEGREE = 256;
+  private static final int MAX_DEGREE = 512;
+
+  /** With more edges in the top, as a share of the cell's, a contraction is cheaper. */
+  private static final double MAX_TOP_SHARE = 0.6;
+
+  /** With more entries in the fronts per arc of a contraction, that is cheaper. */
+  private static final long MAX_ENTRIES_PER_ARC = 11;
+
+  /** The factor by which other weights may enlarge the top and the sweep. */
+  private static final double MAX_GROWTH = 1.4;
+
+  /** A core may have this share of the sweep's arcs more than a contraction's. */
+  private static final double CORE_TOLERANCE = 0.005;
 
   /**
-   * The most arcs per vertex and direction that a contraction leaves in a cell worth planning. Road
-   * networks have 1.7 to 3.2, and lattices 6 or more (journal/customization.md).
+   * Returns whether a cell's customization may be cheaper than this contraction of it was. Road
+   * networks leave 1.7 to 3.2 arcs per vertex, and lattices 6 or more. A lattice's customization
+   * has half as many again, which slows a sweep of exact sums by more than the build gains.
    */
-  private static final double MAX_ARCS_PER_VERTEX = 4.5;
-
-  /** The edges that the fronts may leave in the top, as a share of the cell's. */
-  private static final double MAX_TOP_SHARE = 0.25;
-
-  /** Returns whether a cell's customization may be cheaper than this contraction of it was. */
   public static boolean isWorthPlanning(ContractedCell contracted) {
-    int vertexCount = contracted.order().length;
-    int arcCount = contracted.inArcs().starts()[vertexCount];
-    return arcCount < MAX_ARCS_PER_VERTEX * vertexCount
-        && contracted.coreSources().length < MAX_TOP_SHARE * arcCount;
+    int arcCount = countArcs(contracted);
+    return arcCount < (contracted.wordCount() == 1 ? 8 : 4.5) * contracted.order().length
+        && contracted.coreSources().length < arcCount / 10;
+  }
+
+  private static int countArcs(ContractedCell contracted) {
+    return contracted.inArcs().starts()[contracted.order().length];
   }
 
   /**
    * Returns the part with the plan of a snapshot's cell, which serves any pruning of it. The part
-   * has no section if a contraction is cheaper.
+   * has no section if a trial shows that a contraction is better.
    */
   public static byte[] planCell(
       CoreCell cell, DistanceLayout arithmetic, boolean directed, Runnable checkAborted) {
     Part.Writer part = new Part.Writer();
-    ContractedCell contracted = contractGraph(cell, arithmetic, directed, checkAborted);
-    if (isWorthPlanning(contracted)) {
-      NeighborLists graph =
-          NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
-      int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
-      FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
-      // The trial leaves a reserve for other weights.
-      long maxTopEdgeCount = getMaxTopEdgeCount(cell) * 2 / 3;
-      if (CellCustomizer.customizeCell(
-              cell,
-              IntUnaryOperator.identity(),
-              fronts,
-              arithmetic,
-              directed,
-              maxTopEdgeCount,
-              checkAborted)
-          .isPresent()) {
-        fronts.write(part.openSection(FRONTS));
-      }
+    ContractedCell contracted =
+        CellContractor.contractCell(
+            cell, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, checkAborted);
+    if (!isWorthPlanning(contracted)) {
+      return part.encode();
     }
+    NeighborLists graph =
+        NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
+    int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
+    int arcCount = countArcs(contracted);
+    FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
+    if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
+      return part.encode();
+    }
+    CustomizationPlan trial =
+        new CustomizationPlan(
+            fronts,
+            (int) ((cell.wordCount() == 1 ? 1.65 : 1.2) * arcCount),
+            (int) (1.1 * contracted.coreSources().length + CORE_TOLERANCE * arcCount));
+    trial
+        .customizeCell(
+            cell,
+            IntUnaryOperator.identity(),
+            arithmetic,
+            directed,
+            MAX_TOP_SHARE / MAX_GROWTH,
+            checkAborted)
+        .ifPresent(
+            result -> {
+              ByteWriter output = part.openSection(PLAN);
+              fronts.write(output);
+              output.putVarLong((int) (MAX_GROWTH * result.countArcs()));
+              output.putVarLong((int) (MAX_GROWTH * trial.maxCoreEdgeCount));
+            });
     return part.encode();
   }
 
@@ -85,44 +116,44 @@ public record CustomizationPlan(FrontTree fronts) {
   /** Decodes a result of {@link #planCell}. */
   public static Optional<CustomizationPlan> decode(byte[] content) {
     Part part = new Part(content, "customization plan", Set.of());
-    return part.hasSection(FRONTS)
-        ? Optional.of(new CustomizationPlan(FrontTree.read(part.openSection(FRONTS))))
-        : Optional.empty();
+    if (!part.hasSection(PLAN)) {
+      return Optional.empty();
+    }
+    ByteReader input = part.openSection(PLAN);
+    return Optional.of(
+        new CustomizationPlan(FrontTree.read(input), input.getVarInt(), input.getVarInt()));
   }
 
   /**
-   * Contracts {@code graph}, in an order whose reverse suits a sweep. Returns nothing if the plan
-   * does not fit its vertices or edges, or if these weights make a contraction cheaper.
+   * Returns nothing if the plan does not fit the vertices or edges of {@code graph}, or if its
+   * weights make a contraction better.
    *
    * @param snapshotIndexes maps the local index of each owned vertex and mirror to the snapshot's
    */
-  public Optional<ContractedCell> customizeCell(
+  public Optional<CustomizedCell> customizeCell(
       CoreCell graph,
       IntUnaryOperator snapshotIndexes,
       DistanceLayout arithmetic,
       boolean directed,
       Runnable checkAborted) {
+    return customizeCell(graph, snapshotIndexes, arithmetic, directed, MAX_TOP_SHARE, checkAborted);
+  }
+
+  private Optional<CustomizedCell> customizeCell(
+      CoreCell graph,
+      IntUnaryOperator snapshotIndexes,
+      DistanceLayout arithmetic,
+      boolean directed,
+      double maxTopShare,
+      Runnable checkAborted) {
+    long maxTopEdgeCount = (long) (maxTopShare * graph.sources().length);
     return CellCustomizer.customizeCell(
-            graph,
-            snapshotIndexes,
-            fronts,
-            arithmetic,
-            directed,
-            getMaxTopEdgeCount(graph),
-            checkAborted)
-        .map(
-            customizer ->
-                customizer.completeContraction(
-                    contractGraph(customizer.extractTop(), arithmetic, directed, checkAborted)));
-  }
-
-  private static long getMaxTopEdgeCount(CoreCell graph) {
-    return (long) (MAX_TOP_SHARE * graph.sources().length);
-  }
-
-  private static ContractedCell contractGraph(
-      CoreCell graph, DistanceLayout arithmetic, boolean directed, Runnable checkAborted) {
-    return CellContractor.contractCell(
-        graph, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, checkAborted);
+            graph, snapshotIndexes, fronts, arithmetic, directed, maxTopEdgeCount, checkAborted)
+        .filter(pivots -> pivots.countIncomingArcs() <= maxArcCount)
+        .map(pivots -> CustomizedCell.contractTop(pivots, arithmetic, directed, checkAborted))
+        .filter(
+            result ->
+                result.countArcs() <= maxArcCount
+                    && result.top().coreSources().length <= maxCoreEdgeCount);
   }
 }

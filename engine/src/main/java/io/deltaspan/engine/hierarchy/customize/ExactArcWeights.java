@@ -3,6 +3,7 @@ package io.deltaspan.engine.hierarchy.customize;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.FrontTree;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -33,6 +34,9 @@ final class ExactArcWeights {
 
   /** By entry of the subtree: the next one with the same head, plus 1, and the start of its row. */
   private int[] links = new int[0];
+
+  /** By entry of the subtree: the plan index of its column. */
+  private int[] heads = new int[0];
 
   /** Triples of an arc and two arcs whose sum may be its weight. */
   private int[] triangles = new int[2 * BATCH_LENGTH];
@@ -69,6 +73,7 @@ final class ExactArcWeights {
     Arrays.fill(
         kept.exactWeights, firstEntry * entryWords, kept.getEntryCount() * entryWords, UNREACHABLE);
     links = IntArrays.grow(links, 2 * (kept.getEntryCount() - firstEntry), 0);
+    listHeads(root, endFront, row - fronts.firstPivots[endFront]);
     for (int pivot = fronts.firstPivots[endFront] - 1; pivot >= fronts.firstPivots[root]; pivot--) {
       listTriangles(--row, pivot, pivotCount + 2, true);
       addEdges(row, pivot);
@@ -82,6 +87,18 @@ final class ExactArcWeights {
         arc++) {
       if (kept.exactWeights[arc * sum.length] == UNREACHABLE) {
         kept.codes[arc / kept.sideCount] &= ~(1 << arc % kept.sideCount);
+      }
+    }
+  }
+
+  /** The row of a pivot is its plan index plus {@code rowOffset}. */
+  private void listHeads(int root, int endFront, int rowOffset) {
+    heads = IntArrays.grow(heads, kept.getEntryCount() - firstEntry, 0);
+    for (int front = root, entry = firstEntry; front < endFront; front++) {
+      for (int end = kept.starts[fronts.firstPivots[front + 1] + rowOffset];
+          entry != end;
+          entry++) {
+        heads[entry - firstEntry] = fronts.vertices[fronts.starts[front] + kept.getColumn(entry)];
       }
     }
   }
@@ -102,7 +119,7 @@ final class ExactArcWeights {
     int start = kept.starts[row];
     int end = kept.starts[row + 1];
     for (int entry = start; entry != end; entry++) {
-      int head = kept.getHead(entry);
+      int head = heads[entry - firstEntry];
       entryOfHead[head] = entry + 1;
       if (isPivot && entry != start) {
         links[2 * (entry - firstEntry)] = firstLinks[head];
@@ -132,7 +149,7 @@ final class ExactArcWeights {
     int lastSide = kept.sideCount - 1;
     int linkArc = link << lastSide;
     for (int other = linkStart; other != link; other++) {
-      int entry = entryOfHead[kept.getHead(other)] - 1;
+      int entry = entryOfHead[heads[other - firstEntry]] - 1;
       int inRow = ((start - 1 - entry) & (entry - end)) >> 31;
       int arc = (entry & inRow) << lastSide;
       int otherArc = other << lastSide;

@@ -304,16 +304,9 @@ final class FrontMatrices {
    * are those of the last {@link #extendDistances} on each side.
    *
    * @param first the index in {@code weights} of the arcs of side 0, which those of side 1 follow
-   * @param firstVertex the index in {@code vertices} of the plan index of column 0
    */
-  void keepArcs(
-      int[] weights,
-      int first,
-      int length,
-      int margin,
-      int[] vertices,
-      int firstVertex,
-      KeptArcs output) {
+  void keepArcs(int[] weights, int first, int length, int margin, KeptArcs output) {
+
     output.reserveEntries(length);
     int[] codes = output.codes;
     int[] keptWeights = output.weights;
@@ -339,7 +332,7 @@ final class FrontMatrices {
       for (long bits = outBits | inBits; bits != 0; bits &= bits - 1, entry++) {
         int lane = Long.numberOfTrailingZeros(bits);
         int sides = (int) ((outBits >>> lane & 1) + 2 * (inBits >>> lane & 1));
-        codes[entry] = vertices[firstVertex + offset + lane] << KeptArcs.SIDE_BITS | sides;
+        codes[entry] = (offset + lane) << KeptArcs.SIDE_BITS | sides;
         keptWeights[sideCount * entry] = weights[outRow + lane];
         if (sideCount > 1) {
           keptWeights[2 * entry + 1] = weights[inRow + lane];

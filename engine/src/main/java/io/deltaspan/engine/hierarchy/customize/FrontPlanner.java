@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.customize;
 
+import io.deltaspan.format.index.FrontTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

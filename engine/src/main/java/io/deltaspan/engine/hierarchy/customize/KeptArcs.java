@@ -15,7 +15,7 @@ final class KeptArcs {
   /** The index of each row's first entry, then the entry count. */
   final int[] starts;
 
-  /** By entry: the plan index of the other end, ascending in a row, and the side bits. */
+  /** By entry: the column in its row's front, ascending in a row, and the side bits. */
   int[] codes;
 
   /** By arc. */
@@ -26,18 +26,40 @@ final class KeptArcs {
 
   int rowCount;
 
-  KeptArcs(int sideCount, int maxRowCount, int expectedEntryCount) {
+  /** By side: the kept arcs in the rows of pivots. */
+  final int[] pivotArcCounts;
+
+  private final boolean rounded;
+
+  KeptArcs(int sideCount, int maxRowCount, int expectedEntryCount, boolean rounded) {
+    this.rounded = rounded;
+    pivotArcCounts = new int[sideCount];
     this.sideCount = sideCount;
     starts = new int[maxRowCount + 1];
     codes = new int[expectedEntryCount];
     weights = new int[sideCount * expectedEntryCount];
   }
 
+  boolean isRounded() {
+    return rounded;
+  }
+
+  /** Adds the arcs of the rows from {@code firstRow} on to {@link #pivotArcCounts}. */
+  void countPivotArcs(int firstRow) {
+    for (int side = 0; side < sideCount; side++) {
+      int count = 0;
+      for (int entry = starts[firstRow]; entry < getEntryCount(); entry++) {
+        count += getSideBit(entry, side);
+      }
+      pivotArcCounts[side] += count;
+    }
+  }
+
   int getEntryCount() {
     return starts[rowCount];
   }
 
-  int getHead(int entry) {
+  int getColumn(int entry) {
     return codes[entry] >> SIDE_BITS;
   }
 

@@ -1,6 +1,7 @@
 package io.deltaspan.engine.hierarchy.customize;
 
 import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.format.index.FrontTree;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** A graph's edges, each at its end with the larger plan index, which is eliminated first. */

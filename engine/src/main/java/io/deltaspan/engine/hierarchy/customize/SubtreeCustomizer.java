@@ -3,6 +3,7 @@ package io.deltaspan.engine.hierarchy.customize;
 import static io.deltaspan.engine.hierarchy.customize.FrontMatrices.getArea;
 import static io.deltaspan.engine.hierarchy.customize.FrontMatrices.getStride;
 
+import io.deltaspan.format.index.FrontTree;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +167,7 @@ final class SubtreeCustomizer {
         matrices.extendDistances(matrix, size, side, row, rows, first);
         matrices.boundByDistances(matrix, size, side, row);
       }
-      matrices.keepArcs(rows, direct, row, margin, fronts.vertices, fronts.starts[root], output);
+      matrices.keepArcs(rows, direct, row, margin, output);
     }
   }
 
@@ -191,7 +192,7 @@ final class SubtreeCustomizer {
       for (int side = 0; side != sideCount; side++) {
         matrices.extendDistances(matrix, size, side, row, rows, first + side * row);
       }
-      matrices.keepArcs(rows, first, row, margin, fronts.vertices, fronts.starts[front], output);
+      matrices.keepArcs(rows, first, row, margin, output);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.customize;
 
+import io.deltaspan.format.index.FrontTree;
 import io.deltaspan.format.snapshot.CellLayout;
 import java.util.Arrays;
 import java.util.Optional;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.SweepArcs;
+import io.deltaspan.format.index.SweepProgram;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +41,53 @@ public final class ContractionAssertions {
           .as("seed %d, source %d", seed, source)
           .isEqualTo(computeDistances(source, List.of(original)));
     }
+  }
+
+  /** Follows the slots of {@code program}, and checks that no block overwrites one that it uses. */
+  public static ContractedCell decompileProgram(SweepProgram program, CoreCell core) {
+    int positionCount = program.getPositionCount();
+    int coreCount = program.ownedCoreCount();
+    int[] vertexOfSlot = new int[Math.max(program.slotCount(), core.layout().getLocalCount())];
+    Arrays.setAll(
+        vertexOfSlot,
+        slot -> slot < coreCount ? program.localIndexes()[slot] : slot - coreCount + positionCount);
+    int[] coreSources = Arrays.stream(core.sources()).map(slot -> vertexOfSlot[slot]).toArray();
+    int[] coreTargets = Arrays.stream(core.targets()).map(slot -> vertexOfSlot[slot]).toArray();
+    return new ContractedCell(
+        IntStream.range(0, positionCount - coreCount)
+            .map(rank -> program.localIndexes()[positionCount - 1 - rank])
+            .toArray(),
+        decompileArcs(program, program.inArcs(), vertexOfSlot.clone()),
+        decompileArcs(program, program.outArcs(), vertexOfSlot.clone()),
+        coreSources,
+        coreTargets,
+        core.weights(),
+        core.wordCount());
+  }
+
+  private static Arcs decompileArcs(SweepProgram program, SweepArcs arcs, int[] vertexOfSlot) {
+    int arcCount = arcs.getArcCount();
+    int[] starts = new int[program.getPositionCount() - program.ownedCoreCount() + 1];
+    Arcs reversed = new Arcs(starts, new int[arcCount], new long[arcCount * arcs.wordCount]);
+    int[] lastBlocks = new int[program.slotCount()];
+    for (int position = program.ownedCoreCount();
+        position < program.getPositionCount();
+        position++) {
+      int block = position / SweepProgram.BLOCK_LENGTH + 1;
+      starts[program.getPositionCount() - position] = arcCount - arcs.starts[position];
+      for (int arc = arcs.starts[position]; arc < arcs.starts[position + 1]; arc++) {
+        reversed.neighbors()[arcCount - 1 - arc] = vertexOfSlot[arcs.getSlot(arc)];
+        arcs.copyWeight(arc, reversed.weights(), arcCount - 1 - arc);
+        lastBlocks[arcs.getSlot(arc)] = block;
+      }
+      int slot = program.slots()[position];
+      assertThat(slot >= program.inputCount() && lastBlocks[slot] < block)
+          .as("slot %d is free", slot)
+          .isTrue();
+      lastBlocks[slot] = block;
+      vertexOfSlot[slot] = program.localIndexes()[position];
+    }
+    return reversed;
   }
 
   private static List<Arc> listArcs(int[] sources, int[] targets, long[] words, boolean directed) {

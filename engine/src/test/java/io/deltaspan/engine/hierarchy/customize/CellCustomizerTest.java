@@ -9,18 +9,18 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.hierarchy.ChildJvm;
 import io.deltaspan.engine.hierarchy.CoreCell;
-import io.deltaspan.engine.hierarchy.build.CellContractor;
 import io.deltaspan.engine.hierarchy.build.ContractedCell;
-import io.deltaspan.engine.hierarchy.build.ContractionOptions;
+import io.deltaspan.engine.hierarchy.build.ContractionAssertions;
 import io.deltaspan.engine.hierarchy.build.TestLattice;
 import io.deltaspan.engine.hierarchy.build.WeightStyle;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.index.FrontTree;
+import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.TestGraph;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
@@ -119,7 +119,7 @@ class CellCustomizerTest {
                 Long.MAX_VALUE,
                 () -> {})
             .orElseThrow();
-    assertPreservesDistances(cell, true, contractTop(customizer, INTEGERS, true), 1);
+    assertPreservesDistances(planned, true, contractTop(customizer, INTEGERS, true), 1);
   }
 
   @Test
@@ -272,15 +272,15 @@ class CellCustomizerTest {
         .map(customizer -> contractTop(customizer, arithmetic, directed));
   }
 
+  /** Returns what the stored sweep and the core do, in the local indexes of the plan. */
   private static ContractedCell contractTop(
       CellCustomizer customizer, DistanceLayout arithmetic, boolean directed) {
-    return customizer.completeContraction(
-        CellContractor.contractCell(
-            customizer.extractTop(),
-            new BitSet(),
-            arithmetic,
-            directed,
-            ContractionOptions.DEFAULT,
-            () -> {}));
+    CustomizedCell customized =
+        CustomizedCell.contractTop(customizer, arithmetic, directed, () -> {});
+    ByteWriter output = new ByteWriter();
+    customized.compileSweep().write(output);
+    return ContractionAssertions.decompileProgram(
+        SweepProgram.read(new ByteReader(output.toByteArray()), arithmetic.getWordCount()),
+        customized.extractCore());
   }
 }

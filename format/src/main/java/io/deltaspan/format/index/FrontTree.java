@@ -1,4 +1,4 @@
-package io.deltaspan.engine.hierarchy.customize;
+package io.deltaspan.format.index;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
@@ -6,6 +6,7 @@ import io.deltaspan.common.PatchedColumn;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A multifrontal elimination of a graph's vertices, which is independent of the weights.
@@ -40,6 +41,9 @@ public final class FrontTree {
 
   /** Parallel to {@link #vertices}: the column of an outer vertex in the parent. */
   public final int[] parentColumns;
+
+  /** The bytes from which this tree was read. Each sweep that follows it repeats them. */
+  private byte @Nullable [] encoded;
 
   /**
    * @param rootVertices the plan indexes of each root's outer vertices
@@ -107,6 +111,16 @@ public final class FrontTree {
     return starts[front + 1] - starts[front];
   }
 
+  /** Counts the earlier columns of all pivots, which are the arcs before any is pruned. */
+  public long countEntries() {
+    long count = 0;
+    for (int front = 0; front < parents.length; front++) {
+      count +=
+          (getSize(front) - outerCounts[front]) * (getSize(front) + outerCounts[front] - 1L) / 2;
+    }
+    return count;
+  }
+
   /** Returns the roots, and then the front count. */
   public int[] listRoots() {
     return IntStream.rangeClosed(0, parents.length)
@@ -115,6 +129,16 @@ public final class FrontTree {
   }
 
   public void write(ByteWriter output) {
+    if (encoded != null) {
+      output.putByteArray(encoded);
+    } else {
+      ByteWriter fields = new ByteWriter();
+      writeFields(fields);
+      output.putByteArray(fields.toByteArray());
+    }
+  }
+
+  private void writeFields(ByteWriter output) {
     output.putVarLong(topCount);
     PatchedColumn.writeInts(output, localIndexes);
     int frontCount = parents.length;
@@ -142,6 +166,13 @@ public final class FrontTree {
   }
 
   public static FrontTree read(ByteReader input) {
+    byte[] encoded = input.getByteArray();
+    FrontTree fronts = readFields(new ByteReader(encoded));
+    fronts.encoded = encoded;
+    return fronts;
+  }
+
+  private static FrontTree readFields(ByteReader input) {
     int topCount = input.getVarInt();
     int[] localIndexes = PatchedColumn.readInts(input);
     int[] parents = PatchedColumn.readInts(input);
