@@ -166,7 +166,7 @@ class DerivedIndexTest {
     return listSeeds().filter(seed -> seed % 150 < 12);
   }
 
-  private static void changeRandomRow(ChangingGraph graph, SplittableRandom random) {
+  static void changeRandomRow(ChangingGraph graph, SplittableRandom random) {
     EdgeBatch edges = graph.getEdges();
     int row = random.nextInt(edges.getEdgeCount());
     int other = random.nextInt(edges.getEdgeCount());

@@ -50,6 +50,11 @@ final class TestBuild {
   }
 
   IndexedJobs buildIndex(TestGraph graph) {
+    return buildIndex(graph, new MemoryArtifact());
+  }
+
+  /** {@code previous} may have a layer of plans. */
+  IndexedJobs buildIndex(TestGraph graph, MemoryArtifact previous) {
     MemoryArtifact prepared = new MemoryArtifact();
     var _ =
         TestWorkers.runWorkers(
@@ -59,8 +64,7 @@ final class TestBuild {
             prepared,
             worker -> CellPreparer.prepareCells(worker, snapshot.assignCells(workerCount)));
     boolean isPruned = Pruning.selectPruning(layout) != Pruning.NONE;
-    return runStages(
-        graph, planner.planFullBuild(layout), new MemoryArtifact(), isPruned ? prepared : null);
+    return runStages(graph, planner.planFullBuild(layout), previous, isPruned ? prepared : null);
   }
 
   /** Builds the index of a snapshot that was derived from that of {@code base}. */

@@ -68,12 +68,11 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
    */
   public static byte[] planCell(
       CoreCell cell, DistanceLayout arithmetic, boolean directed, Runnable checkAborted) {
-    Part.Writer part = new Part.Writer();
     ContractedCell contracted =
         CellContractor.contractCell(
             cell, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, checkAborted);
     if (!isWorthPlanning(contracted)) {
-      return part.encode();
+      return new Part.Writer().encode();
     }
     NeighborLists graph =
         NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
@@ -81,14 +80,14 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
     int arcCount = countArcs(contracted);
     FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
-      return part.encode();
+      return new Part.Writer().encode();
     }
     CustomizationPlan trial =
         new CustomizationPlan(
             fronts,
             (int) ((cell.wordCount() == 1 ? 1.65 : 1.2) * arcCount),
             (int) (1.1 * contracted.coreSources().length + CORE_TOLERANCE * arcCount));
-    trial
+    return trial
         .customizeCell(
             cell,
             IntUnaryOperator.identity(),
@@ -96,13 +95,21 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
             directed,
             MAX_TOP_SHARE / MAX_GROWTH,
             checkAborted)
-        .ifPresent(
-            result -> {
-              ByteWriter output = part.openSection(PLAN);
-              fronts.write(output);
-              output.putVarLong((int) (MAX_GROWTH * result.countArcs()));
-              output.putVarLong((int) (MAX_GROWTH * trial.maxCoreEdgeCount));
-            });
+        .map(
+            result ->
+                new CustomizationPlan(
+                        fronts,
+                        (int) (MAX_GROWTH * result.countArcs()),
+                        (int) (MAX_GROWTH * trial.maxCoreEdgeCount))
+                    .encode())
+        .orElseGet(() -> new Part.Writer().encode());
+  }
+
+  public byte[] encode() {
+    Part.Writer part = new Part.Writer();
+    ByteWriter output = part.openSection(PLAN);
+    fronts.write(output);
+    output.putVarLong(maxArcCount).putVarLong(maxCoreEdgeCount);
     return part.encode();
   }
 
