@@ -18,5 +18,8 @@ that cell's neighbors, and the cells' ghosts are the whole dependency graph. A h
 
 Lighter and added arcs need no search, and neither does a change in a cell without hubs if only the hubs' edges were pruned. Those builds stay on the changed cells' nodes.
 
+On `express-21` in 81 cells, in one process, the full build took 81.5 CPU-seconds with its compilations. Five successive changes that made 20 edges heavier took 6.7 to 15.5,
+read 11 to 25 cells and contracted 3 to 7. A lighter one took 1.8 and read one. After all six, the cells' cores had 0.2% more arcs.
+
 **Not solved.** The search is a collective stage of all workers. On `flights` every cell is a neighbor, and on `terminals` every cell has hubs, so a heavier arc still has all cells pruned,
 as does a new hub. Only the cells whose pruned arcs differ are contracted.

@@ -8,7 +8,6 @@ import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
-import java.util.Arrays;
 
 /**
  * What the next level needs of the part of a cell or group, which stores it beside its sweep.
@@ -52,10 +51,5 @@ public record BuiltPart(CoreCell core, long[] boundary) {
     int firstGhost = core.layout().getFirstGhost();
     return PartBuilder.countOwnEnds(core.sources(), firstGhost)
         + (directed ? 0 : PartBuilder.countOwnEnds(core.targets(), firstGhost));
-  }
-
-  public boolean hasSameContent(BuiltPart other) {
-    return Arrays.equals(core.weights(), other.core.weights())
-        && Arrays.equals(beginPart(true).encode(), other.beginPart(true).encode());
   }
 }

@@ -39,9 +39,6 @@ final class SubtreeBuilder {
    */
   private static final int VERTICES_PER_ACCEPTED_TOP_EDGE = 200;
 
-  /** A core, and whether it differs from the one that the base's group above was built from. */
-  private record Core(BuiltPart built, boolean isChanged) {}
-
   private final BuildStage stage;
   private final BuildInputs inputs;
   private final TaskContext context;
@@ -51,7 +48,7 @@ final class SubtreeBuilder {
   private final SortedMap<Integer, PartSize> sizes = new ConcurrentSkipListMap<>();
 
   /** The cores that this task builds, until the level above takes them. */
-  private final Map<Unit, CompletableFuture<Core>> cores = new HashMap<>();
+  private final Map<Unit, CompletableFuture<BuiltPart>> cores = new HashMap<>();
 
   SubtreeBuilder(
       BuildStage stage,
@@ -84,15 +81,10 @@ final class SubtreeBuilder {
   private CompletableFuture<?> startUnit(Unit unit) {
     if (unit.level() > stage.levels().size()) {
       return takeCore(new Unit(unit.level() - 1, unit.index()))
-          .thenAcceptAsync(core -> writeStripes(unit, core.built()), threads);
+          .thenAcceptAsync(core -> writeStripes(unit, core), threads);
     }
     CompletableFuture<BuiltPart> built = new CompletableFuture<>();
-    cores.put(
-        unit,
-        stage.keepsLevels() && stage.isLast()
-            ? built.thenCombine(
-                readCore(unit), (own, old) -> new Core(own, !own.hasSameContent(old)))
-            : built.thenApply(own -> new Core(own, true)));
+    cores.put(unit, built);
     CompletableFuture<?> step =
         unit.level() == 0
             ? CompletableFuture.runAsync(() -> buildCell(unit.index(), built::complete), threads)
@@ -110,16 +102,11 @@ final class SubtreeBuilder {
         });
   }
 
-  private CompletableFuture<Core> takeCore(Unit unit) {
-    CompletableFuture<Core> core = cores.remove(unit);
+  private CompletableFuture<BuiltPart> takeCore(Unit unit) {
+    CompletableFuture<BuiltPart> core = cores.remove(unit);
     if (core != null) {
       return core;
     }
-    boolean isChanged = Arrays.binarySearch(stage.listChanged(unit.level()), unit.index()) >= 0;
-    return readCore(unit).thenApply(built -> new Core(built, isChanged));
-  }
-
-  private CompletableFuture<BuiltPart> readCore(Unit unit) {
     int part = stage.findPart(unit.level(), unit.index());
     return startRead(() -> BuiltPart.readPart(inputs.getPrevious(), part, inputs.countWords()));
   }
@@ -152,21 +139,14 @@ final class SubtreeBuilder {
     }
   }
 
-  private void buildGroup(Unit group, List<Core> members, Consumer<BuiltPart> coreListener) {
+  private void buildGroup(Unit group, List<BuiltPart> members, Consumer<BuiltPart> coreListener) {
     int part = stage.findPart(group.level(), group.index());
-    if (members.stream().noneMatch(Core::isChanged)) {
-      // A task's parts are fixed before it runs, so the group is copied rather than shared.
-      coreListener.accept(BuiltPart.readPart(inputs.getPrevious(), part, inputs.countWords()));
-      context.writePart(part, inputs.getPrevious().readPart(part));
-      return;
-    }
     int firstMember = stage.getGroups(group.level()).firstMembers()[group.index()];
     int[] firstCells =
         IntStream.rangeClosed(firstMember, firstMember + members.size())
             .map(member -> stage.findFirstCell(group.level() - 1, member))
             .toArray();
-    GroupMerger merger =
-        new GroupMerger(group.index(), members.stream().map(Core::built).toList(), firstCells);
+    GroupMerger merger = new GroupMerger(group.index(), members, firstCells);
     boolean isDerivedTop =
         inputs.isDerived()
             && group.level() == stage.levels().size()

@@ -1,0 +1,69 @@
+# Building the index as tasks
+
+**Problem.** The index of a what-if was one collective stage. It read and hashed every cell to find the changed ones, and read every shared core. The upper levels of any build were
+collective too, so a lost machine repeated them, and one thread contracted each of their few groups.
+
+**Method.** Thread CPU on a very busy host, medians, `transport-24` (seed 11) in 71 cells, unless stated. *Serial* is the time until the core exists, without the pieces that other threads take.
+
+## Ghosts keep the snapshot's addresses
+
+A group's ghosts were addressed by a neighbor group and an index in its core. Closing one cut edge renumbered a boundary, and so changed every neighbor on every level.
+
+| Option | Why not, or why |
+|---|---|
+| Boundaries that only grow at their end | A group still needs its neighbors' numbering. With sea lanes, nearly all groups are neighbors |
+| **The snapshot's addresses on every level** | A group is a function of its members alone. Only the two searches across groups resolve ghosts, once per load or batch |
+
+That also removed the input digests, the renumbering after pruning, and two exchanges per level. The leader finds the changed cells by comparing blob ids in the catalog.
+
+## Stages
+
+| Option | Why not, or why |
+|---|---|
+| One dataflow of values, as in the depot run | A stolen cell would be contracted twice, for its part and for its value. Not built |
+| Tasks that wait for each other's parts | Waiting groups can fill the queue of a node that takes over lost cells. Not built |
+| **A stage per level, and one task for a narrow rest** | No waits across nodes, and a fault repeats only the lost node's tasks. Each stage shares the layers of the one before |
+
+Inside the last task, a group starts when its members' cores exist. Compiling, encoding and writing a part run beside the next level.
+
+## The chain of a what-if
+
+Milliseconds until each core exists. Groups cost about 20 µs per contracted vertex on every level, so the chain grows with the root of the graph.
+
+| Groups per level | 1 | 2, 1 | 8, 1 | 16, 4, 1 | 32, 16, 8, 4, 2, 1 |
+|---|---|---|---|---|---|
+| Chain on one thread | 1,523 | 886 | 643 | 370 | 544 |
+
+Large snapshots already get a fan-out of four above the first level, and at scale 26 a further level would gain an estimated 15%. The levels stay.
+
+`ParallelContractor` cuts a cell by ranges of local indexes, and a group by its seams. It needs no change of the contractor, and leaves cores of the same size within 2%.
+
+| Serial ms | Cell | Group of 16 | Group of 4 | Top |
+|---|---|---|---|---|
+| One thread | 1,360 | 39 | 69 | 265 |
+| Four pieces | 450 | 20 to 32 | 48 to 59 | 218 |
+| Without the top's serial end | | | | 85 |
+
+- The guess was that groups would split as well as cells. The ends of sea lanes form an expander, which no cut separates, and its 1,800 dense vertices are most of the top's time.
+  A derived snapshot leaves them to the top search, which all workers share: 74,000 arcs instead of 56. A loaded snapshot still finishes them.
+- A halo of two rings, blocking the group's boundary, and omitting the serial end on lower levels gained little or made the next level larger.
+- On `express-21`, a cell in three pieces has about 4% more sweep arcs. That does not add up along a chain, since a cell is always contracted from its rows.
+
+## Stopping at an unchanged core failed
+
+Commit f1266b2f compared each new core with the base's, and copied the groups above an equal one. Tripling one random edge left a cell's core equal in 4 of 16 trials, and tripling 20 edges in none:
+any changed priority changes the order of all later regions. A core from pieces also differs from the base's whole one. The comparison was removed.
+
+## Not built
+
+- Repairing the stored hierarchy: two sweeps from the change find the vertices whose witnesses may use it, and only their upward closure is contracted again. That closure includes the dense end of each group, so the estimate is a factor of two.
+- Groups around the seams instead of nested blocks would make the chain independent of the graph's size, but change the format and the depot run.
+
+## The cache
+
+The build puts its decoded parts into the node's cache. Once that was full of earlier nights' indexes, TinyLFU refused them, since they had never been read. They now replace the least recently used entries.
+
+## Planning
+
+A job of low priority stores the customization plans. As a stage of the build it would delay the index, and as a build of the kind `index` a user's reindex would join it. The leader submits it after the commit and does not
+record that intent: if it is lost, the next full build asks again.
