@@ -82,6 +82,7 @@ final class NodeScalingRun {
     String indexJobId = snapshot.indexJobId();
     if (indexJobId != null) {
       var _ = timeJob("index", () -> client.getJob(indexJobId));
+      report.accept("planning s", BenchmarkCluster.awaitPlans(client));
     }
     LocalNode leader = findLeader();
     long startBytes = readLogBytes(leader);

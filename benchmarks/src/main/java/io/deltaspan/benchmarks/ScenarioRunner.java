@@ -59,6 +59,7 @@ final class ScenarioRunner {
       double megavertexCount = snapshot.vertexCount() / 1e6;
       measurements.addValue("index core-us/vertex", seconds * coreCount / megavertexCount);
       measurements.addValue("index CPU-us/vertex", cpuSeconds / megavertexCount);
+      measurements.addValue("planning s", BenchmarkCluster.awaitPlans(client));
     }
     return snapshot;
   }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /** Writes each cell's {@link CustomizationPlan}: a new one if {@code index} asks for it. */
 public record PlanningTasks(SnapshotLayout layout, SnapshotReader snapshot, PartSource index)
     implements TaskSet {
-  private static final long BYTES_PER_VERTEX = 400;
+  private static final long BYTES_PER_VERTEX = 700;
 
   @Override
   public List<Task> listTasks() {
