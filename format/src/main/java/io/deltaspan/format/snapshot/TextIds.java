@@ -12,8 +12,9 @@ import java.nio.charset.StandardCharsets;
  *
  * @param seed a seed of {@link #computeKey} under which no two names of the snapshot collide
  * @param firstPart the part that holds the {@link VertexNames} of cell 0; the others follow
+ * @param normalized whether every name is known to be the normal form of its spellings
  */
-public record TextIds(int seed, int firstPart) {
+public record TextIds(int seed, int firstPart, boolean normalized) {
 
   /** Hashes the UTF-8 name in {@code bytes[start, end)}. Stored formats depend on the value. */
   public static long computeKey(int seed, byte[] bytes, int start, int end) {

@@ -81,7 +81,7 @@ final class ChangeRouter {
     RowPartitions rowsOfShard = new RowPartitions(memory.store(), columnCount, batchLength);
     rowsOfShard.shuffleRows(
         exchange,
-        shard -> shard % exchange.getWorkerCount(),
+        shard -> base.rankOfEdgeShard()[shard],
         sender -> {
           for (ChangeTable.Rows rows : table.rows) {
             exchange.checkAborted();

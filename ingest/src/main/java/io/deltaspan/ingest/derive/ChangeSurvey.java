@@ -56,15 +56,12 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
       InputReader.NodeContext context) {
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, new ArrayList<>()).readTables(request);
-    if (!FormatSelector.create(base, request, tables).keepsFormat()) {
+    if (!FormatSelector.create(base, request, tables).keepsFormat()
+        || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)) {
       return Optional.empty();
     }
     long[] vertexIds =
         tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
-    if (base.textIds() != null
-        && base.mayHaveOtherSpellings(vertexIds, Boolean.TRUE.equals(request.normalizeIds()))) {
-      return Optional.empty();
-    }
     EdgeDirectory directory =
         EdgeDirectory.open(base.parts(), Objects.requireNonNull(base.layout().layers()));
     long[] edgeIds =

@@ -59,6 +59,7 @@ public final class SnapshotDeriver {
    */
   public record Result(
       SnapshotLayout layout,
+      @Nullable TextIds textIds,
       InputSchema schema,
       Map<ColumnRole, String> columnNames,
       long maxEdgeId,
@@ -156,8 +157,17 @@ public final class SnapshotDeriver {
     LayoutBuilder totals = writeCells(weights, format);
     violations.refuseFirstViolation();
     SnapshotLayout layout = finishSnapshot(totals);
+    TextIds textIds = base.textIds();
+    if (textIds != null && additions != null && additions.mayHaveOtherSpellings) {
+      textIds = new TextIds(textIds.seed(), textIds.firstPart(), false);
+    }
     return new Result(
-        layout, schema.withMaxEdgeId(maxEdgeId), columnNames, maxEdgeId, List.copyOf(notes));
+        layout,
+        textIds,
+        schema.withMaxEdgeId(maxEdgeId),
+        columnNames,
+        maxEdgeId,
+        List.copyOf(notes));
   }
 
   private @Nullable ChangeTable findTable(Change change) {

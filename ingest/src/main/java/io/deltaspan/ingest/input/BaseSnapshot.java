@@ -10,7 +10,6 @@ import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,8 @@ public record BaseSnapshot(
     @Nullable TextIds textIds,
     InputSchema schema,
     PartSource parts,
-    int[] rankOfCell) {
-  private static final int MAX_LOOKUP_COUNT = 64;
-
+    int[] rankOfCell,
+    int[] rankOfEdgeShard) {
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
@@ -67,20 +65,5 @@ public record BaseSnapshot(
 
   boolean hasVertex(long vertexId) {
     return findAddress(vertexId) != VertexAddress.ABSENT;
-  }
-
-  /**
-   * Returns whether the names of all cells must be searched for other spellings of the added text
-   * ids that have {@code keys}. A normalized load has none, and a known id needs none.
-   *
-   * @param normalized whether the added ids were normalized
-   */
-  public boolean mayHaveOtherSpellings(long[] keys, boolean normalized) {
-    InputSchema.Options options = schema.options();
-    return keys.length > 0
-        && (options == null || !options.normalizeIds())
-        && (normalized
-            || keys.length > MAX_LOOKUP_COUNT
-            || !Arrays.stream(keys).allMatch(this::hasVertex));
   }
 }

@@ -5,7 +5,6 @@ import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.values.IdSpellings;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,10 +39,6 @@ record BaseSpellings(Exchange exchange, BaseSnapshot base, TextIds textIds) {
    *     nothing
    */
   Optional<Conflict> findConflict(Collection<String> addedIds, boolean normalized) {
-    long[] keys = addedIds.stream().mapToLong(textIds::computeKey).toArray();
-    if (!Reductions.matchAny(exchange, base.mayHaveOtherSpellings(keys, normalized))) {
-      return Optional.empty();
-    }
     long[] ownFilter = new long[FILTER_WORD_COUNT];
     addedIds.stream()
         .mapToInt(this::findFilterBit)

@@ -239,8 +239,7 @@ public record ChangeReader(
     boolean directed = input.resolveDirected(request.directed());
     IdType idType = IdType.parse(request.idType());
     new IdTypeSelector(worker, input, idType, notes)
-        .convertLikeBase(
-            base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table.vertexNames);
+        .convertLikeBase(base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table);
 
     addDeclaredVertices(input, table);
     if (input.getColumns().hasEdgeIds()) {

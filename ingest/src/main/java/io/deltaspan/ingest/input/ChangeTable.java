@@ -76,6 +76,9 @@ public final class ChangeTable {
   /** Whether this is an update whose reverse_weight column is empty, and not one of the base. */
   public boolean hasUnconfirmedReverseWeight;
 
+  /** Whether a text id of this table or of the base is no normal form, so that all are compared. */
+  public boolean mayHaveOtherSpellings;
+
   /** Whether the request has {@code --skip-missing-weights}. */
   public boolean skipsMissingWeights;
 

@@ -69,10 +69,10 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
   /**
    * Converts all ids to the type of a base snapshot. A collective call.
    *
-   * @param nameOfKey receives the text ids of this worker's rows
+   * @param table receives the text ids of this worker's rows
    */
-  void convertLikeBase(
-      BaseSnapshot base, boolean normalize, SpillStore store, Long2ObjectMap<String> nameOfKey) {
+  void convertLikeBase(BaseSnapshot base, boolean normalize, SpillStore store, ChangeTable table) {
+    Long2ObjectMap<String> nameOfKey = table.vertexNames;
     TextIds textIds = base.textIds();
     List<EndpointColumns> chunks = prepareChunks(normalize);
     if (textIds == null) {
@@ -89,9 +89,9 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     }
     refuseCommentedRows();
     checkMissingValues();
-    NameDictionary.collectNames(worker, store, chunks)
-        .findRespelledId()
-        .ifPresent(this::reportSpellings);
+    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
+    names.findRespelledId().ifPresent(this::reportSpellings);
+    table.mayHaveOtherSpellings = !names.isNormalized() || !textIds.normalized();
     for (EndpointColumns chunk : chunks) {
       chunk.forEachName(
           (bytes, start, end) ->
@@ -100,9 +100,11 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
                   TextIds.computeKey(textIds.seed(), bytes, start, end),
                   new String(bytes, start, end - start, StandardCharsets.UTF_8)));
     }
-    new BaseSpellings(worker.getExchange(), base, textIds)
-        .findConflict(nameOfKey.values(), normalize)
-        .ifPresent(conflict -> reportConflict(conflict, normalize));
+    if (table.mayHaveOtherSpellings) {
+      new BaseSpellings(worker.getExchange(), base, textIds)
+          .findConflict(nameOfKey.values(), normalize)
+          .ifPresent(conflict -> reportConflict(conflict, normalize));
+    }
     chunks.forEach(chunk -> chunk.convertToKeys(textIds.seed()));
   }
 

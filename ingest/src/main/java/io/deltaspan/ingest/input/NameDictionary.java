@@ -12,6 +12,7 @@ import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.values.IdSpellings;
@@ -57,6 +58,9 @@ public final class NameDictionary {
 
   /** The names that this worker owns, each after its length. */
   private ByteWriter names = new ByteWriter();
+
+  /** Whether {@link #findRespelledId} has found every name of every worker to be a normal form. */
+  private boolean isNormalized;
 
   /** Holds {@link #names} while the cells are built. */
   private final SpillBuffer storedNames;
@@ -163,6 +167,8 @@ public final class NameDictionary {
             }
           }
         });
+    isNormalized =
+        !Reductions.matchAny(exchange, !receivedKeys.isEmpty() || !smallestMatch.isEmpty());
     return Collectives.selectFirst(
             exchange,
             smallestMatch.entrySet().stream()
@@ -170,6 +176,10 @@ public final class NameDictionary {
                 .toList(),
             String.class)
         .map(Collectives.Proposal::value);
+  }
+
+  boolean isNormalized() {
+    return isNormalized;
   }
 
   private void sendRespelledNames(Exchange.Outbox outbox) {
@@ -210,7 +220,7 @@ public final class NameDictionary {
           worker.writePart(
               firstPart + cellIndex, new VertexNames(bytes.toByteArray(), offsets).encode());
         });
-    return new TextIds(seed, firstPart);
+    return new TextIds(seed, firstPart, isNormalized);
   }
 
   private void clearNames() {

@@ -5,6 +5,7 @@ import static io.deltaspan.api.Change.REMOVE_EDGES;
 import static io.deltaspan.api.Change.UPDATE_WEIGHTS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.common.PartId;
@@ -14,6 +15,7 @@ import io.deltaspan.ingest.derive.StoredSnapshot.Row;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -300,6 +302,7 @@ class SnapshotDeriverTest {
       17 | UPDATE_WEIGHTS | edge_id,weight;20000,0.1         | 8
       17 | REMOVE_EDGES   | 20000                            | 8
       2  | ADD_EDGES      | source,target,weight;ID7,ID8,0.5 | 12
+      0  | ADD_EDGES      | source,target,weight;ID7,ID9999,1| 12
       """)
   void readsOnlyTheChangedCellsAndDirectoryPages(
       int decimalCount, Change change, String text, int maxPartCount) {
@@ -315,6 +318,34 @@ class SnapshotDeriverTest {
       assertThat(base.parts().takeReadBytes())
           .hasSizeLessThanOrEqualTo(maxPartCount + (seed == 1 ? 2 : 0));
     }
+  }
+
+  @Test
+  void comparesSpellingsWithAnIdThatAnEarlierDerivationAdded() {
+    StoredSnapshot base = loadPath("source,target,weight\na,b,1\n", Map.of("directed", false));
+    StoredSnapshot extended = derive(base, ADD_EDGES, "source,target,weight\na,e\u0301,1\n");
+    assertThatThrownBy(() -> derive(extended, ADD_EDGES, "source,target,weight\na,\u00e9,1\n"))
+        .hasMessageContaining("may be two spellings of one id");
+  }
+
+  @Test
+  void surveysTheCellsOfASmallChange() {
+    Model model = new Model(4);
+    StoredSnapshot base =
+        StoredSnapshot.loadText(
+            directory, model.addRows(40_000, 3000, false), 100, 100, Map.of("directed", false));
+    for (int stride : new int[] {40_000, 5000, 100}) {
+      String text =
+          LongStream.range(0, 40_000 / stride)
+              .mapToObj(index -> index * stride + ",77\n")
+              .collect(Collectors.joining());
+      ChangeSurvey survey = base.surveyText(UPDATE_WEIGHTS, text).orElseThrow();
+      Set<Integer> changedCells = derive(base, UPDATE_WEIGHTS, text).writtenParts();
+      assertThat(changedCells).containsAll(Arrays.stream(survey.sampledCells()).boxed().toList());
+      int tolerance = stride == 100 ? changedCells.size() / 4 : 0;
+      assertThat(survey.cellCount()).isCloseTo(changedCells.size(), within(tolerance));
+    }
+    assertThat(base.surveyText(UPDATE_WEIGHTS, "7,0.5\n")).as("more decimals").isEmpty();
   }
 
   @Test

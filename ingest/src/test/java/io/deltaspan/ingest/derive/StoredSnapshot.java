@@ -49,9 +49,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +84,8 @@ record StoredSnapshot(
             1 << 30,
             (worker, memory) -> {
               LoadedEdges edges =
-                  InputReader.readEdges(worker, request, createContext(directory), memory);
+                  InputReader.readEdges(
+                      worker, request, createContext(directory, WORKER_COUNT), memory);
               NameDictionary names = edges.names();
               SnapshotLayout layout =
                   new SnapshotBuilder(
@@ -167,15 +170,7 @@ record StoredSnapshot(
       List<LoadRequest.InputFile> files, Map<String, Object> options, long budgetBytes) {
     LoadRequest request = createRequest(files, options).withField("base", "base");
     LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
-    int[] rankOfCell =
-        IntStream.range(0, layout.countCells()).map(cell -> cell % WORKER_COUNT).toArray();
-    BaseSnapshot base =
-        new BaseSnapshot(
-            layout,
-            textIds,
-            Json.decode(Json.encode(schema), InputSchema.class),
-            parts,
-            rankOfCell);
+    BaseSnapshot base = openBase(WORKER_COUNT);
     MemoryArtifact output = new MemoryArtifact();
     SnapshotDeriver.Result result =
         runWorkers(
@@ -184,10 +179,49 @@ record StoredSnapshot(
             budgetBytes,
             (worker, memory) ->
                 SnapshotDeriver.deriveSnapshot(
-                    worker, memory, base, request, createContext(directory)));
+                    worker, memory, base, request, createContext(directory, WORKER_COUNT)));
     Set<Integer> written = output.listPartIds();
     return new StoredSnapshot(
-        directory, result.layout(), textIds, result.schema(), output.inheritParts(parts), written);
+        directory,
+        result.layout(),
+        result.textIds(),
+        result.schema(),
+        output.inheritParts(parts),
+        written);
+  }
+
+  Optional<ChangeSurvey> surveyText(Change change, String text) {
+    LoadRequest request =
+        createRequest(
+                List.of(writeFile(directory, "survey.csv", text).withChange(change)), Map.of())
+            .withField("base", "base");
+    return TestWorkers.runWorkers(
+            1,
+            1,
+            new MemoryArtifact(),
+            worker -> {
+              try (SpillStore store = new SpillStore(directory)) {
+                return ChangeSurvey.surveyChange(
+                    worker,
+                    LoadMemory.collectBudgets(worker, store),
+                    openBase(1),
+                    request,
+                    createContext(directory, 1));
+              }
+            })
+        .getFirst();
+  }
+
+  private BaseSnapshot openBase(int workerCount) {
+    IntFunction<int[]> assigner =
+        count -> IntStream.range(0, count).map(index -> index % workerCount).toArray();
+    return new BaseSnapshot(
+        layout,
+        textIds,
+        Json.decode(Json.encode(schema), InputSchema.class),
+        parts,
+        assigner.apply(layout.countCells()),
+        assigner.apply(Objects.requireNonNull(layout.layers()).edgeShardCount()));
   }
 
   private List<CellRows> readCells() {
@@ -367,15 +401,14 @@ record StoredSnapshot(
     return request;
   }
 
-  private static InputReader.NodeContext createContext(Path directory) {
-
+  private static InputReader.NodeContext createContext(Path directory, int workerCount) {
     return new InputReader.NodeContext(
         new SpillDirectory(directory),
         (_, _, _) -> {
           throw new AssertionError("the files are imported");
         },
         new ImportDirectories(List.of(directory)),
-        IntStream.range(0, WORKER_COUNT).toArray());
+        IntStream.range(0, workerCount).toArray());
   }
 
   private static <T> T runWorkers(

@@ -238,7 +238,8 @@ class TextIdInputTest extends LoadFixture {
   void keepsNamesApartWhoseKeysCollide() {
     String first = "abcdefghijklmnop";
     String second = findCollision(first);
-    assertThat(new TextIds(0, 0).computeKey(second)).isEqualTo(new TextIds(0, 0).computeKey(first));
+    assertThat(new TextIds(0, 0, false).computeKey(second))
+        .isEqualTo(new TextIds(0, 0, false).computeKey(first));
     List<String> expected = List.of("0:'" + first + "'>'x':1", "1:'" + second + "'>'x':2");
     String text = "u\tv\tw\n" + first + "\tx\t1\n" + second + "\tx\t2\n";
     assertThat(load(upload("a", text)).edges()).isEqualTo(expected);

@@ -131,7 +131,11 @@ public final class DeriveJob extends LoadJob {
     LoadDetail detail = StageOutput.decodeDetail(base, LoadDetail.class);
     return surveyor
         .surveyChange(
-            openBase(detail, services.artifacts().openArtifact(base.artifactId()), new int[0]),
+            openBase(
+                detail,
+                services.artifacts().openArtifact(base.artifactId()),
+                new int[0],
+                new int[0]),
             inheritNormalization(detail, request),
             services.control().listNodes())
         .orElse(null);
@@ -213,9 +217,15 @@ public final class DeriveJob extends LoadJob {
                     .createScope());
   }
 
-  private static BaseSnapshot openBase(LoadDetail detail, PartSource parts, int[] rankOfCell) {
+  private static BaseSnapshot openBase(
+      LoadDetail detail, PartSource parts, int[] rankOfCell, int[] rankOfEdgeShard) {
     return new BaseSnapshot(
-        detail.layout(), detail.textIds(), detail.recoverSchema(), parts, rankOfCell);
+        detail.layout(),
+        detail.textIds(),
+        detail.recoverSchema(),
+        parts,
+        rankOfCell,
+        rankOfEdgeShard);
   }
 
   private static LoadRequest inheritNormalization(LoadDetail base, LoadRequest request) {
@@ -256,11 +266,21 @@ public final class DeriveJob extends LoadJob {
                 .mapToLong(rowCount -> rowCount + 1L)
                 .toArray()
             : new DerivationScope(detail.layout(), spec.survey()).estimateCellCosts();
+    SnapshotLayers layers = Objects.requireNonNull(detail.layout().layers());
+    long[] shardCosts = new long[layers.edgeShardCount()];
+    Arrays.fill(shardCosts, 1);
     BaseSnapshot base =
         openBase(
             detail,
             context.getReader().openArtifact(stage.artifactId()),
-            context.assignCells(stage.artifactId(), cellCosts, CellAssigner.Order.CONTIGUOUS));
+            context.assignParts(stage.artifactId(), 0, cellCosts, CellAssigner.Order.CONTIGUOUS),
+            // The workers parse consecutive chunks at once, so a sorted file needs its shards
+            // spread.
+            context.assignParts(
+                stage.artifactId(),
+                layers.findEdgeShardPart(0),
+                shardCosts,
+                CellAssigner.Order.INTERLEAVED));
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
             worker,
@@ -272,7 +292,7 @@ public final class DeriveJob extends LoadJob {
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new LoadDetail(
         result.layout(),
-        detail.textIds(),
+        result.textIds(),
         result.notes(),
         digester.computeFingerprint(),
         columnNames,

@@ -138,19 +138,20 @@ public final class StageContext {
     long[] cellCosts =
         Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
     return new AssignedSnapshot(
-        layout, reader.openArtifact(artifactId), assignCells(artifactId, cellCosts, order));
+        layout, reader.openArtifact(artifactId), assignParts(artifactId, 0, cellCosts, order));
   }
 
-  /** Returns the rank of each cell, preferably on a replica node of its part of an input. */
-  public int[] assignCells(long artifactId, long[] cellCosts, CellAssigner.Order order) {
+  /** Returns the rank of each part from {@code firstPartId}, preferably on a replica node. */
+  public int[] assignParts(
+      long artifactId, int firstPartId, long[] costs, CellAssigner.Order order) {
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
     return CellAssigner.assignCells(
-        cellCosts,
-        cell ->
-            Arrays.stream(getReplicaNodeIds(artifactId, cell))
+        costs,
+        index ->
+            Arrays.stream(getReplicaNodeIds(artifactId, firstPartId + index))
                 .map(nodeId -> indexOfNode.getOrDefault(nodeId, -1))
-                .filter(index -> index >= 0)
+                .filter(nodeIndex -> nodeIndex >= 0)
                 .toArray(),
         assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
         order);

@@ -77,7 +77,8 @@ public record LoadDetail(
         converted,
         textIds == null
             ? null
-            : new TextIds(textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart())),
+            : new TextIds(
+                textIds.seed(), SnapshotLayers.getTopologyPart(textIds.firstPart()), false),
         notes,
         fingerprint,
         columnNames,
