@@ -96,22 +96,20 @@ final class NightChanges {
         Change.REMOVE_EDGES, List.of(directory.resolve("closures.csv")));
   }
 
-  /** Writes and syncs one part of the new weights, and with part 0 the closures. */
+  /** Writes and syncs one part of the new weights, and the closures, which every node needs. */
   void writePart(Path changesDirectory, int night, int partIndex, int partCount)
       throws IOException {
     Path directory = getDirectory(changesDirectory, night);
     Path weightsDirectory = Files.createDirectories(directory.resolve("weights"));
-    if (partIndex == 0) {
-      Files.writeString(
-          directory.resolve("closures.csv"),
-          streamClosures(night, night)
-              .mapToObj(edgeId -> edgeId + "\n")
-              .collect(Collectors.joining("", "edge_id\n", "")));
-    }
+    Files.writeString(
+        directory.resolve("closures.csv"),
+        streamClosures(night, night)
+            .mapToObj(edgeId -> edgeId + "\n")
+            .collect(Collectors.joining("", "edge_id\n", "")));
     int firstBlock = (int) ((long) graph.getBlockCount() * partIndex / partCount);
     int endBlock = (int) (graph.getBlockCount() * (partIndex + 1L) / partCount);
     int windowSize = 2 * Runtime.getRuntime().availableProcessors();
-    Path file = weightsDirectory.resolve("part-%05d.csv".formatted(partIndex));
+    Path file = weightsDirectory.resolve("part-%05d-of-%05d.csv".formatted(partIndex, partCount));
     try (FileOutputStream output = new FileOutputStream(file.toFile())) {
       output.write("edge_id,weight\n".getBytes(StandardCharsets.US_ASCII));
       for (int start = firstBlock; start < endBlock; start += windowSize) {

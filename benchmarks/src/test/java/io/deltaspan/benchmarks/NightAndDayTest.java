@@ -89,7 +89,7 @@ class NightAndDayTest {
     assertThat(output.toString().lines().toList().getLast())
         .matches("night: .*refresh_s=[0-9.]+ .*upload_s=0.000 .*index_bytes_per_edge=[0-9.]+");
 
-    Files.delete(changes.resolve("night-1/weights/part-00001.csv"));
+    Files.delete(changes.resolve("night-1/weights/part-00001-of-00002.csv"));
     assertExitCode(1, night + " --written");
     assertThat(output.toString()).contains("wrong answer");
     assertExitCode(1, night + " --written --oracle-sources=0");

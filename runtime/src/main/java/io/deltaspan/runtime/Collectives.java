@@ -79,9 +79,15 @@ public final class Collectives {
   /** Runs {@code supplier} on one worker, and returns its value or throws its failure on all. */
   public static <T> Optional<T> computeOnce(
       Exchange exchange, Supplier<Optional<T>> supplier, Class<T> type) {
+    return computeOnce(exchange, exchange.getRank() == 0, supplier, type);
+  }
+
+  /** Like the other form, on the one worker that {@code isSelected}. */
+  public static <T> Optional<T> computeOnce(
+      Exchange exchange, boolean isSelected, Supplier<Optional<T>> supplier, Class<T> type) {
     List<Proposal<T>> proposals = new ArrayList<>();
     DeferredFailures failures = new DeferredFailures(exchange);
-    if (exchange.getRank() == 0) {
+    if (isSelected) {
       failures.runAction(
           0, () -> supplier.get().ifPresent(value -> proposals.add(new Proposal<>(0, value))));
     }

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,11 @@ final class FileInspector implements AutoCloseable {
    * @param blocks the blocks of a decoded file's text, or null if the file is read as it is
    */
   record Inspection(
-      int fileIndex, FileLayout layout, List<Slice> slices, @Nullable List<Block> blocks) {}
+      int fileIndex,
+      FileLayout layout,
+      List<Slice> slices,
+      @Nullable List<Block> blocks,
+      boolean isParallelZstd) {}
 
   /** A piece of decoded text, and the worker that has it. */
   record Block(int rank, int sizeBytes) {}
@@ -62,12 +67,15 @@ final class FileInspector implements AutoCloseable {
   private final Worker worker;
   private final Exchange exchange;
   private final SpillDirectory directory;
+  private final FileReaders readers;
   private final SpillStore store;
   private final Map<BlockId, SpillBuffer> ownBlocks = new HashMap<>();
   private final Map<BlockId, ByteBuffer> partialBlocks = new HashMap<>();
   private SchemaResolver detector;
 
-  FileInspector(Worker worker, SpillDirectory directory, SchemaResolver detector) {
+  FileInspector(
+      Worker worker, SpillDirectory directory, FileReaders readers, SchemaResolver detector) {
+    this.readers = readers;
     this.worker = worker;
     this.directory = directory;
     store = directory.openStore();
@@ -87,9 +95,10 @@ final class FileInspector implements AutoCloseable {
     Map<Integer, Inspection> decoded = decodeLargeFiles(files);
     exchange.exchangeRecords(
         outbox -> {
-          for (int index = exchange.getRank();
-              index < files.size() && !failures.hasLocalFailure();
-              index += exchange.getWorkerCount()) {
+          for (int index = 0; index < files.size() && !failures.hasLocalFailure(); index++) {
+            if (!isOwnFile(files, index)) {
+              continue;
+            }
             exchange.checkAborted();
             try {
               inspections.add(
@@ -117,6 +126,14 @@ final class FileInspector implements AutoCloseable {
     return Collectives.gatherAll(exchange, inspections, Inspection.class);
   }
 
+  private boolean isOwnFile(List<FileContent> files, int index) {
+    FileContent file = files.get(index);
+    return exchange.getRank()
+        == (FileReaders.isShard(file)
+            ? readers.selectRank(file, 0, index)
+            : index % exchange.getWorkerCount());
+  }
+
   /** Collective: returns the inspections of the files that all workers could decode together. */
   private Map<Integer, Inspection> decodeLargeFiles(List<FileContent> files) {
     long shareBytes =
@@ -124,7 +141,7 @@ final class FileInspector implements AutoCloseable {
     long minBytes = MIN_PARALLEL_SHARE_COUNT * Math.max(shareBytes, ParallelGzip.MIN_SEGMENT_BYTES);
     Map<Integer, Inspection> inspections = new HashMap<>();
     for (int index = 0; index < files.size(); index++) {
-      if (files.get(index).getSizeBytes() > minBytes) {
+      if (files.get(index).getSizeBytes() > minBytes && !FileReaders.isShard(files.get(index))) {
         decodeTogether(index, files.get(index))
             .ifPresent(found -> inspections.put(found.fileIndex(), found));
       }
@@ -174,20 +191,23 @@ final class FileInspector implements AutoCloseable {
       }
     }
     return isDecoded
-        ? Optional.of(new Inspection(fileIndex, layout, List.of(), blocks))
+        ? Optional.of(new Inspection(fileIndex, layout, List.of(), blocks, false))
         : Optional.empty();
   }
 
   /** Tells all workers the layout of the first file, whose header the others may lack. */
   private void shareFirstLayout(List<FileContent> files) {
-    Collectives.computeOnce(
-            exchange,
-            () ->
-                files.stream()
-                    .filter(file -> file.getSizeBytes() > 0)
-                    .findFirst()
-                    .flatMap(this::detectTextLayout),
-            FileLayout.class)
+    IntStream.range(0, files.size())
+        .filter(index -> files.get(index).getSizeBytes() > 0)
+        .boxed()
+        .findFirst()
+        .flatMap(
+            index ->
+                Collectives.computeOnce(
+                    exchange,
+                    isOwnFile(files, index),
+                    () -> detectTextLayout(files.get(index)),
+                    FileLayout.class))
         .ifPresent(layout -> detector = detector.withFirstPart(layout));
   }
 
@@ -217,18 +237,19 @@ final class FileInspector implements AutoCloseable {
             fileIndex,
             reader.detectLayout(detector.columns()),
             reader.listSlices(ParquetReader.MAX_SLICE_ROW_COUNT),
-            null);
+            null,
+            false);
       }
     }
     if (!TextDecoder.isEncoded(head)) {
       return new Inspection(
-          fileIndex, detector.detectLayout(file.getName(), head), List.of(), null);
+          fileIndex, detector.detectLayout(file.getName(), head), List.of(), null, false);
     }
     BlockDistributor distributor = new BlockDistributor(fileIndex, file.getName(), outbox);
     BlockCutter cutter = new BlockCutter(distributor::sendBlock);
     TextDecoder.decodeFile(file, cutter, worker.getMemoryBudgetBytes());
     cutter.finishText();
-    return distributor.createInspection();
+    return distributor.createInspection(TextDecoder.isParallelZstd(file));
   }
 
   private void receiveRecord(ByteReader records) {
@@ -320,12 +341,13 @@ final class FileInspector implements AutoCloseable {
       this.outbox = outbox;
     }
 
-    Inspection createInspection() {
+    Inspection createInspection(boolean isParallelZstd) {
       return new Inspection(
           fileIndex,
           layout == null ? detector.detectLayout(fileName, new byte[0]) : layout,
           List.of(),
-          blocks);
+          blocks,
+          isParallelZstd);
     }
 
     void sendBlock(byte[] bytes, int sizeBytes) {

@@ -15,9 +15,10 @@ import java.util.stream.IntStream;
  */
 record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
 
-  /** A collective call, after {@link InputReader#listFiles} has recorded the versions. */
+  /** A collective call, after {@link ImportListing#listFiles} has recorded the versions. */
   void requireEqualCopies(List<SourceFile> files) {
-    List<SourceFile> imports = files.stream().filter(file -> file.uploads() == null).toList();
+    List<SourceFile> imports =
+        files.stream().filter(file -> file.uploads() == null && file.nodeIds() == null).toList();
     if (imports.isEmpty()) {
       return;
     }

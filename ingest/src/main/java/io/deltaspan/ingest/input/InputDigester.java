@@ -12,8 +12,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +43,7 @@ public final class InputDigester {
     this.exchange = exchange;
     this.request = request;
     this.context = context;
-    files = InputReader.listFiles(exchange, request, context);
+    files = new ImportListing(exchange, request, context).listFiles();
     new ImportCopyValidator(exchange, context).requireEqualCopies(files);
     firstBlocks = new int[files.size() + 1];
     for (int index = 0; index < files.size(); index++) {
@@ -108,10 +106,7 @@ public final class InputDigester {
   }
 
   private void hashOtherBlocks(BitSet hashedBlocks) {
-    Map<Integer, List<Integer>> ranksByNode =
-        IntStream.range(0, exchange.getWorkerCount())
-            .boxed()
-            .collect(Collectors.groupingBy(rank -> context.nodeIdOfRank()[rank]));
+    FileReaders readers = new FileReaders(context.nodeIdOfRank());
     int counter = 0;
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       FileContent file = files.get(fileIndex).openContent(context);
@@ -119,31 +114,12 @@ public final class InputDigester {
           block < firstBlocks[fileIndex + 1];
           block = hashedBlocks.nextClearBit(block + 1), counter++) {
         int indexInFile = block - firstBlocks[fileIndex];
-        List<Integer> ranks = findLocalRanks(file, indexInFile, ranksByNode);
-        int rank =
-            ranks.isEmpty()
-                ? counter % exchange.getWorkerCount()
-                : ranks.get(counter % ranks.size());
-        if (rank == exchange.getRank()) {
+        if (readers.selectRank(file, (long) indexInFile * BLOCK_BYTES, counter)
+            == exchange.getRank()) {
           exchange.checkAborted();
           digestOfBlock.put(block, ContentDigest.digestBlock(file, fileIndex, indexInFile));
         }
       }
     }
-  }
-
-  private static List<Integer> findLocalRanks(
-      FileContent file, long blockIndex, Map<Integer, List<Integer>> ranksByNode) {
-    if (!(file instanceof UploadedFile upload)) {
-      return List.of();
-    }
-    return upload
-        .getChunksByOffset()
-        .floorEntry(blockIndex * BLOCK_BYTES)
-        .getValue()
-        .nodeIds()
-        .stream()
-        .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
-        .toList();
   }
 }

@@ -8,9 +8,7 @@ import io.deltaspan.tables.schema.FileLayout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -100,7 +98,12 @@ final class InputPlan {
     Inspection old = inspections.get(fileIndex);
     inspections.set(
         fileIndex,
-        new Inspection(fileIndex, old.layout().withDecimalComma(), old.slices(), old.blocks()));
+        new Inspection(
+            fileIndex,
+            old.layout().withDecimalComma(),
+            old.slices(),
+            old.blocks(),
+            old.isParallelZstd()));
   }
 
   List<Chunk> getChunks() {
@@ -186,26 +189,24 @@ final class InputPlan {
     long[] assignedBytes = new long[workerCount];
     Comparator<Integer> leastLoaded =
         Comparator.<Integer>comparingLong(rank -> assignedBytes[rank]).thenComparing(rank -> rank);
-    Map<Integer, List<Integer>> ranksByNode =
-        IntStream.range(0, workerCount)
-            .boxed()
-            .collect(Collectors.groupingBy(rank -> nodeIdOfRank[rank]));
+    FileReaders readers = new FileReaders(nodeIdOfRank);
     long shareBytes = chunks.stream().mapToLong(Chunk::sizeBytes).sum() / workerCount;
     int[] ranks = new int[chunks.size()];
     for (Chunk chunk : chunks) {
       List<FileInspector.Block> blocks = getInspection(chunk.fileIndex()).blocks();
+      FileContent file = files.get(chunk.fileIndex());
       int rank =
           continuesRun(chunk)
               ? ranks[chunk.index() - 1]
               : blocks != null
                   ? blocks.get(chunk.indexInFile()).rank()
-                  : findReplicaNodeIds(chunk).stream()
-                      .flatMap(nodeId -> ranksByNode.getOrDefault(nodeId, List.of()).stream())
+                  : readers.listLocalRanks(file, chunk.offset() + chunk.sizeBytes() / 2).stream()
                       .min(leastLoaded)
                       .filter(
                           local ->
-                              assignedBytes[local]
-                                  <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
+                              FileReaders.isShard(file)
+                                  || assignedBytes[local]
+                                      <= Math.max(0, shareBytes - chunk.sizeBytes() / 2))
                       .orElse(UNASSIGNED);
       ranks[chunk.index()] = rank;
       if (rank != UNASSIGNED) {
@@ -227,14 +228,5 @@ final class InputPlan {
       }
     }
     return ranks;
-  }
-
-  private List<Integer> findReplicaNodeIds(Chunk chunk) {
-    return files.get(chunk.fileIndex()) instanceof UploadedFile file
-        ? file.getChunksByOffset()
-            .floorEntry(chunk.offset() + chunk.sizeBytes() / 2)
-            .getValue()
-            .nodeIds()
-        : List.of();
   }
 }

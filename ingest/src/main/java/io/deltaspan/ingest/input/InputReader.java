@@ -1,14 +1,10 @@
 package io.deltaspan.ingest.input;
 
-import static io.deltaspan.tables.values.InvalidRowException.createError;
-
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
 import io.deltaspan.ingest.partition.LoadMemory;
-import io.deltaspan.runtime.Collectives;
-import io.deltaspan.runtime.DeferredFailures;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -20,13 +16,9 @@ import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.IdType;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +166,8 @@ public final class InputReader {
       ValueOptions options,
       NodeContext context,
       LoadMemory memory) {
-    List<SourceFile> sources = listFiles(worker.getExchange(), request, context);
+    List<SourceFile> sources =
+        new ImportListing(worker.getExchange(), request, context).listFiles();
     List<FileContent> files = sources.stream().map(file -> file.openContent(context)).toList();
     InputDigester digester = context.digester();
     List<InputDigester.RangeListener> listeners =
@@ -183,6 +176,7 @@ public final class InputReader {
         new FileInspector(
             worker,
             context.spillDirectory(),
+            new FileReaders(context.nodeIdOfRank()),
             LoadRequestValidator.createSchemaResolver(request, resolver))) {
       InputPlan plan =
           new InputPlan(
@@ -197,62 +191,9 @@ public final class InputReader {
           input = new ParallelParser(worker, plan, reader, memory).parseInput();
         }
         // A part that changed after it was read shows that the others may be of either version.
-        var _ = listFiles(worker.getExchange(), request, context);
+        var _ = new ImportListing(worker.getExchange(), request, context).listFiles();
         InputScanner.requireDecodedNewlines(request, input);
         return input;
-      }
-    }
-  }
-
-  /**
-   * Lists imported files on one worker only, so that all agree on their names and sizes. Throws if
-   * they changed since an earlier call with this {@code context}. A collective call.
-   */
-  static List<SourceFile> listFiles(Exchange exchange, LoadRequest request, NodeContext context) {
-    if (request.files().stream().allMatch(file -> file.chunks() != null)) {
-      return SourceFile.listFiles(request, context.importDirectories());
-    }
-    List<SourceFile> files =
-        List.of(
-            Collectives.computeOnce(
-                    exchange,
-                    () ->
-                        Optional.of(
-                            SourceFile.listFiles(
-                                    request, context.importDirectories(), context.importVersions())
-                                .toArray(SourceFile[]::new)),
-                    SourceFile[].class)
-                .orElseThrow());
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(
-        0,
-        () -> {
-          requireSameListing(exchange, request, context, files);
-          for (SourceFile file : files) {
-            if (file.openContent(context) instanceof ImportedFile imported) {
-              imported.requireSameVersion();
-            }
-          }
-        });
-    failures.throwFirstFailure();
-    return files;
-  }
-
-  /** The first worker of each node lists its own directories, which may have other parts. */
-  private static void requireSameListing(
-      Exchange exchange, LoadRequest request, NodeContext context, List<SourceFile> files) {
-    int[] nodeIdOfRank = context.nodeIdOfRank();
-    int nodeId = nodeIdOfRank[exchange.getRank()];
-    if (Arrays.stream(nodeIdOfRank, 0, exchange.getRank()).anyMatch(id -> id == nodeId)) {
-      return;
-    }
-    Set<String> names = files.stream().map(SourceFile::name).collect(Collectors.toSet());
-    for (SourceFile file :
-        SourceFile.listFiles(request, context.importDirectories(), context.importVersions())) {
-      if (!names.contains(file.name())) {
-        throw createError(
-            "cannot import %s: node %d has it, but another node does not"
-                .formatted(file.name(), nodeId));
       }
     }
   }

@@ -68,7 +68,7 @@ public final class InputScanner {
             parsed.lacksFinalNewline()
                     && (parsed.endsInsideRow()
                         || pipeNames.contains(input.getFile(chunk).getName())
-                        || TextDecoder.isParallelZstd(input.getFile(chunk)))
+                        || input.isParallelZstd(chunk))
                 ? OptionalInt.of(parsed.getRowCount() - 1)
                 : OptionalInt.empty(),
         MISSING_NEWLINE_CAUSE);

@@ -76,9 +76,14 @@ public final class LoadRequestValidator {
 
   /** Returns the size of the files of a validated {@code request}. */
   public static long measureInputBytes(LoadRequest request, ImportDirectories importDirectories) {
-    return SourceFile.listFiles(request, importDirectories).stream()
-        .mapToLong(SourceFile::sizeBytes)
-        .sum();
+    return ShardedImports.estimateTotalBytes(SourceFile.listFiles(request, importDirectories));
+  }
+
+  /**
+   * Returns whether some of the files of a validated {@code request} may be on other nodes only.
+   */
+  public static boolean hasAbsentShards(LoadRequest request, ImportDirectories importDirectories) {
+    return ShardedImports.hasAbsentShards(SourceFile.listFiles(request, importDirectories));
   }
 
   static ValueOptions parseValueOptions(LoadRequest request) {

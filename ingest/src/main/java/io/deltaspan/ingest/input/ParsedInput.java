@@ -74,6 +74,10 @@ final class ParsedInput {
     return plan.getChunks().size();
   }
 
+  boolean isParallelZstd(Chunk chunk) {
+    return plan.getInspection(chunk.fileIndex()).isParallelZstd();
+  }
+
   FileContent getFile(Chunk chunk) {
     return plan.getFile(chunk.fileIndex());
   }

@@ -15,9 +15,18 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A file of a load with its size; {@code uploads} is null if the nodes import it. */
+/**
+ * A file of a load with its size.
+ *
+ * @param uploads null if the nodes import it
+ * @param nodeIds null, or the only nodes that have it; see {@link ShardedImports}
+ */
 record SourceFile(
-    String name, long sizeBytes, @Nullable List<UploadedChunk> uploads, @Nullable Change change) {
+    String name,
+    long sizeBytes,
+    @Nullable List<UploadedChunk> uploads,
+    @Nullable Change change,
+    @Nullable List<Integer> nodeIds) {
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
     return listFiles(request, importDirectories, new ImportVersions());
@@ -34,7 +43,7 @@ record SourceFile(
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
         long sizeBytes = uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum();
-        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change()));
+        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change(), null));
         continue;
       }
       try {
@@ -45,7 +54,7 @@ record SourceFile(
           // Not the real path, since a link may give a partition its name.
           Path namedPath = importDirectories.resolveName(part);
 
-          files.add(new SourceFile(part, Files.size(path), null, file.change()));
+          files.add(new SourceFile(part, Files.size(path), null, file.change(), null));
           pathsByChange
               .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
               .add(namedPath);

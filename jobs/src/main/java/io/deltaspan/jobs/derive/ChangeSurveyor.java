@@ -8,6 +8,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.ingest.derive.ChangeSurvey;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.jobs.load.LoadInputs;
 import io.deltaspan.runtime.DiscardingWorker;
@@ -46,6 +47,9 @@ final class ChangeSurveyor {
   /** Returns nothing if the change needs all nodes, or its size remains unknown. */
   Optional<ChangeSurvey> surveyChange(
       BaseSnapshot base, LoadRequest request, List<NodeRecord> nodes) {
+    if (LoadRequestValidator.hasAbsentShards(request, inputs.imports())) {
+      return Optional.empty();
+    }
     InputReader.NodeContext context =
         new InputReader.NodeContext(
             inputs.spillDirectory(),
