@@ -7,6 +7,7 @@ import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.HealthProtocol.Measurement;
+import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.storage.DiskMonitor;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -89,6 +90,7 @@ public final class HealthAgent {
 
   private final RpcEndpoint endpoint;
   private final DiskMonitor disk;
+  private final SchedulingDelayMeter delays = new SchedulingDelayMeter();
   private volatile List<NodeFault> faults = List.of();
   private volatile Handover handover = new Handover(List.of(), System.nanoTime());
   private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
@@ -111,6 +113,11 @@ public final class HealthAgent {
           updateFaults(List.of(latest));
           return true;
         });
+  }
+
+  void start(TaskGroup tasks) {
+    tasks.startVirtualLoop(
+        "delays", SchedulingDelayMeter.INTERVAL, () -> delays.recordWakeUp(System.nanoTime()));
   }
 
   /** Returns the faults that a leader last announced; the next leader starts from them. */
@@ -140,7 +147,8 @@ public final class HealthAgent {
     }
     return new HealthProtocol.Suspicions(
         disk.drainMaxDelayNanos() > scaleDuration(LATE_WRITE),
-        endpoint.getPeerHealth().drainSuspects());
+        endpoint.getPeerHealth().drainSuspects(),
+        delays.getDelayMillis());
   }
 
   private synchronized boolean isUnsyncedWriteStalled() {

@@ -134,6 +134,7 @@ public final class NodeAgent {
           return blobs.deleteCopies(request);
         });
     tasks.startLoop("agent", voterChanges, MAINTENANCE_INTERVAL, this::maintainRegistration);
+    health.start(tasks);
     tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     // Only this loop waits for a hung disk.
     tasks.startLoop(

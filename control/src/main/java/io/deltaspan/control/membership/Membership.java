@@ -44,7 +44,7 @@ public final class Membership {
             "",
             BlobSpace.Report.EMPTY,
             0,
-            new HealthProtocol.Suspicions(false, List.of()),
+            new HealthProtocol.Suspicions(false, List.of(), 0),
             Map.of(),
             Map.of(),
             0);
@@ -460,7 +460,19 @@ public final class Membership {
   }
 
   private void updateTimeoutScale(boolean isBuilding) {
-    int targetScale = TimeoutScale.computeScale(members.values(), isBuilding);
+    Map<String, Long> delaysByMachine = new HashMap<>();
+    for (Peer peer : peers.values()) {
+      if (peer.detector.isLive()) {
+        delaysByMachine.merge(
+            peer.entry.getMachine(),
+            peer.heartbeat.suspicions().schedulingDelayMillis(),
+            Math::max);
+      }
+    }
+    int targetScale =
+        Math.max(
+            TimeoutScale.computeScale(members.values(), isBuilding),
+            TimeoutScale.computeDelayScale(delaysByMachine.values()));
     if (timeoutScale.approachTarget(targetScale, clockNanos)) {
       // A probe interval of the previous scale could exceed the new timeout.
       peers.values().forEach(peer -> peer.nextProbeNanos = 0);

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The factor of all failure timeouts: the larger of what the most oversubscribed machine needs and
- * what the number of machines does. Not thread-safe.
+ * The factor of all failure timeouts: the largest of what the most oversubscribed machine, the
+ * number of machines and their measured scheduling delay need. Not thread-safe.
  *
  * <p>Among hundreds of machines some link is always stalled for seconds, above all while a load
  * saturates every link. A false alarm then costs minutes of work, so a build waits longer than a
@@ -21,6 +21,7 @@ final class TimeoutScale {
   private static final int MACHINES_PER_STEP = 200;
   private static final int MACHINES_PER_STEP_WHILE_BUILDING = 50;
   private static final int MAX_SCALE = 16;
+  private static final long DELAY_MILLIS_PER_STEP = 250;
 
   private int scale = 1;
   private long changedAtNanos;
@@ -41,6 +42,20 @@ final class TimeoutScale {
     scale = decreases ? scale - 1 : targetScale;
     changedAtNanos = nowNanos;
     return decreases;
+  }
+
+  /**
+   * Follows the delay that more than half of the machines reach, so that a slow minority is still
+   * found quickly (journal/scheduling-delay.md).
+   */
+  static int computeDelayScale(Collection<Long> machineDelaysMillis) {
+    long medianMillis =
+        machineDelaysMillis.stream()
+            .sorted()
+            .skip(Math.max(0, machineDelaysMillis.size() - 1) / 2)
+            .findFirst()
+            .orElse(0L);
+    return Math.clamp(1 + medianMillis / DELAY_MILLIS_PER_STEP, 1, MAX_SCALE);
   }
 
   /**

@@ -12,8 +12,10 @@ public final class HealthProtocol {
    *
    * @param diskDelayed whether one of its own writes was late or failed
    * @param suspectAddresses the peers whose responses or transfers were late
+   * @param schedulingDelayMillis the longest recent time for which its process did not run
    */
-  public record Suspicions(boolean diskDelayed, List<String> suspectAddresses) {}
+  public record Suspicions(
+      boolean diskDelayed, List<String> suspectAddresses, long schedulingDelayMillis) {}
 
   /**
    * The outcome of test writes or test transfers.

@@ -9,6 +9,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TimeoutScaleTest {
+  @Test
+  void followsTheSchedulingDelayOfAMajorityOnly() {
+    assertThat(TimeoutScale.computeDelayScale(List.of())).isEqualTo(1);
+    assertThat(TimeoutScale.computeDelayScale(List.of(9000L, 3L, 9000L, 240L))).isEqualTo(1);
+    assertThat(TimeoutScale.computeDelayScale(List.of(9000L, 3L, 800L, 0L, 900L))).isEqualTo(4);
+    assertThat(TimeoutScale.computeDelayScale(List.of(60_000L))).isEqualTo(16);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,1", "2,1", "3,2", "6,3", "1000,16"})
   void followsTheMostOversubscribedMachine(int nodesOnOneProcessor, int expectedScale) {
