@@ -51,3 +51,27 @@ The training run was a three-node cluster in one JVM, which loaded a small graph
   best row, and worth another trial once the Vector API has left incubation.
 
 A warm-up job at the node's start was not tried.
+
+## Less work for the optimizing compiler
+
+In a load and two nights of `transport-22`, the compilers took an estimated 45% of a node's CPU time. A third of it went to plumbing: connections, the blob store, Jackson, method handles,
+and the Vector API's own methods, whose compiled code no optimized loop calls. Hot methods were compiled three to ten times.
+
+`transport-24`, eight nodes of four threads on an idle 32-core EPYC, new JVMs, commit 9a11314f. Two runs each; a first run on a new host, which took a third longer, is left out.
+
+| Options | Load and index, s | First night, CPU s | Second night, CPU s |
+|---|---|---|---|
+| Thresholds times 0.1 (before) | 22.3 | 326 | 255 |
+| Default thresholds | 21.6 | 291 | 245 |
+| Default thresholds, and directives that exclude plumbing | 21.8, 21.4 | 289, 285 | 255, 236 |
+| Default thresholds, and `InlineSmallCode=700` | 21.2, 20.1 | 290, 285 | 233, 239 |
+| **All three** | 19.3, 20.0 | 264, 269 | 231, 247 |
+| And `FreqInlineSize=150` | 18.9, 19.2 | 265, 270 | 246, 248 |
+| With 400 and 100 instead | 18.6, 18.6 | 257, 274 | 229, 247 |
+| Thresholds times 0.1, and directives that name what to optimize | 21.0, 20.4 | 301, 292 | 277, 266 |
+| And no uncommon traps, to avoid recompilations | 21.5, 19.7 | 362, 299 | 314, 298 |
+| And fewer loop optimizations instead | 19.8, 20.7 | 312, 295 | 267, 265 |
+
+The low thresholds were a loss. A list of what to optimize leaves hot library code slow, which the second night shows, so `deploy/compiler-directives.json` lists what to exclude.
+Jackson is not in it, since lists of a million targets are JSON. Lower `FreqInlineSize` gains a little more, but a vector loop allocates if one of its helper methods is not inlined.
+A tiny `MaxNodeLimit` per package has the effect of an exclusion without a file, but only by making the compiler fail.

@@ -1,0 +1,24 @@
+# Timeouts that follow the scheduling delay
+
+**Problem.** The timeout scale came from static rules: workers per processor, and the number of machines. A healthy process also fails to run for reasons that
+no rule sees: garbage collections, first-touch page faults of a virtual machine, and other tenants. The full-size load restarted twice for such false alarms.
+
+**Reproduction.** 18 nodes on six cores of a host at a load average above 100 gave no false alarm in 140 s. Pauses do: seven nodes on a busy host are each stopped by `SIGSTOP` at random,
+every 0.1 to 1 s, while trees of `transport-15` run one after the other. With pauses of 50 to 700 ms, one healthy machine was excluded in 80 s.
+Below, 7% of the pauses last 1 to 5.5 s instead. One run of 120 s each, side by side:
+
+| | Leader terms | Restarted attempts | Healthy machines excluded | Completed jobs |
+|---|---|---|---|---|
+| Static rules | 25 | 13 | 2 | 10 |
+| **With the measured delay** | 5 | 1 | 0 | 7 |
+
+These jobs take a second, so a restart costs them nothing, and waiting for a paused leader does. The gain is for stages that take minutes.
+
+| Option | Consequence |
+|---|---|
+| The round trips of the leader's probes | Needs no meter, but a leader with a bad link would lengthen all timeouts, and hide its own fault |
+| The largest delay of any machine | One slow machine would hide itself |
+| **The delay that most machines reach** | Each node measures how late it wakes from a sleep of 100 ms, and reports the peak, which halves in 5 s. Each 250 ms add one to the scale |
+
+**Cost.** Ten wake-ups a second per node. While most machines pause for 250 ms, a silent machine is noticed after 8 s instead of 4. A killed one is still noticed at once.
+A pause of one machine alone for over 4 s still restarts a collective stage.
