@@ -44,7 +44,7 @@ The scheduler learns a stage's scope only from its plan. An unplanned stage ther
 | Move the groups at once | Still all results, and a restart of one node moves 3/n of the data |
 | **Copy only the short shared blobs, as exceptions of their origins** (`move_blobs`) | The first what-if pays for 3/n of the snapshot and its index, and later ones nothing |
 
-- The inventories alone are not enough: a machine that died a second ago still counts as live. All nodes are probed when the stage opens, and the answers are due at its commit, so a healthy cluster waits for nothing.
+- The inventories alone are not enough: a machine that died a second ago still counts as live. All nodes are probed when the stage opens, and the answers are due at its commit, so a healthy cluster waits for nothing. A stage of over a second probes again.
 - Until `move_blobs` is applied, a new copy is surplus. The reconciler plans no deletion meanwhile, and the copy's epoch fences those that it had planned.
 - The guess was that an index needs no confirmation, since it can be built again. `SharedPartCopiesTest` promises that it survives, and results refer to it, so it is confirmed too.
   That test also makes the base's copies impossible to restore, so the leader still writes a part again as the last resort.
@@ -57,3 +57,5 @@ After the loss of the leader and one more of 40 machines, a depot run wrote 9,55
 2. A rewrite sent all three copies, and each holder read its own from the device to compare it. It now names the holders, and sends only what is missing.
 3. A node was late after a fixed 0.3 s, which the rewrites themselves exceeded. The tolerance now grows by four times the median delay, which one lost machine does not change.
 
+In `TaskStageTest`, six nodes lose the leader and one more, with 40 copies. The stage then sent 107 writes before these changes and 49 after, one run each; 9 of them are the last part, the manifest and the job's details.
+The run on 40 machines was not repeated.

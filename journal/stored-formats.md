@@ -31,7 +31,7 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 
 | Subject | Rule |
 |---|---|
-| Ids | The new command `open_layered_stage` allocates `layer_count` consecutive artifact ids. Layer k is written under the first plus k. An abort deletes all, and a commit the unused ones |
+| Ids | `open_stage` allocates consecutive artifact ids for the `layers` of its plan ([why no new command](layered-stages.md#committing-layers)). Layer k is written under the first plus k. An abort deletes all, and a commit the unused ones |
 | Commit | `commit_layered_stage` commits all at once, the longest first, since it extends the table. A layer is *absent*, *reused* (an artifact id) or *written* (`base_id` or 0, part count, runs of written parts, bytes, exceptions). Layer 0 is always written |
 | Sharing | The catalog overlays the written runs on the origins of `base_id`. Workers name no shared part. Origins stay flat, so a chain has no depth |
 | Lifetime | Layer 0's entry has `layer_ids`, which count as references. No other layer refers to anything |
@@ -209,7 +209,7 @@ The third option is the next step, then sorting only rows that a filter keeps. R
 | An unfinished build's `pruned` checkpoint | Its bits follow the old order. The new section has another name, and such a build starts again |
 
 The first derivation from a released snapshot runs a **conversion** stage. It writes layers 0 and 1 with the same cells and local indexes, and shares the vertex shards and names.
-`attach_conversion` records it in the base's entry, which owns it, and enqueues a reindex of the base. Concurrent derivations wait for it, and all later ones start from it.
+Its commit records it in the base's entry, which owns it, and enqueues a reindex of the base. All later derivations start from it.
 The base's old results still read its old parts and index. The base takes about twice its space until it is deleted.
 
 ## Types
@@ -219,7 +219,7 @@ The base's old results still read its old parts and index. The base takes about 
 final class PartId { static int pack(int layer, int index); static int getLayer(int id); static int getIndex(int id); }
 interface PartSource { // Existing methods take a part id.
   boolean hasLayer(int layer);
-  <T> T getComposed(int partId, Composer<T> composer); // Cached by that part's blob; may read other parts.
+  <T> T getComposed(int partId, DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes); // Cached by that part's blob; may read other parts.
 }
 interface PartSink { void writePart(int partId, byte[] content); }
 
@@ -262,11 +262,11 @@ Optional<long[][]> BatchReader.readStoredTable(int cell, int[] localIndexes, int
 
 // control, jobs, query
 record LayerPlan(long baseArtifactId, int partCount) {} // StagePlan.layers; a layer without a write is reused.
-ArtifactRecord.resolveBlob(int partId); ArtifactRecord.findReplicaNodeIds(int partId); ArtifactRecord.listWrittenParts(int layer);
+ArtifactRecord.resolveBlob(int partId); ArtifactRecord.findReplicaNodeIds(int partId); ArtifactRecord.listChangedParts(int layer, ArtifactRecord base);
 SnapshotLayout SnapshotLayouts.loadLayout(SnapshotRecord snapshot); // With the cached cell table; replaces decodeLayout.
 ```
 
-A load or a large derivation learns its part counts while it runs, so its output overrides `partCount`. The recheck needs the base's weights, so a derived index's stage lists the base snapshot as an input;
+A load or a large derivation learns its part counts while it runs, so a written part beyond `partCount` extends the layer. The recheck needs the base's weights, so a derived index's stage lists the base snapshot as an input;
 if that is deleted, the build prunes from the start.
 
 ## Work packages

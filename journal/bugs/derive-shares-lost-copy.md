@@ -12,3 +12,5 @@ others. If one does not confirm, the part is written again. A holder that fails 
 **Test.** `SharedPartCopiesTest.derivesFromABaseWithDamagedCopies`.
 
 **Cost.** A derivation reads three copies of all shared parts from the disks. Parts on a draining node are written again.
+
+**Replaced** by [confirmation from the inventories](../layered-stages.md#confirming-shared-copies), which leaves undetected damage to the scrubber. The test is now `scrubsTheDamagedCopiesOfABaseForBothSnapshots`.

@@ -164,6 +164,13 @@ public final class Membership {
     return clockNanos;
   }
 
+  /** Returns {@code sinceNanos} or, if it is over {@code maxAge} ago, {@link #requestProbes}. */
+  public synchronized long renewProbes(long sinceNanos, Duration maxAge) {
+    return sinceNanos != 0 && clockNanos - sinceNanos <= maxAge.toNanos()
+        ? sinceNanos
+        : requestProbes();
+  }
+
   /**
    * Like {@link #getMembers}, but a node is live only if it has answered a probe that was sent at
    * {@code sinceNanos} or later. Waits for that until {@code timeout} after {@code sinceNanos}.

@@ -54,6 +54,10 @@ public record SharedCopies(
   private record Shortage(int partId, BlobId blobId, int[] namedIds) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SharedCopies.class);
+
+  /** A longer stage probes the nodes again at its end. */
+  private static final Duration MAX_PROBE_AGE = Duration.ofSeconds(1);
+
   private static final int MAX_RESTORATION_COUNT = 2;
   private static final int REWRITE_WINDOW_BYTES = 16 << 20;
 
@@ -61,14 +65,15 @@ public record SharedCopies(
    * Returns once each part that the stage shares has all copies. The result is the ordered {@code
    * parts} and those shared ones that could not be restored, and were written again.
    *
-   * @param probeNanos the result of {@link Membership#requestProbes} when the stage opened
+   * @param openNanos the result of {@link Membership#requestProbes} when the stage opened, or 0
    */
   public List<PartPlacement> confirmCopies(
-      StageAssignment assignment, List<PartPlacement> parts, long probeNanos) {
+      StageAssignment assignment, List<PartPlacement> parts, long openNanos) {
     List<WrittenLayer> layers = WrittenLayer.splitParts(assignment, parts);
     if (layers.stream().allMatch(layer -> layer.parts().size() == layer.partCount())) {
       return parts;
     }
+    long probeNanos = membership.renewProbes(openNanos, MAX_PROBE_AGE);
     for (int restorationCount = 0; ; restorationCount++) {
       ReplicaView view = getView(probeNanos);
       List<Shortage> shortages = listShortages(assignment, layers, view);
