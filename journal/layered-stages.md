@@ -59,3 +59,21 @@ After the loss of the leader and one more of 40 machines, a depot run wrote 9,55
 
 In `TaskStageTest`, six nodes lose the leader and one more, with 40 copies. The stage then sent 107 writes before these changes and 49 after, one run each; 9 of them are the last part, the manifest and the job's details.
 The run on 40 machines was not repeated.
+
+## Measured on eight nodes
+
+`bin/benchmark day --seed 29 --nodes 8`, on a 32-core AMD EPYC virtual machine whose host was contended; its processors waited between 0.1 and 2.4 times as long as they ran. Commits 5cd1cb48 and d078c06c alternated.
+The later one also has the new derivation and index build, so these are not the gains of this entry alone.
+
+| `--scale 12 --one-at-a-time`, median of 36 in ms, three runs | 5cd1cb48 | d078c06c |
+|---|---|---|
+| Derivation | 534, 227, 173 | 243, 108, 147 |
+| Index | 251, 100, 87 | 263, 112, 149 |
+| Upload, derivation and index | 905, 380, 308 | 605, 262, 346 |
+
+The noise exceeds the difference. In the quieter runs a nearly empty task stage takes 36 to 50 ms, against 45 to 80: about 10 to open it, 2 to confirm it, and 10 to 20 for its manifest and its commit.
+The guess was that polls hide tens of milliseconds in a stage. None does: each wait ends at its event. The client waits 50 to 90 ms longer than the stage, for the submission and the reply, which was not profiled.
+Submissions now list the nodes without a round of the log and a count of all copies, which they did two or three times.
+
+With `--scale 23 --rate 30 --kill worker`, the shared copies were restored twice per run, for 170 parts in all: in 0.07 and 0.10 s on the quieter host, and in 0.40 and 0.45 s on the busier one.
+Local what-ifs after the kill took 1.3 to 3.0 s and 4.8 to 14.8 s, against 1.6 to 4.9 s and 3.5 to 6.7 s before it. A third run exceeded its time limit. Scale 26 and a silent machine were not measured.

@@ -169,6 +169,7 @@ public final class NodeServer implements AutoCloseable {
     MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");
     TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
+    store.setCollectionListener(cache::removeArtifacts);
 
     LoadInputs inputs =
         new LoadInputs(

@@ -15,9 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,6 +57,7 @@ public final class BlobStore {
   private final AtomicLong changeCount = new AtomicLong();
 
   private volatile boolean hung;
+  private volatile Consumer<LongPredicate> collectionListener = _ -> {};
 
   /** The writes and the repetitions of failed reads in progress. A later write waits for them. */
   private final Map<BlobId, CompletableFuture<Void>> pendingWrites = new ConcurrentHashMap<>();
@@ -344,6 +348,25 @@ public final class BlobStore {
     for (BlobIndex index : List.of(blobs, unreadableBlobs, damagedBlobs)) {
       index.iterateBlobs(firstId, lastId).forEach(this::deleteBlob);
     }
+  }
+
+  /** Deletes the artifacts in ascending {@code ranges} of first and last ids, for good. */
+  public void collectArtifacts(long[][] ranges) {
+    TreeMap<Long, Long> lastIdsByFirst = new TreeMap<>();
+    for (long[] range : ranges) {
+      deleteArtifacts(range[0], range[1]);
+      lastIdsByFirst.put(range[0], range[1]);
+    }
+    collectionListener.accept(
+        id -> {
+          Map.Entry<Long, Long> range = lastIdsByFirst.floorEntry(id);
+          return range != null && id <= range.getValue();
+        });
+  }
+
+  /** {@code listener} receives a test for the artifact ids of each {@link #collectArtifacts}. */
+  public void setCollectionListener(Consumer<LongPredicate> listener) {
+    collectionListener = listener;
   }
 
   public DiskMonitor getDiskMonitor() {

@@ -144,10 +144,8 @@ public final class ReplicaHost {
     long fromId = 0;
     do {
       ranges = leader.callLeader(LeaderProtocol.LIST_TOMBSTONES, fromId);
-      for (long[] range : ranges) {
-        store.deleteArtifacts(range[0], range[1]);
-        fromId = range[1] + 1;
-      }
+      store.collectArtifacts(ranges);
+      fromId = ranges.length == 0 ? fromId : ranges[ranges.length - 1][1] + 1;
     } while (ranges.length == LeaderProtocol.TOMBSTONE_PAGE_SIZE);
   }
 

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -116,5 +117,11 @@ public final class PartCache {
 
   <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
     entries.put(new Key(artifactId, NO_PART, key), Entry.create(value, sizeInBytes));
+  }
+
+  /** Drops the values of deleted artifacts; one whose blobs others share is not deleted yet. */
+  public void removeArtifacts(LongPredicate isDeleted) {
+    entries.asMap().keySet().removeIf(key -> isDeleted.test(key.artifactId()));
+    reachableValues.asMap().keySet().removeIf(key -> isDeleted.test(key.artifactId()));
   }
 }

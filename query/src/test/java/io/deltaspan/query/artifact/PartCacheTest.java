@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.format.PartSource;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.BlobStore;
+import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class PartCacheTest {
   private static final int PART_COUNT = 20;
@@ -26,6 +29,16 @@ class PartCacheTest {
       }
       assertThat(countBuiltParts(1)).isEqualTo(PART_COUNT);
     }
+  }
+
+  @Test
+  void dropsTheValuesOfCollectedArtifacts(@TempDir Path directory) {
+    BlobStore store = new BlobStore(directory);
+    store.setCollectionListener(cache::removeArtifacts);
+    IntStream.range(1, 7).forEach(id -> cache.putDecoded(new BlobId(id, 0), DECODER, "built"));
+    store.collectArtifacts(new long[][] {{2, 3}, {5, 5}});
+    assertThat(IntStream.range(1, 7).filter(id -> countBuiltParts(id) > 0))
+        .containsExactly(1, 4, 6);
   }
 
   private long countBuiltParts(long artifactId) {
