@@ -37,7 +37,13 @@ class PartCacheTest {
     store.setCollectionListener(cache::removeArtifacts);
     IntStream.range(1, 7).forEach(id -> cache.putDecoded(new BlobId(id, 0), DECODER, "built"));
     store.collectArtifacts(new long[][] {{2, 3}, {5, 5}});
-    assertThat(IntStream.range(1, 7).filter(id -> countBuiltParts(id) > 0))
+    assertThat(
+            IntStream.range(1, 7)
+                .filter(
+                    id ->
+                        cache
+                            .getDecoded(new BlobId(id, 0), DECODER, () -> new byte[0])
+                            .equals("built")))
         .containsExactly(1, 4, 6);
   }
 
