@@ -71,6 +71,10 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [One search planner](search-planner.md)
 - [Two views of a cell, and what relies on the weight order](cell-views.md)
 - [The depot run as tasks over a dataflow](depot-dataflow.md)
+- [Its critical path](critical-path.md)
+- [Heartbeats, and timeouts that follow the load](heartbeats.md)
+- [Reusing a base's sweeps](sweep-reuse.md)
+- [The stored level, and the table of a run](stored-level.md)
 - [Entry arcs](entry-arcs.md)
 - [Warming up the sweeps](sweep-warm-up.md)
 

@@ -176,14 +176,11 @@ Ghosts keep the snapshot's addresses on every level, so [no part depends on a ne
 
 | Subject | Rule |
 |---|---|
-| Stored level | The batch's detail has `stored_level` L, 1 if absent, and `direction`, outbound if absent. Parts are the cells, then the groups of levels 1 to L |
-| Columns | A group of level L has today's group column. A lower group has a cell's: the upward search and a checksum. A read sweeps down from L |
-| Part, version 2 | `columns` has the bytes of version 1, with offsets from the section's start |
-| `targets`, in a cell with any | Ascending local indexes, then per target one *Distances* field of all sources' rounded distances. An export uses it for each cell whose requested targets it contains. A layer would add about 5,800 blobs for 10,000 targets |
-| `base_columns`, a reserved feature | Only if a higher level fails: a column of kind 3 has a checksum, and otherwise equals that of the batch `base_batch_id`, which the result refers to and which has no such columns |
+| Stored level | Each cell's part names it, in the unused position of the reference column, so the version stays 1 and the catalog is unchanged. Parts are the cells, then the groups of the levels up to it |
+| Columns | A group of the stored level has today's group column, in a part per 64 sources. A lower group has a cell's: the upward search and a checksum. A read sweeps down |
+| Targets | They follow the level, as differences between consecutive targets. An export uses them for each cell whose requested targets they contain. A layer would add about 5,800 blobs for 10,000 targets |
 
-The levels of `transport-26` leave [6.6, 1.5, 0.61 and 0.09 million arcs](index-levels.md), so level 3 stores an estimated eleventh.
-Cells keep an estimated 0.15 GB at full size, of today's 5.6. The level is a parameter, for the benchmark of reads to choose. Routes, sums and flows store nothing.
+[The stored level](stored-level.md) has the measurements. Differences from a base's result were not needed. Routes, sums and flows store nothing.
 
 ## Trees and exports
 

@@ -33,7 +33,7 @@ public abstract class IndexStrategy implements SearchStrategy {
   /** A run streams the index, and narrows its batches until their rows fit. */
   private static final long MEMORY_PER_EDGE_WORD = 3;
 
-  private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.007;
+  private static final double SMALL_CORE_BYTES_PER_DISTANCE = 0.002;
   private static final double LARGE_CORE_BYTES_PER_DISTANCE = 0.1;
 
   /** A source's upward search is stored in this many times the root of its cell's vertex count. */
