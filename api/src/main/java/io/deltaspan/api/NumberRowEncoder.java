@@ -3,6 +3,7 @@ package io.deltaspan.api;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.LittleEndian;
 import io.deltaspan.common.PatchedColumn;
+import java.util.Arrays;
 
 /**
  * Stores lines that consist mostly of digits as columns of numbers, from which {@link
@@ -78,8 +79,17 @@ final class NumberRowEncoder {
     }
     output.putVarLong(start - from).putBytes(bytes, from, start - from);
     PatchedColumn.writeLongs(output, column, 0, lineCount);
+    // Most blocks repeat the shapes of their first line.
+    boolean isUniform =
+        tokenCount == lineCount * columnCount
+            && Arrays.equals(shapes, 0, tokenCount - columnCount, shapes, columnCount, tokenCount);
     for (int index = 0; index < columnCount; index++) {
-      PatchedColumn.writeLongs(output, column, 0, gatherColumn(shapes, index));
+      if (isUniform) {
+        long shape = shapes[index];
+        PatchedColumn.writeBlocks(output, lineCount, (block, _, _) -> Arrays.fill(block, shape));
+      } else {
+        PatchedColumn.writeLongs(output, column, 0, gatherColumn(shapes, index));
+      }
       writeNumbers(gatherColumn(numbers, index), output);
     }
     output.putBytes(bytes, end, to - end);
@@ -128,17 +138,55 @@ final class NumberRowEncoder {
     lineCount = 0;
 
     for (int index = 0; index < boundaryCount; index += 2) {
-      int start = boundaries[index];
-      int end = boundaries[index + 1];
-      int next = boundaries[index + 2];
-      if (end - start <= MAX_DIGIT_COUNT && next - end <= MAX_LITERAL_BYTES) {
-        addToken(start, end, next);
-      } else {
-        addTokens(start, end, next);
+      index = addPlainTokens(index, boundaryCount);
+      if (index < boundaryCount) {
+        addTokens(boundaries[index], boundaries[index + 1], boundaries[index + 2]);
       }
     }
     // The last line feed may be followed by a long literal.
     lineCount += lineStarts[lineCount] < tokenCount ? 1 : 0;
+  }
+
+  /**
+   * Adds tokens of an unpadded number and one other byte, from the boundary {@code first} on.
+   * Returns the first boundary of another token.
+   */
+  private int addPlainTokens(int first, int boundaryCount) {
+    int token = tokenCount;
+    int line = lineCount;
+    int index = first;
+    for (int start = boundaries[first]; index < boundaryCount; index += 2) {
+      int end = boundaries[index + 1];
+      int digitCount = end - start;
+      if (boundaries[index + 2] != end + 1
+          || digitCount > MAX_DIGIT_COUNT
+          || findPadding(start, digitCount) < 0) {
+        break;
+      }
+      int literal = text[MAX_DIGIT_COUNT + end] & 0xff;
+      numbers[token] = readNumber(end, digitCount);
+      shapes[token] = literal << 8 | 1 << 5;
+      lineStarts[line + 1] = ++token;
+      line += ((literal ^ '\n') - 1) >>> 31;
+      start = end + 1;
+    }
+    tokenCount = token;
+    lineCount = line;
+    return index;
+  }
+
+  /** Returns a negative number if the number at {@code start} has a leading zero or no digit. */
+  private int findPadding(int start, int digitCount) {
+    return ((text[MAX_DIGIT_COUNT + start] - '1') & (1 - digitCount)) | (digitCount - 1);
+  }
+
+  private long readNumber(int end, int digitCount) {
+    long low = combineDigits(readWord(end - Long.BYTES) & DIGIT_MASKS[2 * digitCount + 1]);
+    return digitCount <= Long.BYTES
+        ? low
+        : low
+            + 100_000_000
+                * combineDigits(readWord(end - 2 * Long.BYTES) & DIGIT_MASKS[2 * digitCount]);
   }
 
   /** Like {@link #addToken}, for runs of any length. */
@@ -154,13 +202,12 @@ final class NumberRowEncoder {
   /** Adds the digits from {@code start} to {@code end}, and the literal up to {@code next}. */
   private void addToken(int start, int end, int next) {
     int digitCount = end - start;
-    long high = combineDigits(readWord(end - 2 * Long.BYTES) & DIGIT_MASKS[2 * digitCount]);
-    long low = combineDigits(readWord(end - Long.BYTES) & DIGIT_MASKS[2 * digitCount + 1]);
     long literal = readWord(end) & ((1L << (Byte.SIZE * (next - end))) - 1);
-    int isPadded = ((text[MAX_DIGIT_COUNT + start] - '1') & (1 - digitCount)) | (digitCount - 1);
-    numbers[tokenCount] = high * 100_000_000 + low;
+    numbers[tokenCount] = readNumber(end, digitCount);
     shapes[tokenCount] =
-        literal << 8 | (long) (next - end) << 5 | ((digitCount + 1) & isPadded >> 31);
+        literal << 8
+            | (long) (next - end) << 5
+            | ((digitCount + 1) & findPadding(start, digitCount) >> 31);
     long others = literal ^ ('\n' * ONE_PER_BYTE);
     long lineFeeds = (others - ONE_PER_BYTE) & ~others & ONE_PER_BYTE << 7;
     lineStarts[lineCount + 1] = ++tokenCount;

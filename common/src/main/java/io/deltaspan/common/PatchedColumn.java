@@ -186,6 +186,10 @@ public final class PatchedColumn {
   }
 
   private void writeBlock(ByteWriter output, long[] block, int length, int[] histograms) {
+    if (Arrays.equals(block, 0, length - 1, block, 1, length)) {
+      output.putVarLong(block[0]).putByte(0).putByte(0);
+      return;
+    }
     long minimum = Long.MAX_VALUE;
     for (int index = 0; index < length; index++) {
       minimum = Math.min(minimum, block[index]);
@@ -196,7 +200,7 @@ public final class PatchedColumn {
       allBits |= block[index];
     }
     int fullWidth = Long.SIZE - Long.numberOfLeadingZeros(allBits);
-    int width = fullWidth == 0 ? 0 : selectWidth(block, length, fullWidth, histograms);
+    int width = selectWidth(block, length, fullWidth, histograms);
     int exceptionCount = width == fullWidth ? 0 : collectExceptions(block, length, width);
     output.putVarLong(minimum).putByte(width).putByte(exceptionCount);
     output.putBits(block, 0, length, 0, width, Long.BYTES);
