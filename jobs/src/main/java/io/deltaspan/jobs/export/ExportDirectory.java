@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SystemErrors;
+import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.FileStore.FileInfo;
 import java.io.IOException;
@@ -180,16 +181,19 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
       String reason =
           exceedsStore
               ? "%s has room for %s"
-                  .formatted(store.getLocation(""), formatBytes(writtenBytes + availableBytes))
-              : "its limit is %s, which --max-size raises".formatted(formatBytes(maxSizeBytes));
+                  .formatted(store.getLocation(""), formatLimit(writtenBytes + availableBytes))
+              : "its limit is %s, which --max-size raises".formatted(formatLimit(maxSizeBytes));
       throw new DeltaspanException(
           ErrorCode.INSUFFICIENT_CAPACITY,
           "the export %s %s, and %s; select fewer rows with --source, --targets-file, --max-distance or --nearest"
-              .formatted(verb, formatBytes(exportBytes), reason));
+              .formatted(verb, Admission.formatMebibytes(exportBytes), reason));
     }
   }
 
-  private static String formatBytes(long bytes) {
-    return String.format(Locale.ROOT, "%,d MiB", Math.ceilDiv(Math.max(0, bytes), 1 << 20));
+  /** Rounds down, so that a size above the limit never prints as equal to it. */
+  private static String formatLimit(long bytes) {
+    return bytes < 1 << 20
+        ? Math.max(0, bytes) + " bytes"
+        : Admission.formatMebibytes(bytes >> 20 << 20);
   }
 }

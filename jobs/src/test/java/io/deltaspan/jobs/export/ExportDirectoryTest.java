@@ -105,6 +105,12 @@ class ExportDirectoryTest {
     assertThatThrownBy(directory::requireUnusedName).hasMessageContaining("already exists");
   }
 
+  @Test
+  void printsASizeAboveItsLimitAsLarger() {
+    assertThatThrownBy(() -> directory.checkSize("takes", 4_900_000, 4_900_000, 4_800_000))
+        .hasMessageContaining("takes 5 MiB, and its limit is 4 MiB");
+  }
+
   @RepeatedTest(10)
   void commitsOnlyOneOfTwoNestedExports() throws Exception {
     ExportDirectory nested = new ExportDirectory(directory.store(), "monday/north", "b");
