@@ -33,7 +33,18 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
   /** The parameters of {@link NestedDissection} and {@link FrontPlanner}. */
   private static final double DELAY = 0.4;
 
-  private static final int MAX_DEGREE = 512;
+  private static final int MAX_ROAD_DEGREE = 256;
+  private static final int MAX_LATTICE_DEGREE = 512;
+
+  /** Road networks leave 1.7 to 3.3 arcs per vertex, and lattices with highways 6 to 7.6. */
+  private static final double MAX_ROAD_ARCS_PER_VERTEX = 4.5;
+
+  private static final double MAX_LATTICE_ARCS_PER_VERTEX = 8;
+
+  /** The trial's arcs per arc of a contraction; more would enlarge the index. */
+  private static final double MAX_ROAD_ARC_RATIO = 1.25;
+
+  private static final double MAX_LATTICE_ARC_RATIO = 1.65;
 
   /** With more edges in the top, as a share of the cell's, a contraction is cheaper. */
   private static final double MAX_TOP_SHARE = 0.6;
@@ -48,13 +59,13 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
   private static final double CORE_TOLERANCE = 0.005;
 
   /**
-   * Returns whether a cell's customization may be cheaper than this contraction of it was. Road
-   * networks leave 1.7 to 3.2 arcs per vertex, and lattices 6 or more. A lattice's customization
-   * has half as many again, which slows a sweep of exact sums by more than the build gains.
+   * Returns whether a cell's customization may be cheaper than this contraction of it was. That of
+   * a lattice has 1.5 times the arcs, which slows a sweep of exact sums by as much as the build gains.
    */
   public static boolean isWorthPlanning(ContractedCell contracted) {
     int arcCount = countArcs(contracted);
-    return arcCount < (contracted.wordCount() == 1 ? 8 : 4.5) * contracted.order().length
+    double maxArcsPerVertex = contracted.wordCount() == 1 ? MAX_LATTICE_ARCS_PER_VERTEX : MAX_ROAD_ARCS_PER_VERTEX;
+    return arcCount < maxArcsPerVertex * contracted.order().length
         && contracted.coreSources().length < arcCount / 10;
   }
 
@@ -78,14 +89,15 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
         NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
     int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
     int arcCount = countArcs(contracted);
-    FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
+    boolean isRoad = arcCount < MAX_ROAD_ARCS_PER_VERTEX * order.length;
+    FrontTree fronts = FrontPlanner.planFronts(graph, order, isRoad ? MAX_ROAD_DEGREE : MAX_LATTICE_DEGREE);
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
       return new Part.Writer().encode();
     }
     CustomizationPlan trial =
         new CustomizationPlan(
             fronts,
-            (int) ((cell.wordCount() == 1 ? 1.65 : 1.2) * arcCount),
+            (int) ((isRoad ? MAX_ROAD_ARC_RATIO : MAX_LATTICE_ARC_RATIO) * arcCount),
             (int) (1.1 * contracted.coreSources().length + CORE_TOLERANCE * arcCount));
     return trial
         .customizeCell(

@@ -256,14 +256,12 @@ final class FrontKernel {
     TYPE.cast(best3).intoArray(memory, bounds + 3 * LANE_COUNT);
   }
 
-  /** Returns the smallest weight. {@code floor} is 0 up to the row's length, and then infinite. */
-  static int findMinimum(int[] memory, int[] weights, int row, int floor, int length) {
+  /** Returns the smallest weight that is below its bound, or {@link #INFINITY}. */
+  static int findLightestArc(int[] memory, int bounds, int weights, int length) {
     IntVector best = broadcast(SPECIES, INFINITY);
     for (int column = 0, end = roundToVectors(length); column != end; column += LANE_COUNT) {
-      best =
-          fromArray(SPECIES, weights, row + column)
-              .max(fromArray(SPECIES, memory, floor + column))
-              .min(best);
+      IntVector lanes = fromArray(SPECIES, memory, weights + column);
+      best = broadcast(SPECIES, INFINITY).blend(lanes, lanes.lt(fromArray(SPECIES, memory, bounds + column))).min(best);
     }
     return TYPE.cast(best).reduceLanes(VectorOperators.MIN);
   }

@@ -22,10 +22,10 @@ final class FrontMatrices {
   static final int WEIGHT_LIMIT = 1 << 29;
 
   /** A longer row applies only the arcs without a witness so far, the lightest first. */
-  private static final int MAX_DENSE_LENGTH = 48;
+  private static final int MAX_DENSE_LENGTH = 32;
 
-  /** So few arcs are applied at once. */
-  private static final int MAX_LAST_ROUND_SIZE = 16;
+  /** A round applies the arcs up to this multiple of the lightest; each further round one more. */
+  private static final long FIRST_ROUND_FACTOR = 3;
 
   /** The columns of {@link FrontKernel#multiplySparse}. */
   private static final int PANEL_WIDTH = 4 * LANE_COUNT;
@@ -44,28 +44,29 @@ final class FrontMatrices {
   /** A row for each side, with the shortest witness of each arc of the current vertex. */
   private final int firstBounds;
 
+  /** A row with the arcs that {@link #boundByLightArcs} has not applied yet. */
+  private final int pendingWeights;
+
   private final int laneMap;
 
   /** Zeros precede this index, and infinities follow. */
   private final int firstInfinity;
 
   /** Pairs of a column and a weight. */
-  private final int[] candidates;
-
   private final int[] appliedArcs;
 
   FrontMatrices(int sideCount, int maxSize, int stackLength) {
     this.sideCount = sideCount;
     rowLength = roundToVectors(maxSize) + PANEL_WIDTH;
     firstBounds = USED_BITS + LANE_COUNT;
-    laneMap = firstBounds + 2 * rowLength;
+    pendingWeights = firstBounds + 2 * rowLength;
+    laneMap = pendingWeights + rowLength;
     firstInfinity = laneMap + 2 * rowLength;
     stackStart = firstInfinity + LANE_COUNT;
     int length = Math.addExact(stackStart + PANEL_WIDTH, stackLength);
     int alignedLength = VectorSupport.ALIGNED_ARRAY_BYTES / Integer.BYTES;
     memory = new int[length < alignedLength / 256 ? length : Math.max(length, alignedLength)];
     Arrays.fill(memory, firstInfinity, stackStart, INFINITY);
-    candidates = new int[2 * rowLength];
     appliedArcs = new int[2 * rowLength];
   }
 
@@ -254,50 +255,25 @@ final class FrontMatrices {
     }
   }
 
-  /** Applies arcs in rounds. One with a witness cannot lower any bound. */
+  /** Applies arcs in rounds of growing weights. One with a witness cannot lower any bound. */
   private void boundByLightArcs(
       int bounds, int matrix, int stride, int length, int[] weights, int first) {
     FrontKernel.fillInfinity(memory, bounds, length);
-    int lightest = FrontKernel.findMinimum(memory, weights, first, firstInfinity - length, length);
-    int limit = (int) Math.min(INFINITY, 2L * lightest + 1);
-    int appliedCount = listLighterArcs(bounds, weights, first, length, limit, appliedArcs);
-    applyArcs(bounds, matrix, stride, length, appliedCount);
-    int count = listLighterArcs(bounds, weights, first, length, INFINITY, candidates);
-    while (true) {
-      int remainingCount = 0;
-      long weightSum = 0;
-      for (int index = 0; index != 2 * count; index += 2) {
-        int column = candidates[index];
-        int weight = candidates[index + 1];
-        int remains = ((limit - 1 - weight) & (weight - memory[bounds + column])) >> 31;
-        candidates[2 * remainingCount] = column;
-        candidates[2 * remainingCount + 1] = weight;
-        remainingCount -= remains;
-        weightSum += weight & remains;
-      }
-      count = remainingCount;
-      if (count <= MAX_LAST_ROUND_SIZE) {
-        System.arraycopy(candidates, 0, appliedArcs, 0, 2 * count);
-        applyArcs(bounds, matrix, stride, length, count);
+    System.arraycopy(weights, first, memory, pendingWeights, length);
+    FrontKernel.fillInfinity(memory, pendingWeights + length, LANE_COUNT);
+    for (int round = 0; ; round++) {
+      int lightest = FrontKernel.findLightestArc(memory, bounds, pendingWeights, length);
+      if (lightest == INFINITY) {
         return;
       }
-      limit += (int) ((weightSum / count - limit) / 2) + 1;
-      appliedCount = 0;
-      for (int index = 0; index != 2 * count; index += 2) {
-        appliedArcs[2 * appliedCount] = candidates[index];
-        appliedArcs[2 * appliedCount + 1] = candidates[index + 1];
-        appliedCount += (candidates[index + 1] - limit) >>> 31;
+      int limit = (int) Math.min(INFINITY, (FIRST_ROUND_FACTOR + round) * lightest + 1);
+      int arcCount = takePendingArcs(bounds, length, limit);
+      for (int column = 0; column < length; column += PANEL_WIDTH) {
+        FrontKernel.multiplySparse(memory, bounds + column, matrix + column, stride, appliedArcs, arcCount);
       }
-      applyArcs(bounds, matrix, stride, length, appliedCount);
     }
   }
 
-  private void applyArcs(int bounds, int matrix, int stride, int length, int arcCount) {
-    for (int column = 0; column < length; column += PANEL_WIDTH) {
-      FrontKernel.multiplySparse(
-          memory, bounds + column, matrix + column, stride, appliedArcs, arcCount);
-    }
-  }
 
   /**
    * Appends a row with the arcs that are lighter than their bounds plus {@code margin}. The bounds
@@ -348,19 +324,17 @@ final class FrontMatrices {
     FrontKernel.copyRow(memory, distances, memory, firstBounds + side * rowLength, row);
   }
 
-  /** Lists the arcs below their bounds and {@code limit}, and returns their number. */
-  private int listLighterArcs(
-      int bounds, int[] weights, int first, int length, int limit, int[] output) {
+  /** Moves the arcs below their bounds and {@code limit} to {@link #appliedArcs}, and counts them. */
+  private int takePendingArcs(int bounds, int length, int limit) {
     int count = 0;
     for (int offset = 0; offset < length; offset += Long.SIZE) {
       int width = Math.min(Long.SIZE, length - offset);
-      long bits =
-          FrontKernel.findLighterArcs(
-              memory, bounds + offset, weights, first + offset, width, 0, limit);
+      long bits = FrontKernel.findLighterArcs(memory, bounds + offset, memory, pendingWeights + offset, width, 0, limit);
       for (; bits != 0; bits &= bits - 1, count++) {
         int column = offset + Long.numberOfTrailingZeros(bits);
-        output[2 * count] = column;
-        output[2 * count + 1] = weights[first + column];
+        appliedArcs[2 * count] = column;
+        appliedArcs[2 * count + 1] = memory[pendingWeights + column];
+        memory[pendingWeights + column] = INFINITY;
       }
     }
     return count;

@@ -16,7 +16,7 @@ public final class FrontPlanner {
   /** The cost model assumes this vector length on every processor, so that plans are portable. */
   private static final int LANE_COUNT = 16;
 
-  private static final int FRONT_CYCLES = 400;
+  private static final int FRONT_CYCLES = 300;
 
   /** A front under construction, in local indexes. */
   private static final class Front {
