@@ -60,11 +60,13 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
 
   /**
    * Returns whether a cell's customization may be cheaper than this contraction of it was. That of
-   * a lattice has 1.5 times the arcs, which slows a sweep of exact sums by as much as the build gains.
+   * a lattice has 1.5 times the arcs, which slows a sweep of exact sums by as much as the build
+   * gains.
    */
   public static boolean isWorthPlanning(ContractedCell contracted) {
     int arcCount = countArcs(contracted);
-    double maxArcsPerVertex = contracted.wordCount() == 1 ? MAX_LATTICE_ARCS_PER_VERTEX : MAX_ROAD_ARCS_PER_VERTEX;
+    double maxArcsPerVertex =
+        contracted.wordCount() == 1 ? MAX_LATTICE_ARCS_PER_VERTEX : MAX_ROAD_ARCS_PER_VERTEX;
     return arcCount < maxArcsPerVertex * contracted.order().length
         && contracted.coreSources().length < arcCount / 10;
   }
@@ -90,7 +92,8 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
     int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
     int arcCount = countArcs(contracted);
     boolean isRoad = arcCount < MAX_ROAD_ARCS_PER_VERTEX * order.length;
-    FrontTree fronts = FrontPlanner.planFronts(graph, order, isRoad ? MAX_ROAD_DEGREE : MAX_LATTICE_DEGREE);
+    FrontTree fronts =
+        FrontPlanner.planFronts(graph, order, isRoad ? MAX_ROAD_DEGREE : MAX_LATTICE_DEGREE);
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
       return new Part.Writer().encode();
     }

@@ -19,6 +19,9 @@ final class ExactArcWeights {
   /** The triangles are listed without branches, and added in batches of about this many. */
   private static final int BATCH_LENGTH = 3 * 512;
 
+  /** The sum of two keys below this does not saturate. */
+  private static final long MAX_SMALL_KEY = 1L << 61;
+
   private final FrontTree fronts;
   private final PivotEdges edges;
   private final long[] edgeWeights;
@@ -174,11 +177,24 @@ final class ExactArcWeights {
     for (int index = 0; index < trianglesEnd; index += 3) {
       int first = triangles[index + 1];
       int second = triangles[index + 2];
-      if (words[first * sum.length] != UNREACHABLE && words[second * sum.length] != UNREACHABLE) {
+      if (sum.length == 2 && Math.max(words[2 * first], words[2 * second]) < MAX_SMALL_KEY) {
+        long low = words[2 * first + 1] + words[2 * second + 1];
+        long key = words[2 * first] + words[2 * second] + (low >>> DistanceLayout.WORD_BITS);
+        lowerPair(words, triangles[index], key, low & DistanceLayout.WORD_MASK);
+      } else if (words[first * sum.length] != UNREACHABLE
+          && words[second * sum.length] != UNREACHABLE) {
         arithmetic.addDistances(words, first, words, second, sum, 0);
         arithmetic.lowerDistance(words, triangles[index], sum, 0);
       }
     }
     trianglesEnd = 0;
+  }
+
+  /** Two words are the usual exact sums, and take a third of the time of the general loops. */
+  private static void lowerPair(long[] words, int arc, long key, long low) {
+    if (key < words[2 * arc] || (key == words[2 * arc] && low < words[2 * arc + 1])) {
+      words[2 * arc] = key;
+      words[2 * arc + 1] = low;
+    }
   }
 }

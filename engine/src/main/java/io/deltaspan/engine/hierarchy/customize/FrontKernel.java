@@ -261,7 +261,10 @@ final class FrontKernel {
     IntVector best = broadcast(SPECIES, INFINITY);
     for (int column = 0, end = roundToVectors(length); column != end; column += LANE_COUNT) {
       IntVector lanes = fromArray(SPECIES, memory, weights + column);
-      best = broadcast(SPECIES, INFINITY).blend(lanes, lanes.lt(fromArray(SPECIES, memory, bounds + column))).min(best);
+      best =
+          broadcast(SPECIES, INFINITY)
+              .blend(lanes, lanes.lt(fromArray(SPECIES, memory, bounds + column)))
+              .min(best);
     }
     return TYPE.cast(best).reduceLanes(VectorOperators.MIN);
   }

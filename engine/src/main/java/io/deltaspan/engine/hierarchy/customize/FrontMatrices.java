@@ -269,11 +269,11 @@ final class FrontMatrices {
       int limit = (int) Math.min(INFINITY, (FIRST_ROUND_FACTOR + round) * lightest + 1);
       int arcCount = takePendingArcs(bounds, length, limit);
       for (int column = 0; column < length; column += PANEL_WIDTH) {
-        FrontKernel.multiplySparse(memory, bounds + column, matrix + column, stride, appliedArcs, arcCount);
+        FrontKernel.multiplySparse(
+            memory, bounds + column, matrix + column, stride, appliedArcs, arcCount);
       }
     }
   }
-
 
   /**
    * Appends a row with the arcs that are lighter than their bounds plus {@code margin}. The bounds
@@ -324,12 +324,16 @@ final class FrontMatrices {
     FrontKernel.copyRow(memory, distances, memory, firstBounds + side * rowLength, row);
   }
 
-  /** Moves the arcs below their bounds and {@code limit} to {@link #appliedArcs}, and counts them. */
+  /**
+   * Moves the arcs below their bounds and {@code limit} to {@link #appliedArcs}, and counts them.
+   */
   private int takePendingArcs(int bounds, int length, int limit) {
     int count = 0;
     for (int offset = 0; offset < length; offset += Long.SIZE) {
       int width = Math.min(Long.SIZE, length - offset);
-      long bits = FrontKernel.findLighterArcs(memory, bounds + offset, memory, pendingWeights + offset, width, 0, limit);
+      long bits =
+          FrontKernel.findLighterArcs(
+              memory, bounds + offset, memory, pendingWeights + offset, width, 0, limit);
       for (; bits != 0; bits &= bits - 1, count++) {
         int column = offset + Long.numberOfTrailingZeros(bits);
         appliedArcs[2 * count] = column;
