@@ -8,6 +8,7 @@ import io.deltaspan.format.PartSource;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A snapshot's map from edge id to the one or two cells that store the edge. Each shard has a range
@@ -27,10 +28,28 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   /** Has the offset of each page in its part, and then the end of the last. */
   private record PageTable(int partId, long[] firstIds, int[] offsets) {}
 
+  private static final String FIRST_IDS = "first_ids";
+
+  private static final PartSource.Decoder<long[]> SHARD_TABLE =
+      new PartSource.Decoder<>(
+          content ->
+              PatchedColumn.readAscendingLongs(
+                  new Part(content, "shard table", Set.of()).openSection(FIRST_IDS)),
+          firstIds -> 8L * firstIds.length);
+
+  /** Returns the part that lists the ascending first id of each shard. */
+  public static byte[] encodeShardTable(long[] firstIds) {
+    Part.Writer part = new Part.Writer();
+    PatchedColumn.writeAscendingLongs(part.openSection(FIRST_IDS), firstIds);
+    return part.encode();
+  }
+
   /** Opens the directory of a snapshot that has {@code layers}. */
   public static EdgeDirectory open(PartSource parts, SnapshotLayers layers) {
     return new EdgeDirectory(
-        parts, layers.findEdgeOverlayPart(), CellTable.load(parts, layers).edgeShardFirstIds());
+        parts,
+        layers.findEdgeOverlayPart(),
+        parts.getDecoded(layers.shardTablePart(), SHARD_TABLE));
   }
 
   public int countShards() {

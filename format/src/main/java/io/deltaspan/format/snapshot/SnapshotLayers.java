@@ -14,18 +14,18 @@ import org.jspecify.annotations.Nullable;
  * the {@link DirectoryShard}s
  * the {@link VertexNames} of each cell, if the ids are text
  * the overlay of the vertex directory, which may be empty
- * the {@link CellTable}
+ * the table of the edge directory's shards
  * the overlay of the edge directory, which may be empty
  * the shards of the edge directory
  * </pre>
  *
- * @param cellTablePart the {@link PartId} of the cell table
+ * @param shardTablePart the {@link PartId} of the table of the edge directory's shards
  * @param closedEdgeCount the removed edges that cells still store
  * @param weightSpan with exact sums, the non-zero {@link WeightSpan#counts} of the open edges
  */
 public record SnapshotLayers(
     int cellCount,
-    int cellTablePart,
+    int shardTablePart,
     int edgeShardCount,
     long closedEdgeCount,
     @Nullable SortedMap<Integer, Long> weightSpan) {
@@ -38,17 +38,19 @@ public record SnapshotLayers(
     return PartId.pack(TOPOLOGY, index);
   }
 
-  /** Returns the {@link #cellTablePart} of a snapshot; the vertex overlay is the part before it. */
-  public static int findCellTablePart(int cellCount, int directoryShardCount, boolean hasTextIds) {
+  /**
+   * Returns the {@link #shardTablePart} of a snapshot; the vertex overlay is the part before it.
+   */
+  public static int findShardTablePart(int cellCount, int directoryShardCount, boolean hasTextIds) {
     return getTopologyPart((hasTextIds ? 2 : 1) * cellCount + directoryShardCount + 1);
   }
 
   public int findEdgeOverlayPart() {
-    return cellTablePart + 1;
+    return shardTablePart + 1;
   }
 
   public int findEdgeShardPart(int shard) {
-    return cellTablePart + 2 + shard;
+    return shardTablePart + 2 + shard;
   }
 
   /** Returns the number of parts in layer 1. */

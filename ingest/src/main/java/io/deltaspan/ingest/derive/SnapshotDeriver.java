@@ -272,7 +272,7 @@ public final class SnapshotDeriver {
     }
   }
 
-  /** Collective: writes the directories and the cell table, and adds up the counts. */
+  /** Collective: writes the directories, and adds up the counts. */
   private SnapshotLayout finishSnapshot(LayoutBuilder totals) {
     SnapshotLayout old = base.layout();
     vertexDirectory.writeParts(worker::writePart);
@@ -288,12 +288,8 @@ public final class SnapshotDeriver {
           ErrorCode.INVALID_INPUT,
           "the derivation removes every edge, but a snapshot needs at least one");
     }
-    if (exchange.getRank() == 0) {
-      byte[] cellTable = LayoutBuilder.encodeCellTable(layout, shardFirstIds);
-      if (!Arrays.equals(
-          cellTable, LayoutBuilder.encodeCellTable(old, edgeDirectory.shardFirstIds()))) {
-        worker.writePart(layers.cellTablePart(), cellTable);
-      }
+    if (exchange.getRank() == 0 && !Arrays.equals(shardFirstIds, edgeDirectory.shardFirstIds())) {
+      worker.writePart(layers.shardTablePart(), EdgeDirectory.encodeShardTable(shardFirstIds));
     }
     notes.add(
         "changed %d of %d cells, and added %d new vertex id(s)"

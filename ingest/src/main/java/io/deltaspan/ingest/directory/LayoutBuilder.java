@@ -5,7 +5,6 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.CellRows;
-import io.deltaspan.format.snapshot.CellTable;
 import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -167,17 +166,11 @@ public final class LayoutBuilder {
         Math.max(base.maxWeightLength(), (int) Reductions.maxValue(exchange, maxWeightLength)),
         new SnapshotLayers(
             layers.cellCount(),
-            layers.cellTablePart(),
+            layers.shardTablePart(),
             edgeShardCount,
             layers.closedEdgeCount() + changes.closedEdgeCount,
             span == null ? null : span.toSparseCounts()),
         false);
-  }
-
-  /** Returns the stored table of a layout that has edge shards with {@code edgeShardFirstIds}. */
-  public static byte[] encodeCellTable(SnapshotLayout layout, long[] edgeShardFirstIds) {
-    return new CellTable(layout.cellVertexCounts(), layout.cellEdgeCounts(), edgeShardFirstIds)
-        .encode();
   }
 
   private static int[] addCounts(Exchange exchange, int[] counts, long[] ownChanges) {

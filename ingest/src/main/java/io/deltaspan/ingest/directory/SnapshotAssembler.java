@@ -4,6 +4,7 @@ import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotWriter;
@@ -30,9 +31,9 @@ public final class SnapshotAssembler {
       int directoryShardCount,
       boolean hasTextIds) {
     this.worker = worker;
-    int cellTablePart =
-        SnapshotLayers.findCellTablePart(cellCount, directoryShardCount, hasTextIds);
-    layers = new SnapshotLayers(cellCount, cellTablePart, 0, 0, null);
+    int shardTablePart =
+        SnapshotLayers.findShardTablePart(cellCount, directoryShardCount, hasTextIds);
+    layers = new SnapshotLayers(cellCount, shardTablePart, 0, 0, null);
     int[] zeros = new int[cellCount];
     totals =
         new LayoutBuilder(
@@ -47,7 +48,7 @@ public final class SnapshotAssembler {
                 directoryShardCount,
                 zeros,
                 zeros,
-                cellTablePart - 1,
+                shardTablePart - 1,
                 null,
                 0,
                 layers,
@@ -62,7 +63,7 @@ public final class SnapshotAssembler {
     edgeDirectory.addCell(rows.topology());
   }
 
-  /** Collective: writes the edge directory, the cell table and an empty vertex overlay. */
+  /** Collective: writes the edge directory and an empty vertex overlay. */
   public SnapshotLayout finishSnapshot() {
     return finishSnapshot(() -> new DirectoryShard(new long[0], new int[0], new int[0]).encode());
   }
@@ -75,7 +76,7 @@ public final class SnapshotAssembler {
     SnapshotLayout layout = totals.buildLayout(exchange, firstIds.length, false);
     if (exchange.getRank() == 0) {
       worker.writePart(layout.directoryOverlayPart(), vertexOverlay.get());
-      worker.writePart(layers.cellTablePart(), LayoutBuilder.encodeCellTable(layout, firstIds));
+      worker.writePart(layers.shardTablePart(), EdgeDirectory.encodeShardTable(firstIds));
     }
     return layout;
   }

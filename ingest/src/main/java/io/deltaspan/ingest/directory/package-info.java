@@ -1,2 +1,2 @@
-/** What follows from all cells of a snapshot: its edge directory, its cell table and its totals. */
+/** What follows from all cells of a snapshot: its edge directory and its totals. */
 package io.deltaspan.ingest.directory;

@@ -286,9 +286,9 @@ class SnapshotDeriverTest {
         .allMatch(part -> PartId.getLayer(part) == 0);
     assertThat(derive(base, REMOVE_EDGES, "edge_id\n7\n").writtenParts())
         .isEqualTo(updated.writtenParts());
-    // A new vertex changes both parts of a cell, its names, the cell table and the two overlays.
+    // A new vertex changes both parts of a cell, its names and the two overlays.
     assertThat(derive(base, ADD_EDGES, "source,target,weight\nü100,new,1\n").writtenParts())
-        .hasSize(6);
+        .hasSize(5);
   }
 
   /** The counts are bounds for a cut edge, and do not depend on the size of the graph. */

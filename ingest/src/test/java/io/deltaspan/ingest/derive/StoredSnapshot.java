@@ -12,7 +12,6 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.CellRows;
-import io.deltaspan.format.snapshot.CellTable;
 import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.EdgeDirectory;
@@ -298,11 +297,8 @@ record StoredSnapshot(
   /** Every stored row, open or closed, has an entry with exactly its cells. */
   private void checkEdgeDirectory(Map<Long, List<Integer>> cellsOfEdge) {
     SnapshotLayers layers = Objects.requireNonNull(layout.layers());
-    CellTable table = CellTable.load(parts, layers);
-    assertThat(table.vertexCounts()).isEqualTo(layout.cellVertexCounts());
-    assertThat(table.rowCounts()).isEqualTo(layout.cellEdgeCounts());
-    assertThat(table.edgeShardFirstIds()).hasSize(layers.edgeShardCount());
     EdgeDirectory edges = EdgeDirectory.open(parts, layers);
+    assertThat(edges.shardFirstIds()).hasSize(layers.edgeShardCount());
     Map<Long, List<Integer>> listed = new HashMap<>();
     for (int shard = 0; shard <= edges.countShards(); shard++) {
       EdgeEntries entries =
