@@ -37,7 +37,7 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 | Lifetime | Layer 0's entry has `layer_ids`, which count as references. No other layer refers to anything |
 | Manifest, version 2 | Packed indexes and sizes, then digests, of the written parts only |
 | Confirming shared copies | The leader looks up the layers and their origins in the reconciler's differences, and the table's replica nodes in the membership. A short part is repaired before the commit; nothing else is read |
-| Catalog layout | `storage_version: 2`, scalar counts, the first part of each range, `closed_edge_count`, `max_weight`, `weight_span` (its non-zero counts), and the attributes' names and formats. No array per cell |
+| Catalog layout | `storage_version: 2`, scalar counts, the first part of each range, `closed_edge_count`, `weight_span` (its non-zero counts), and the attributes' names and formats. No array per cell |
 
 A what-if of k cells thus writes k weights parts and a manifest, and its log entry has at most k runs. Its catalog entry has at most two runs per cell that changed since
 the last refresh. One that adds edges also rewrites the cell table, an estimated 100 KB for 8,192 cells.
@@ -107,7 +107,7 @@ At full size, a snapshot with shuffled ids keeps its size (8.2 against 8.3 bytes
 
 - There is a shard per cell, cut at quantiles of a sample of the ids. A lookup reads `pages` and one page by range.
 - A cut edge lists both cells, which costs under 0.01 bytes per edge on both graphs, so no cell forwards an update. A hub's edge lists its one cell.
-- An entry is a **superset**: an id exists if a listed cell has an open row with it. Removals, hub promotions and compactions therefore never edit the directory.
+- An entry lists exactly the cells of its row, open or closed, and outlives a compaction. Removals and compactions never edit the directory; a hub promotion does.
 - Added ids go to the overlay, which takes precedence. Above 65,536 entries it is merged into the shards that it touches; ids beyond the last shard start new ones.
 
 ### Changes
@@ -117,13 +117,13 @@ At full size, a snapshot with shuffled ids keeps its size (8.2 against 8.3 bytes
 | Weights | Weights of the listed cells | Stay | Stays |
 | Removal | The same, with `closed` in both copies. Rewriting the topology would add 4 to 9 bytes per row and end the plan, also for a night's 20 closures | Stay | Stays; the arc is infinite |
 | Attributes | Attributes of the listed cells; the index is shared whole | Stay | Stays |
-| Added edge | Topology and columns of its one or two cells, edge overlay, cell table. It replaces a closed row of its id in the same cell | Shift in those cells | Invalid |
+| Added edge | Topology and columns of its one or two cells, edge overlay, cell table. The cells with a closed row of its id drop that row | Shift in those cells | Invalid |
 | Added vertex, hub promotion | The same, and the vertex overlay. Local indexes follow [today's rules](derived-snapshots.md#local-indexes) | Shift | Invalid |
-| Compaction | Only in a derivation that writes over half of the cells: a cell with over 1/16 closed rows drops them and its unused ghosts and mirrors. Nothing else drops these | Shift | Invalid |
+| Compaction | Only in a derivation that writes over half of the cells, once over 1/16 of the edges are closed: all cells drop their closed rows, and their unused ghosts and mirrors | Shift | Invalid |
 | More decimals, or doubles | All weights and all programs, at the cost of a refresh | Stay | Stays |
 | Another `WordScale` | All programs | Stay | Stays |
 
-A derivation keeps the base's format and scale whenever the new weights fit. It decides that from `max_weight`, an upper bound, and `weight_span`, which it updates by the changed cells.
+A derivation keeps the base's format whenever the new weights fit, which they alone decide. It updates `weight_span` by the changed cells, and takes the scale that a load would.
 A unit per part would keep a what-if with a new decimal small, but every reader and cache key of the index would need a scale.
 
 ## Index parts
