@@ -2,10 +2,14 @@ package io.deltaspan.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.client.DeltaspanClient;
+import io.deltaspan.client.LoadOptions;
+import io.deltaspan.client.ProgressListener;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.generate.GraphGenerator;
@@ -17,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -191,6 +196,27 @@ class DerivedSnapshotTest {
     long[] targetIds = {centerIds[1], lastId, graph.edges().targets()[0]};
     assertThat(listRoutes(name, centerIds[0], targetIds))
         .isEqualTo(listRoutes(cluster.loadGraph(changed.toGraph()), centerIds[0], targetIds));
+  }
+
+  /** Only one cell stores a self-loop. */
+  @Test
+  void changesOneCellOnOneWorker() throws IOException {
+    TestGraph graph = generateRoads();
+    graph.edges().targets()[0] = graph.edges().sources()[0];
+    String base = cluster.loadGraph(graph);
+    Snapshot snapshot = showSnapshot(base);
+    Path update = cluster.writeFile("edge_id,weight\n" + graph.edges().edgeIds()[0] + ",1234567\n");
+    String name = ProcessCluster.createName();
+    Job job =
+        new DeltaspanClient(cluster.getClientConfig())
+            .deriveSnapshot(
+                base,
+                Map.of(Change.UPDATE_WEIGHTS, List.of(update)),
+                new LoadOptions(name, null),
+                ProgressListener.NONE);
+    assertThat(job.metrics().bytesSent()).as("bytes between workers").isZero();
+    assertThat(showSnapshot(name).sizeBytes())
+        .isBetween(1L, snapshot.sizeBytes() / snapshot.cellCount() / 2);
   }
 
   private List<String> listRoutes(String name, long sourceId, long[] targetIds) {

@@ -25,7 +25,6 @@ import io.deltaspan.ingest.input.LoadRequestValidator;
 import io.deltaspan.ingest.legacy.SnapshotConverter;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.jobs.Repetition;
-import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.SubmissionServices;
 import io.deltaspan.jobs.index.IndexJob;
@@ -51,16 +50,6 @@ import org.jspecify.annotations.Nullable;
  * derivation as a job of the kind {@code load} that reads a snapshot.
  */
 public final class DeriveJob extends LoadJob {
-  /** An edge id and a weight in a compressed file. */
-  private static final int CHANGE_ROW_BYTES = 4;
-
-  // The stored size of a new weight.
-  private static final int FIXED_POINT_WEIGHT_BYTES = 3;
-  private static final int FLOAT64_WEIGHT_BYTES = 8;
-
-  /** The groups above a changed cell, in the size of index parts of cells. */
-  private static final int GROUP_COST = 1;
-
   private final ChangeSurveyor surveyor;
 
   public DeriveJob(LoadInputs inputs) {
@@ -100,27 +89,20 @@ public final class DeriveJob extends LoadJob {
         layered == null || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
             ? null
             : surveyChange(services, layered, request);
-    double changedShare =
-        layered == null
-            ? 1
-            : survey != null
-                ? (double) survey.cellCount() / layout.countCells()
-                : estimateChangedShare(inputBytes, layout.edgeCount(), layout.countCells());
-    long addedRowCount =
+    long addedBytes =
+        LoadRequestValidator.measureInputBytes(
+            request.selectChange(Change.ADD_EDGES), services.imports());
+    DerivationSize size =
         survey != null
-            ? survey.addedRowCount()
-            : LoadRequestValidator.measureInputBytes(
-                    request.selectChange(Change.ADD_EDGES), services.imports())
-                / ESTIMATED_ROW_BYTES;
+            ? DerivationSize.fromSurvey(layout, survey)
+            : DerivationSize.fromInput(
+                layout, layered == null, inputBytes, addedBytes / ESTIMATED_ROW_BYTES);
     return prepareBuild(
         submission,
         request.name(),
         base.load().artifactId(),
-        estimateResources(layout, layered == null, changedShare, addedRowCount),
-        services
-            .estimateResources(base, layout, IndexJob::estimateResources)
-            .scaleDisk(Math.min(1, changedShare + (double) GROUP_COST / layout.countCells()))
-            .addEstimate(IndexJob.estimateResources(addedRowCount)),
+        size.estimateSnapshot(DeriveJob::estimateResources),
+        size.estimateIndex(services.estimateResources(base, layout, IndexJob::estimateResources)),
         LoadSpec.forFiles(
                 request.withField("base_id", base.load().artifactId()), services.imports())
             .withSurvey(survey));
@@ -139,36 +121,6 @@ public final class DeriveJob extends LoadJob {
             inheritNormalization(detail, request),
             services.control().listNodes())
         .orElse(null);
-  }
-
-  /** Each added row may rewrite the topology of two cells, and a conversion writes every part. */
-  private static ResourceEstimate estimateResources(
-      SnapshotLayout layout, boolean converts, double changedShare, long addedRowCount) {
-    double topologyShare =
-        converts ? 1 : Math.min(changedShare, 2.0 * addedRowCount / layout.countCells());
-    long changedEdgeCount = (long) (changedShare * layout.edgeCount());
-    long weightBytes =
-        changedEdgeCount
-            * (layout.twoWayRows() ? 2 : 1)
-            * (layout.weightFormat().float64() ? FLOAT64_WEIGHT_BYTES : FIXED_POINT_WEIGHT_BYTES);
-    return new ResourceEstimate(
-        estimateResources(changedEdgeCount + addedRowCount).memoryBytes(),
-        0,
-        (long) ((1 - topologyShare) * weightBytes)
-            + estimateResources((long) (topologyShare * layout.edgeCount()) + addedRowCount)
-                .diskBytes());
-  }
-
-  /**
-   * Returns the share of the cells that changes of {@code inputBytes} are expected to rewrite, if
-   * they were not surveyed: those that as many adjacent edges fill, and two for each doubling of
-   * the rows. A change that is scattered more widely is measured while it is written.
-   */
-  static double estimateChangedShare(long inputBytes, long edgeCount, int cellCount) {
-    double rowCount = (double) inputBytes / CHANGE_ROW_BYTES;
-    double scatteredCellCount = 2 * Math.log(2 + rowCount) / Math.log(2);
-    return Math.min(
-        1, rowCount / Math.max(1, edgeCount) + scatteredCellCount / Math.max(1, cellCount));
   }
 
   @Override
