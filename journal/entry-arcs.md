@@ -34,3 +34,8 @@ vectors without unreachable vertices, gains 1 to 10% more.
 The build pays 2.5 to 3.9 µs per vertex on `float`, about a fifth of its time, and 0.5 to 0.8 µs on France. The index grows from 73 to 78 bytes per vertex, and decoding from 70 to 270 ns.
 
 Integers do not get entry arcs. They would save 85 ns per vertex and run, of which a pass for the inside sources would take half back, so the build would be repaid after about 50 runs.
+
+## Out of the build
+
+A refresh is one build and one run, so it paid 3 µs per vertex to save 0.6. Entry arcs are therefore no longer stored. A node selects them when a second batch of at least 256 sources sweeps a cached cell.
+That batch is the slow one. Waiting for the fifth would be optimal in the worst case, but a program that is swept twice is usually swept all day.

@@ -141,30 +141,16 @@ Bytes per vertex of a cell's sweep after a night; `transport` / Bremen. The cust
 | **Customized, column gaps in the plan's rows** | **23.1 / 10.7** | The top adds an estimated 2 on `transport` |
 | Only cores | 0.2 / 0.04 | A cold `distance` would customize a cell: 0.3 s on `transport` |
 
-**Programs are not mapped**, since the index must not grow. A customized program is as small as today's only if it refers to its plan.
-The plan takes 2.9 / 2.3 bytes per vertex and an estimated 1.7 for slots, once per chain. So an index *with* its plans is an estimated 14% larger than today's on `transport`; a night's new bytes are not.
-
-| Part | Section | Content |
-|---|---|---|
-| Cell, group | `sweep`, with the feature `patched` | Today's fields in patched columns. `graph`, `members`, `input` and `word_count` are unchanged |
-| Customized cell | `plan`, a feature | The digest of its plan part |
-| | `sweep` | Of the top, contracted as today, without reusing slots |
-| | `planned_arcs` | Incoming, then outgoing if directed: patched arc counts by pivot; patched gaps between kept columns, descending from the pivot's own; weights as in `sweep` |
-| | `entry_arcs` | With exact sums: the entry sweep, as today. An inbound run computes its own, and caches it |
-| Plan | `input` | Digest of the topology's digest and the certificate's `boundary` |
-| | `vertices` | Patched local indexes of the top, and of the pivots in sweep order |
-| | `fronts` | In preorder: patched sizes, outer counts and child counts |
-| | `outer` | Per root, the top indexes of its outer vertices; per other front, a bit per position of its parent |
-| | `slots` | Patched slot of each pivot after the top's, valid for any kept arcs under the rule of `BLOCK_LENGTH` |
-| | `digest` | Of the other sections |
+**Programs are not mapped**, since the index must not grow. The first design had a customized program refer to its plan, and a plan name its topology by a digest.
+As built, a program repeats the plan's fronts, a plan is checked against the graph, and slots and entry arcs are computed ([customization.md](customization.md)).
+[Stored formats](../docs/formats.md#index-parts) has the layouts.
 
 - The matrix entry of each edge is computed on opening. Storing it would add 3.9 / 1.7 bytes per vertex. Nothing stored depends on the vector width.
-- A cell is contracted if its plan's `input` differs, if the customization saturates, or if its top stays too dense.
-- Planning is a further index build of low priority, after a first index or a refresh that contracted cells with a missing or invalid plan. It writes layer 1 and shares layer 0. A plan that a program names is only replaced together with that program.
+- Planning is a further job of low priority, after a first index or a refresh that contracted cells with a missing or invalid plan. It writes layer 1 and shares layer 0.
 - A small derivation's build keeps the base's groups. It opens only the changed cells, their dependents below, and the members of the groups above them.
 
 **Zero-weight components need no format.** Before a cell or group is contracted, each strongly connected component of zero arcs moves its edges to one member, and the others become its leaves at weight 0.
-A sweep expresses that. Such a cell has no plan if a component exceeds 64 vertices; smaller ones are customized unmerged. Routes and trees read the real rows.
+A sweep expresses that. A customization does not merge them. Routes and trees read the real rows.
 The prototype merged across cells in the input; merging level by level is not measured.
 
 ### Pruning
