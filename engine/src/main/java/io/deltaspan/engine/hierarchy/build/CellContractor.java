@@ -185,7 +185,7 @@ public final class CellContractor {
       if (pending[seed]) {
         checkAborted.run();
         region.growFrom(seed, pending, isFast ? Region.MAX_SIZE / 2 : Region.MAX_SIZE);
-        matrix.computeBounds(options.sweepCount() - (isFast ? 1 : 0));
+        matrix.computeBounds(options.sweepCount() - (isFast ? 1 : 0), finder.areNearTiesCommon());
         contractRegion(threshold);
       }
     }
@@ -246,16 +246,14 @@ public final class CellContractor {
 
   /** Contracts the vertex whose priority was computed last. */
   private void contractVertex(int vertex) {
-    EdgeList shortcuts = finder.findShortcuts(vertex);
+    finder.selectShortcuts(vertex);
     order.add(vertex);
     priorities[vertex] = CONTRACTED;
     detachArcs(graph.inArcs, vertex, inRecorder);
     if (graph.directed) {
       detachArcs(graph.outArcs, vertex, outRecorder);
     }
-    for (int index = 0; index < shortcuts.size; index++) {
-      graph.putEdge(shortcuts.sources[index], shortcuts.targets[index], shortcuts.weights[index]);
-    }
+    finder.addShortcuts();
   }
 
   private void detachArcs(ArcLists lists, int vertex, ArcRecorder recorder) {

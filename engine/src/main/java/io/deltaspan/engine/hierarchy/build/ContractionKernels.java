@@ -1,7 +1,10 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import static jdk.incubator.vector.VectorOperators.UMIN;
+
 import io.deltaspan.engine.VectorSupport;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /** The vector loops of the contraction. Their results do not depend on the vector width. */
@@ -14,6 +17,10 @@ final class ContractionKernels {
    * (journal/vector-boxing.md).
    */
   private static final Class<? extends IntVector> TYPE = IntVector.zero(SPECIES).getClass();
+
+  private static final VectorSpecies<Short> SHORTS = VectorSupport.SHAPE.withLanes(short.class);
+  private static final Class<? extends ShortVector> SHORT_TYPE =
+      ShortVector.zero(SHORTS).getClass();
 
   private static final int LANE_COUNT = SPECIES.length();
 
@@ -81,5 +88,39 @@ final class ContractionKernels {
     TYPE.cast(second).intoArray(block, rowOffset + LANE_COUNT);
     TYPE.cast(third).intoArray(block, rowOffset + 2 * LANE_COUNT);
     TYPE.cast(fourth).intoArray(block, rowOffset + 3 * LANE_COUNT);
+  }
+
+  /** Like the other overload, for twice as many columns of 15 bits. */
+  static void relaxRow(
+      short[] block,
+      int start,
+      int offsetInBlock,
+      int[] arcEnds,
+      int[] arcWeights,
+      int firstArc,
+      int endArc) {
+    int rowOffset = start + offsetInBlock;
+    int step = SHORTS.length();
+    ShortVector first = ShortVector.fromArray(SHORTS, block, rowOffset);
+    ShortVector second = ShortVector.fromArray(SHORTS, block, rowOffset + step);
+    ShortVector third = ShortVector.fromArray(SHORTS, block, rowOffset + 2 * step);
+    ShortVector fourth = ShortVector.fromArray(SHORTS, block, rowOffset + 3 * step);
+    for (int arc = firstArc; arc < endArc; arc++) {
+      int offset = start + (arcEnds[arc] & 0xff) * 2 * BLOCK_WIDTH;
+      ShortVector weight = ShortVector.broadcast(SHORTS, (short) arcWeights[arc]);
+      first = ShortVector.fromArray(SHORTS, block, offset).add(weight).lanewise(UMIN, first);
+      second =
+          ShortVector.fromArray(SHORTS, block, offset + step).add(weight).lanewise(UMIN, second);
+      third =
+          ShortVector.fromArray(SHORTS, block, offset + 2 * step).add(weight).lanewise(UMIN, third);
+      fourth =
+          ShortVector.fromArray(SHORTS, block, offset + 3 * step)
+              .add(weight)
+              .lanewise(UMIN, fourth);
+    }
+    SHORT_TYPE.cast(first).intoArray(block, rowOffset);
+    SHORT_TYPE.cast(second).intoArray(block, rowOffset + step);
+    SHORT_TYPE.cast(third).intoArray(block, rowOffset + 2 * step);
+    SHORT_TYPE.cast(fourth).intoArray(block, rowOffset + 3 * step);
   }
 }

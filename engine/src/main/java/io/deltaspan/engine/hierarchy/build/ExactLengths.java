@@ -16,6 +16,7 @@ import java.util.Arrays;
 final class ExactLengths {
   private static final int ENTRY_COUNT = Region.MAX_SIZE * Region.MAX_SIZE;
 
+  private final Region region;
   private final DistanceMatrix matrix;
   private final ArcWeights weights;
   private final long[] zero;
@@ -26,7 +27,8 @@ final class ExactLengths {
   /** Per entry: the {@link DistanceMatrix#generation} for which its length was computed. */
   private final int[] generations = new int[ENTRY_COUNT];
 
-  ExactLengths(DistanceMatrix matrix, ArcWeights weights) {
+  ExactLengths(Region region, DistanceMatrix matrix, ArcWeights weights) {
+    this.region = region;
     this.matrix = matrix;
     this.weights = weights;
     zero = new long[weights.arithmetic.getWordCount()];
@@ -69,11 +71,11 @@ final class ExactLengths {
       return;
     }
     long maxLength = bound + matrix.getMargin(bound);
-    for (int arc = matrix.arcStarts[row]; arc < matrix.arcStarts[row + 1]; arc++) {
-      int next = matrix.getTargetRow(arc);
+    for (int arc = region.firstArcs[row]; arc < region.endArcs[row]; arc++) {
+      int next = region.arcEnds[arc] & 0xff;
       if (matrix.getBound(next, column) <= maxLength - matrix.arcUnits[arc]
           && computeLength(next, column)) {
-        weights.extendDistance(lengths, getEntry(next, column), matrix.arcWeights[arc], candidate);
+        weights.extendDistance(lengths, getEntry(next, column), region.arcWeights[arc], candidate);
         weights.arithmetic.lowerDistance(lengths, getEntry(row, column), candidate, 0);
       }
     }

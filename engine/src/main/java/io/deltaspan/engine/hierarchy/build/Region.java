@@ -4,26 +4,43 @@ import java.util.Arrays;
 
 /**
  * A small neighborhood of the remaining graph: some <em>inner</em> vertices and all their
- * neighbors. Contracting an inner vertex keeps the neighbors of the others inside the region.
+ * neighbors. Contracting an inner vertex keeps the neighbors of the others inside the region. A
+ * vertex's index in the region is its <em>row</em>.
  */
 final class Region {
   static final int MAX_SIZE = 256;
   private static final int ABSENT = -1;
 
-  /** The index in {@link #vertices} of each vertex of the graph; negative outside the region. */
-  final int[] indexes;
+  /** The row of each vertex of the graph; negative outside the region. */
+  final int[] rows;
 
   final int[] vertices = new int[MAX_SIZE + 1];
   int size;
   final int[] innerVertices = new int[MAX_SIZE];
   int innerCount;
+  boolean hasTerminals;
+
+  /**
+   * The arcs between rows, as they were when the region was grown: the source's row, shifted by 8
+   * bits, and the target's. An undirected terminal is no source.
+   */
+  final int[] arcEnds = new int[MAX_SIZE * MAX_SIZE];
+
+  final long[] arcWeights = new long[arcEnds.length];
+  int arcCount;
+
+  /** Per row, the range of the arcs that leave it. */
+  final int[] firstArcs = new int[MAX_SIZE];
+
+  final int[] endArcs = new int[MAX_SIZE];
 
   private final RemainingGraph graph;
+  private final int[] rimRows = new int[MAX_SIZE];
 
   Region(RemainingGraph graph) {
     this.graph = graph;
-    indexes = new int[graph.vertexCount];
-    Arrays.fill(indexes, ABSENT);
+    rows = new int[graph.vertexCount];
+    Arrays.fill(rows, ABSENT);
   }
 
   /**
@@ -31,52 +48,90 @@ final class Region {
    * pending}, and cleared there. The seed must have fewer than {@code maxSize} edges.
    */
   void growFrom(int seed, boolean[] pending, int maxSize) {
-    for (int index = 0; index < size; index++) {
-      indexes[vertices[index]] = ABSENT;
+    for (int row = 0; row < size; row++) {
+      rows[vertices[row]] = ABSENT;
     }
+    rows[seed] = 0;
+    vertices[0] = seed;
+    size = 1;
     innerCount = 0;
-    size = 0;
-    addVertex(seed);
-    for (int index = 0; index < size; index++) {
-      int vertex = vertices[index];
-      if (pending[vertex] && (index == 0 || hasRoomForNeighbors(vertex, maxSize))) {
+    arcCount = 0;
+    int rimCount = 0;
+    for (int row = 0; row < size; row++) {
+      int vertex = vertices[row];
+      if (pending[vertex] && hasRoomForNeighbors(vertex, maxSize - size)) {
         pending[vertex] = false;
         innerVertices[innerCount++] = vertex;
-        for (ArcLists lists : graph.directions) {
-          addNeighbors(lists, vertex);
+        firstArcs[row] = arcCount;
+        if (graph.directed) {
+          // The out-arcs overwrite what this lists.
+          addNeighbors(graph.inArcs, row);
         }
+        arcCount += addNeighbors(graph.outArcs, row);
+        endArcs[row] = arcCount;
+      } else {
+        rimRows[rimCount++] = row;
       }
+    }
+    hasTerminals = false;
+    for (int index = 0; index < rimCount; index++) {
+      listRimArcs(rimRows[index]);
     }
   }
 
-  private void addVertex(int vertex) {
-    indexes[vertex] = size;
-    vertices[size++] = vertex;
-  }
-
-  private boolean hasRoomForNeighbors(int vertex, int maxSize) {
-    if (size + graph.countEdges(vertex) <= maxSize) {
+  private boolean hasRoomForNeighbors(int vertex, int freeCount) {
+    if (graph.countEdges(vertex) <= freeCount) {
       return true;
     }
     int absentCount = 0;
     for (ArcLists lists : graph.directions) {
       for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
-        absentCount += indexes[lists.neighbors[arc]] >>> 31;
+        absentCount += rows[lists.neighbors[arc]] >>> 31;
       }
     }
-    return size + absentCount <= maxSize;
+    return absentCount <= freeCount;
   }
 
-  private void addNeighbors(ArcLists lists, int vertex) {
-    int count = size;
-    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
+  /** Also lists the arcs after {@link #arcCount}, and returns their number. */
+  private int addNeighbors(ArcLists lists, int row) {
+    int start = lists.starts[vertices[row]];
+    int degree = lists.sizes[vertices[row]];
+    int rowCount = size;
+    for (int index = 0; index != degree; index++) {
       // Without a branch, since a third of the neighbors are absent.
-      int neighbor = lists.neighbors[arc];
-      int index = indexes[neighbor];
-      vertices[count] = neighbor;
-      indexes[neighbor] = index + ((count + 1) & (index >> 31));
-      count += index >>> 31;
+      int neighbor = lists.neighbors[start + index];
+      int oldRow = rows[neighbor];
+      int neighborRow = oldRow + ((rowCount + 1) & (oldRow >> 31));
+      vertices[rowCount] = neighbor;
+      rows[neighbor] = neighborRow;
+      rowCount += oldRow >>> 31;
+      arcEnds[arcCount + index] = row << 8 | neighborRow;
+      arcWeights[arcCount + index] = lists.weights[start + index];
     }
-    size = count;
+    size = rowCount;
+    return degree;
+  }
+
+  private void listRimArcs(int row) {
+    ArcLists out = graph.outArcs;
+    int vertex = vertices[row];
+    int count = arcCount;
+    for (int arc = out.starts[vertex], end = arc + out.sizes[vertex]; arc != end; arc++) {
+      int targetRow = rows[out.neighbors[arc]];
+      arcEnds[count] = row << 8 | targetRow;
+      arcWeights[count] = out.weights[arc];
+      count += ~targetRow >>> 31;
+    }
+    hasTerminals |= graph.terminal[vertex];
+    for (int target = 0; graph.directed && graph.terminal[vertex] && target < size; target++) {
+      int arc = graph.inArcs.findArc(vertices[target], vertex);
+      if (arc >= 0) {
+        arcEnds[count] = row << 8 | target;
+        arcWeights[count++] = graph.inArcs.weights[arc];
+      }
+    }
+    firstArcs[row] = arcCount;
+    endArcs[row] = count;
+    arcCount = count;
   }
 }

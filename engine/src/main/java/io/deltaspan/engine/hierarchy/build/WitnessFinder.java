@@ -28,6 +28,9 @@ final class WitnessFinder {
 
   private static final int PAIRS_PER_RARE_TIE = 10;
 
+  /** A detour is a near tie if it is longer by at most 2 to the minus this. */
+  private static final int NEAR_TIE_BITS = 8;
+
   /** Pairs are listed this many at a time, so that the loop's exit is mostly predicted. */
   private static final int LIST_STEP = 4;
 
@@ -44,17 +47,28 @@ final class WitnessFinder {
 
   private long testedPairCount;
   private long tiedPairCount;
+  private long nearTieCount;
   private final RemainingGraph graph;
-  private final int[] indexes;
+  private final Region region;
   private final DistanceMatrix matrix;
   private final ExactLengths exactLengths;
-  private final EdgeList shortcuts = new EdgeList();
 
-  // Per out-arc of the vertex under test: its index in the lists, the row of its target, and its
-  // column with a lower bound on its weight, as for DistanceMatrix.findAtLeast.
-  private final int[] outArcs = new int[MAX_DEGREE];
-  private final int[] outRows = new int[MAX_DEGREE];
-  private final long[] outColumns = new long[MAX_DEGREE];
+  /** The arcs of one direction of the vertex under test, by their index in its tests. */
+  private static final class TestedArcs {
+    final int[] rows = new int[MAX_DEGREE];
+    final long[] weights = new long[MAX_DEGREE];
+
+    /** From {@link DistanceMatrix#describeArc}. */
+    final long[] descriptions = new long[MAX_DEGREE];
+
+    int count;
+    int terminalCount;
+  }
+
+  private final TestedArcs outArcs = new TestedArcs();
+
+  /** The same object as {@link #outArcs} if the graph is undirected. */
+  private final TestedArcs inArcs;
 
   /** Per in-arc, the out-arcs with which it forms a path that no known one is shorter than. */
   private final long[] unbeatenSets = new long[MAX_DEGREE];
@@ -66,19 +80,25 @@ final class WitnessFinder {
   private int pairCount;
 
   private boolean tiesTested;
-  private int terminalCount;
 
   WitnessFinder(RemainingGraph graph, Region region, DistanceMatrix matrix) {
     this.graph = graph;
-    this.indexes = region.indexes;
+    this.region = region;
     this.matrix = matrix;
-    exactLengths = new ExactLengths(matrix, graph.weights);
+    inArcs = graph.directed ? new TestedArcs() : outArcs;
+    exactLengths = new ExactLengths(region, matrix, graph.weights);
+  }
+
+  /** Returns whether the last regions had many comparisons that need more than 15 bits. */
+  boolean areNearTiesCommon() {
+    return PAIRS_PER_TIE * nearTieCount > testedPairCount;
   }
 
   /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
   void beginRegion(int sampleVertex) {
     testedPairCount -= testedPairCount / 4;
     tiedPairCount -= tiedPairCount / 4;
+    nearTieCount -= nearTieCount / 4;
     if (graph.getDegree(sampleVertex) <= MAX_DEGREE) {
       tiesCommon = true;
       countShortcuts(sampleVertex, graph.countEdges(sampleVertex));
@@ -109,85 +129,98 @@ final class WitnessFinder {
   int countShortcuts(int vertex, int maxCount) {
     int count = findUnbeatenPairs(vertex);
     // A shortcut between terminals may exist already, which the matrix does not show.
-    if (tiesCommon || terminalCount > (graph.directed ? 0 : 1)) {
-      listPairs(vertex);
+    if (tiesCommon || outArcs.terminalCount > (graph.directed ? 0 : 1)) {
+      listPairs();
       return filterPairs(vertex, maxCount, tiesCommon);
     }
     return count;
   }
 
   /**
-   * Returns the shortcuts that replace {@code vertex}, in a list that the next call reuses. It must
-   * directly follow a call of {@link #countShortcuts} that stayed within its limit.
+   * Decides on the shortcuts of {@code vertex}. It must directly follow a call of {@link
+   * #countShortcuts} that stayed within its limit.
    */
-  EdgeList findShortcuts(int vertex) {
+  void selectShortcuts(int vertex) {
     if (pairCount < 0) {
-      listPairs(vertex);
+      listPairs();
     }
-    if (!tiesTested) {
+    if (!tiesTested && (!tiesRare || hasClampedArc(outArcs) || hasClampedArc(inArcs))) {
       filterPairs(vertex, Integer.MAX_VALUE, !tiesRare);
     }
-    ArcLists in = graph.inArcs;
-    ArcLists out = graph.outArcs;
-    shortcuts.size = 0;
+  }
+
+  /** Adds the shortcuts of the last {@link #selectShortcuts} to the graph. */
+  void addShortcuts() {
     for (int pair = 0; pair != pairCount; pair++) {
-      int inArc = locateInArc(vertex, pairs[pair] >> 8);
-      int outArc = outArcs[pairs[pair] & 0xff];
-      shortcuts.add(
-          in.neighbors[inArc],
-          out.neighbors[outArc],
-          graph.weights.addWeights(in.weights[inArc], out.weights[outArc]));
+      int inIndex = pairs[pair] >> 8;
+      int outIndex = pairs[pair] & 0xff;
+      int source = inArcs.rows[inIndex];
+      int target = outArcs.rows[outIndex];
+      if (source != target) {
+        graph.putEdge(
+            region.vertices[source],
+            region.vertices[target],
+            graph.weights.addWeights(inArcs.weights[inIndex], outArcs.weights[outIndex]));
+      }
     }
-    return shortcuts;
+  }
+
+  private boolean hasClampedArc(TestedArcs arcs) {
+    int maxUnits = 0;
+    for (int index = 0; index != arcs.count; index++) {
+      maxUnits = Math.max(maxUnits, (int) arcs.descriptions[index]);
+    }
+    return matrix.isClamped(maxUnits);
   }
 
   /** Fills {@link #unbeatenSets}, with each undirected pair once, and returns their size. */
   private int findUnbeatenPairs(int vertex) {
     pairCount = -1;
     tiesTested = false;
-    int outCount = listOutArcs(vertex);
-    int count = 0;
-    if (!graph.directed) {
-      for (int index = 0; index != outCount; index++) {
-        unbeatenSets[index] =
-            matrix.findAtLeast(
-                outRows[index], outColumns, index + 1, outCount, (int) outColumns[index]);
-        count += Long.bitCount(unbeatenSets[index]);
-      }
-      return count;
+    listArcs(graph.outArcs, vertex, outArcs);
+    if (graph.directed) {
+      listArcs(graph.inArcs, vertex, inArcs);
     }
-    ArcLists in = graph.inArcs;
-    for (int index = 0, arc = in.starts[vertex]; index != in.sizes[vertex]; index++, arc++) {
-      int row = indexes[in.neighbors[arc]];
-      int inUnits = matrix.scaleDownToInt(in.weights[arc]);
-      unbeatenSets[index] = matrix.findAtLeast(row, outColumns, 0, outCount, inUnits);
+    int count = 0;
+    for (int index = 0; index != inArcs.count; index++) {
+      unbeatenSets[index] =
+          matrix.findAtLeast(
+              inArcs.rows[index],
+              outArcs.descriptions,
+              graph.directed ? 0 : index + 1,
+              outArcs.count,
+              (int) inArcs.descriptions[index]);
       count += Long.bitCount(unbeatenSets[index]);
     }
     return count;
   }
 
-  private int listOutArcs(int vertex) {
-    ArcLists out = graph.outArcs;
-    int outCount = out.sizes[vertex];
-    int lastCount = 0;
-    for (int start = out.starts[vertex], arc = start; arc != start + outCount; arc++) {
-      // Terminals come last, since an undirected one has only a column.
-      boolean isTerminal = graph.terminal[out.neighbors[arc]];
-      int index = isTerminal ? outCount - 1 - lastCount : arc - start - lastCount;
-      lastCount += isTerminal ? 1 : 0;
-      outArcs[index] = arc;
-      outRows[index] = indexes[out.neighbors[arc]];
-      outColumns[index] =
-          (long) DistanceMatrix.locateColumn(outRows[index]) << 32
-              | matrix.scaleDownToInt(out.weights[arc]);
+  /** Terminals come last, since an undirected one has only a column. */
+  private void listArcs(ArcLists lists, int vertex, TestedArcs output) {
+    int start = lists.starts[vertex];
+    int count = lists.sizes[vertex];
+    int terminalCount = 0;
+    for (int position = 0; position != count; position++) {
+      int neighbor = lists.neighbors[start + position];
+      int index = position;
+      if (region.hasTerminals) {
+        boolean isTerminal = graph.terminal[neighbor];
+        index = isTerminal ? count - 1 - terminalCount : position - terminalCount;
+        terminalCount += isTerminal ? 1 : 0;
+      }
+      int row = region.rows[neighbor];
+      long weight = lists.weights[start + position];
+      output.rows[index] = row;
+      output.weights[index] = weight;
+      output.descriptions[index] = matrix.describeArc(row, weight);
     }
-    terminalCount = lastCount;
-    return outCount;
+    output.count = count;
+    output.terminalCount = terminalCount;
   }
 
-  private void listPairs(int vertex) {
+  private void listPairs() {
     int count = 0;
-    for (int index = 0, inCount = graph.inArcs.sizes[vertex]; index != inCount; index++) {
+    for (int index = 0; index != inArcs.count; index++) {
       long rest = unbeatenSets[index];
       int start = count;
       count += Long.bitCount(rest);
@@ -201,31 +234,24 @@ final class WitnessFinder {
     pairCount = count;
   }
 
-  private int locateInArc(int vertex, int index) {
-    return graph.directed ? graph.inArcs.starts[vertex] + index : outArcs[index];
-  }
-
   /** Removes the pairs that have a witness, and counts the new edges up to {@code maxNewCount}. */
   private int filterPairs(int vertex, int maxNewCount, boolean testsTies) {
-    ArcLists in = graph.inArcs;
-    ArcLists out = graph.outArcs;
     int keptCount = 0;
     int newCount = 0;
     for (int pair = 0; pair != pairCount && newCount <= maxNewCount; pair++) {
-      int inArc = locateInArc(vertex, pairs[pair] >> 8);
-      int outArc = outArcs[pairs[pair] & 0xff];
-      int source = in.neighbors[inArc];
-      int target = out.neighbors[outArc];
+      int inIndex = pairs[pair] >> 8;
+      int outIndex = pairs[pair] & 0xff;
+      int source = region.vertices[inArcs.rows[inIndex]];
+      int target = region.vertices[outArcs.rows[outIndex]];
       if (source == target) {
         continue;
       }
-      // The matrix clamps weights to MAX_INT_UNITS, so a pair with such an arc needs hasDetour.
+      // The matrix alone shows no witness for a pair with a clamped arc.
       if (testsTies
-          || Math.max(
-                  (int) outColumns[pairs[pair] & 0xff], matrix.scaleDownToInt(in.weights[inArc]))
-              == DistanceMatrix.MAX_INT_UNITS) {
+          || matrix.isClamped(
+              Math.max((int) inArcs.descriptions[inIndex], (int) outArcs.descriptions[outIndex]))) {
         testedPairCount++;
-        if (hasDetour(source, target, vertex, in.weights[inArc], out.weights[outArc])) {
+        if (hasDetour(source, target, vertex, inArcs.weights[inIndex], outArcs.weights[outIndex])) {
           tiedPairCount++;
           continue;
         }
@@ -245,19 +271,23 @@ final class WitnessFinder {
    */
   private boolean hasDetour(int source, int target, int avoided, long first, long second) {
     ArcLists out = graph.outArcs;
-    int column = indexes[target];
+    int column = region.rows[target];
     long maxUnits =
         DistanceLayout.FIXED_POINT.add(matrix.scaleDown(first), matrix.scaleDown(second));
     long margin = matrix.getMargin(maxUnits);
+    long nearMargin = Math.max(margin, maxUnits >> NEAR_TIE_BITS);
     for (int arc = out.starts[source], end = arc + out.sizes[source]; arc < end; arc++) {
       int neighbor = out.neighbors[arc];
-      int row = indexes[neighbor];
+      int row = region.rows[neighbor];
       if (row >= 0) {
         long weight = out.weights[arc];
-        long bound = matrix.getBound(row, column);
+        long bound = row == column ? 0 : matrix.getBound(row, column);
         long maxBound = maxUnits - matrix.scaleUp(weight);
+        if (bound - nearMargin > maxBound || neighbor == avoided) {
+          continue;
+        }
+        nearTieCount++;
         if (bound - margin <= maxBound
-            && neighbor != avoided
             && (weight > 0 || neighbor == target || graph.isOneWayZeroArc(source, neighbor))
             && (bound <= maxBound || exactLengths.isAtMost(weight, row, column, first, second))) {
           return true;

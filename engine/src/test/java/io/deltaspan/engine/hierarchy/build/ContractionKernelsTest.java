@@ -44,4 +44,27 @@ class ContractionKernelsTest {
       assertThat(block).isEqualTo(expected);
     }
   }
+
+  @Test
+  void relaxesShortRowsWithoutOverflow() {
+    SplittableRandom random = new SplittableRandom(3);
+    int width = 2 * WIDTH;
+    for (int arcCount = 0; arcCount < 40; arcCount++) {
+      short[] block = new short[ROW_COUNT * width];
+      for (int index = 0; index < block.length; index++) {
+        block[index] = (short) Math.min(Short.MAX_VALUE, random.nextInt(40_000));
+      }
+      int[] rows = random.ints(arcCount, 1, ROW_COUNT).toArray();
+      int[] weights = random.ints(arcCount, 0, Short.MAX_VALUE + 1).toArray();
+      short[] expected = block.clone();
+      for (int arc = 0; arc < arcCount; arc++) {
+        for (int column = 0; column < width; column++) {
+          expected[column] =
+              (short) Math.min(expected[column], block[rows[arc] * width + column] + weights[arc]);
+        }
+      }
+      ContractionKernels.relaxRow(block, 0, 0, rows, weights, 0, arcCount);
+      assertThat(block).isEqualTo(expected);
+    }
+  }
 }

@@ -18,6 +18,7 @@ import io.deltaspan.format.WordScale;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.snapshot.CellLayout;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -61,7 +62,7 @@ class VectorBoxingTest {
     private AllocationProbe() {}
 
     static void main() {
-      System.out.println(measureAllocation(2, () -> buildProgram(DistanceLayout.FIXED_POINT)));
+      System.out.println(measureAllocation(2, AllocationProbe::contractWithBothMatrices));
       DistanceLayout integers = DistanceLayout.FIXED_POINT;
       // One wide pass and one narrow pass of each type.
       int rowBytes = OffsetLaneSweep.MAX_LANE_COUNT * Short.BYTES * 5 / 4;
@@ -74,8 +75,16 @@ class VectorBoxingTest {
       System.out.println(measureSweep(new TripleLaneSweep(pairs), pairs, 16));
     }
 
-    private static SweepProgram buildProgram(DistanceLayout layout) {
-      CoreCell cell = CoreCell.fromCell(createGrid(), layout);
+    /** Weights of very different magnitudes need the 30-bit matrix. */
+    private static List<SweepProgram> contractWithBothMatrices() {
+      CellArcs skewed = createGrid();
+      Arrays.setAll(skewed.weights(), edge -> skewed.weights()[edge] << edge % 13);
+      DistanceLayout integers = DistanceLayout.FIXED_POINT;
+      return List.of(buildProgram(createGrid(), integers), buildProgram(skewed, integers));
+    }
+
+    private static SweepProgram buildProgram(CellArcs grid, DistanceLayout layout) {
+      CoreCell cell = CoreCell.fromCell(grid, layout);
       return CellIndex.build(
               cell, new BitSet(), layout, false, ContractionOptions.DEFAULT, () -> {})
           .program();
@@ -83,7 +92,7 @@ class VectorBoxingTest {
 
     /** Each source misses one input, so the loops for unreachable vertices run too. */
     private static long measureSweep(LaneSweep sweep, DistanceLayout layout, int width) {
-      SweepProgram program = buildProgram(layout);
+      SweepProgram program = buildProgram(createGrid(), layout);
       DistanceRows coreRows = new DistanceRows(layout);
       coreRows.resize(program.inputCount(), width);
       System.arraycopy(
