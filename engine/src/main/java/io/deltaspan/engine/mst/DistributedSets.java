@@ -8,13 +8,22 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * A union-find over all vertices, in one array per worker. A vertex's label is its index in that
- * array, followed by the bits of the worker's rank.
+ * array, followed by the bits of the worker's rank. Once a component is large, it may become the
+ * <em>giant</em>, whose root must never be linked again.
  */
 final class DistributedSets {
   private static final int SLICE_LENGTH = 1 << 19;
+  private static final long NO_GIANT = Long.MAX_VALUE;
+
+  /** The vertices of all workers by which {@link #selectGiant} estimates the components' sizes. */
+  private static final int SAMPLE_COUNT = 256;
+
+  /** With a smaller share of the vertices, the giant would not repay the secondary copies. */
+  private static final double MIN_GIANT_SHARE = 0.35;
 
   private final Exchange exchange;
   private final boolean deduplicatesQueries;
@@ -28,11 +37,15 @@ final class DistributedSets {
 
   private final long[] parents;
 
-  /** The indexes that are no longer roots, by the round in which they were linked. */
+  /**
+   * The indexes that are no longer roots, by the round in which they were linked, until they are in
+   * the giant.
+   */
   private final IntArrayList linked;
 
   private final IntArrayList roundStarts = new IntArrayList();
   private final LabelCache recentQueries = new LabelCache();
+  private long giant = NO_GIANT;
   private long[] keys = new long[0];
   private int[] ranks = new int[0];
   private int[] queryIndexes = new int[0];
@@ -77,8 +90,51 @@ final class DistributedSets {
     return parents.length;
   }
 
-  /** Writes the labels of a cell's local indexes to every second element from {@code offset}. */
-  void findLabels(CellLayout layout, int[] locals, int count, long[] labels, int offset) {
+  /** Returns the index of vertex 0 of one of this worker's cells. */
+  int getFirstIndex(CellLayout layout) {
+    return getIndex(firstLabels[layout.cellIndex()]);
+  }
+
+  /** Copies the parents of the vertices of one of this worker's cells, without its hubs. */
+  void copyParents(CellLayout layout, long[] output) {
+    System.arraycopy(parents, getFirstIndex(layout), output, 0, layout.firstHub());
+  }
+
+  boolean hasGiant() {
+    return giant != NO_GIANT;
+  }
+
+  boolean isGiant(long root) {
+    return root == giant;
+  }
+
+  /** Returns 0 for the giant's root and 1 for another, without a branch. */
+  long testOutsideGiant(long root) {
+    return -(root ^ giant) >>> 63;
+  }
+
+  /**
+   * Collective: makes a component the giant if it is large enough. The paths must be compressed.
+   */
+  void selectGiant() {
+    if (hasGiant()) {
+      return;
+    }
+    long[] own =
+        new long[Math.min(parents.length, Math.ceilDiv(SAMPLE_COUNT, exchange.getWorkerCount()))];
+    SplittableRandom random = new SplittableRandom(exchange.getRank());
+    Arrays.setAll(own, _ -> parents[random.nextInt(parents.length)]);
+    long[] roots = Collectives.gatherSorted(exchange, own);
+    int runLength = (int) (MIN_GIANT_SHARE * roots.length);
+    for (int sample = runLength; sample < roots.length; sample++) {
+      if (roots[sample] == roots[sample - runLength]) {
+        giant = roots[sample];
+      }
+    }
+  }
+
+  /** Writes the labels of a cell's local indexes from {@code offset}, {@code step} apart. */
+  void findLabels(CellLayout layout, int[] locals, int count, long[] labels, int offset, int step) {
     long[] ghosts = layout.ghostAddresses().length == 0 ? new long[1] : layout.ghostAddresses();
     int firstGhost = layout.getFirstGhost();
     long firstAddress = VertexAddress.pack(layout.cellIndex(), 0);
@@ -86,13 +142,13 @@ final class DistributedSets {
     for (int index = 0; index < count; index++) {
       int ghost = locals[index] - firstGhost;
       int ownedMask = ghost >> 31;
-      labels[offset + 2 * index] =
+      labels[offset + step * index] =
           (ghosts[ghost & ~ownedMask] & ~ownedMask) | ((firstAddress + locals[index]) & ownedMask);
     }
     for (int index = 0; index < count; index++) {
       int hub = locals[index] - layout.firstHub();
-      long address = labels[offset + 2 * index];
-      labels[offset + 2 * index] =
+      long address = labels[offset + step * index];
+      labels[offset + step * index] =
           Integer.compareUnsigned(hub, layout.hubIndexes().length) < 0
               ? getHubLabel(layout.hubIndexes()[hub])
               : firstLabels[VertexAddress.getCellIndex(address)]
@@ -100,20 +156,22 @@ final class DistributedSets {
     }
   }
 
-  private long getHubLabel(int hub) {
+  long getHubLabel(int hub) {
     return packLabel(hub / exchange.getWorkerCount(), hub % exchange.getWorkerCount());
   }
 
-  /** Collective: replaces each label in {@code [start, end)} by its parent. */
-  void findParents(long[] labels, int start, int end) {
+  /**
+   * Collective: replaces {@code count} labels from {@code start}, {@code step} apart, by parents.
+   */
+  void findParents(long[] labels, int start, int count, int step) {
     Collectives.forEachSlice(
         exchange,
-        end - start,
+        count,
         SLICE_LENGTH,
-        (from, to) -> querySlice(labels, start + from, to - from));
+        (from, to) -> querySlice(labels, start + step * from, to - from, step));
   }
 
-  private void querySlice(long[] labels, int start, int count) {
+  private void querySlice(long[] labels, int start, int count, int step) {
     if (keys.length < count) {
       keys = new long[count];
       ranks = new int[count];
@@ -122,7 +180,7 @@ final class DistributedSets {
     recentQueries.clear();
     int queryCount = 0;
     for (int offset = 0; offset < count; offset++) {
-      long label = labels[start + offset];
+      long label = labels[start + step * offset];
       keys[queryCount] = getIndex(label);
       ranks[queryCount] = getRank(label);
       int query = deduplicatesQueries ? recentQueries.putIfAbsent(label, queryCount) : queryCount;
@@ -131,7 +189,7 @@ final class DistributedSets {
     }
     Collectives.queryOwners(exchange, keys, ranks, queryCount, this::answerQueries);
     for (int offset = 0; offset < count; offset++) {
-      labels[start + offset] = keys[queryIndexes[offset]];
+      labels[start + step * offset] = keys[queryIndexes[offset]];
     }
   }
 
@@ -142,25 +200,28 @@ final class DistributedSets {
   }
 
   /**
-   * Collective: links each of this worker's roots {@code indexes} to its element of {@code
-   * neighbors}, and then to the root of its tree. Of two that name each other, one stays a root.
+   * Collective: links each of this worker's first {@code count} roots in {@code indexes} to its
+   * element of {@code neighbors}, and then to the root of its tree. Of two that name each other,
+   * one stays a root.
    */
-  void linkRoots(int[] indexes, long[] neighbors) {
-    for (int slot = 0; slot < indexes.length; slot++) {
+  void linkRoots(int[] indexes, long[] neighbors, int count) {
+    for (int slot = 0; slot < count; slot++) {
       parents[indexes[slot]] = neighbors[slot];
     }
-    long[] ancestors = neighbors.clone();
-    findParents(ancestors, 0, indexes.length);
+    long[] ancestors = Arrays.copyOf(neighbors, count);
+    findParents(ancestors, 0, count, 1);
     roundStarts.add(linked.size());
-    int[] pending = new int[indexes.length];
+    int[] pending = new int[count];
     int pendingCount = 0;
-    for (int slot = 0; slot < indexes.length; slot++) {
+    for (int slot = 0; slot < count; slot++) {
       int index = indexes[slot];
       long label = getOwnLabel(index);
       if (ancestors[slot] != label) {
         parents[index] = ancestors[slot];
         ancestors[pendingCount] = ancestors[slot];
-        pending[pendingCount++] = index;
+        pending[pendingCount] = index;
+        // A neighbor that is its own parent is a root that was not linked.
+        pendingCount += (int) (-(ancestors[slot] ^ neighbors[slot]) >>> 63);
         linked.add(index);
       } else if (LabelOwners.isPreferredRoot(label, neighbors[slot])) {
         parents[index] = label;
@@ -173,7 +234,7 @@ final class DistributedSets {
 
   private void jumpPointers(int[] pending, long[] ancestors, int count) {
     for (int pendingCount = count; Reductions.matchAny(exchange, pendingCount > 0); ) {
-      findParents(ancestors, 0, pendingCount);
+      findParents(ancestors, 0, pendingCount, 1);
       int keptCount = 0;
       for (int slot = 0; slot < pendingCount; slot++) {
         int index = pending[slot];
@@ -196,11 +257,18 @@ final class DistributedSets {
       for (int slot = 0; slot < roots.length; slot++) {
         roots[slot] = parents[indexes[start + slot]];
       }
-      findParents(roots, 0, roots.length);
+      findParents(roots, 0, roots.length, 1);
       for (int slot = 0; slot < roots.length; slot++) {
         parents[indexes[start + slot]] = roots[slot];
       }
     }
     roundStarts.size(Math.min(1, roundStarts.size()));
+    int[] indexes = linked.elements();
+    int keptCount = 0;
+    for (int slot = 0; slot < linked.size(); slot++) {
+      indexes[keptCount] = indexes[slot];
+      keptCount += (int) testOutsideGiant(parents[indexes[slot]]);
+    }
+    linked.size(keptCount);
   }
 }

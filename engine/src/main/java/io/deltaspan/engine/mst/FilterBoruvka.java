@@ -3,7 +3,6 @@ package io.deltaspan.engine.mst;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.EdgesByWeight;
-import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Optimization;
@@ -14,16 +13,17 @@ import java.util.Arrays;
 import java.util.function.IntFunction;
 
 /**
- * Borůvka's algorithm for a graph whose cells decide few edges, because most edges are cut. It
- * takes the edges in growing passes of ascending weight. The first passes form a giant component,
- * so one query per end discards most of the heavier edges, as in Filter-Kruskal.
+ * Borůvka's algorithm for a graph whose cells decide few edges, because most edges are cut. After
+ * the {@link VertexLinks}, it takes the edges in growing passes of ascending weight. The first
+ * passes form a giant component, so the {@link PassEdges} discard most of the heavier edges, as in
+ * Filter-Kruskal.
  */
 final class FilterBoruvka {
   /** A random graph of this density has a giant component, but still few cycles. */
   private static final double FIRST_PASS_EDGES_PER_VERTEX = 0.625;
 
   /** Each pass adds this share of the edges before it. */
-  private static final double PASS_GROWTH = 0.75;
+  private static final double PASS_GROWTH = 0.5;
 
   private static final int BYTES_PER_VERTEX = 80;
   private static final int BYTES_PER_STORED_EDGE = 20;
@@ -39,6 +39,7 @@ final class FilterBoruvka {
   private static final int WORD_COUNT = 4;
 
   private final Exchange exchange;
+  private final int[] rankOfCell;
   private final ForestMarks marks;
   private final RoundLog rounds;
   private final boolean combinesCandidates;
@@ -53,11 +54,8 @@ final class FilterBoruvka {
   private final long[] batch = new long[BATCH_LENGTH * WORD_COUNT];
   private final int[] batchIndexes = new int[BATCH_LENGTH];
 
-  /** The undecided edges, by cell and weight: the roots of e's ends at 2e and 2e + 1. */
-  private long[] ends = new long[0];
-
-  private long[] origins = new long[0];
-  private int edgeCount;
+  private final PassEdges edges;
+  private final SelectedEdges selected;
 
   /** Keeps the loads that prefetch a batch from being optimized away. */
   @SuppressWarnings("UnusedVariable")
@@ -71,6 +69,7 @@ final class FilterBoruvka {
       ForestMarks marks,
       RoundLog rounds) {
     this.exchange = exchange;
+    rankOfCell = snapshot.rankOfCell();
     this.marks = marks;
     this.rounds = rounds;
     combinesCandidates = options.isEnabled(Optimization.COMBINED_CANDIDATES);
@@ -79,7 +78,9 @@ final class FilterBoruvka {
             exchange, snapshot, options.isEnabled(Optimization.DEDUPLICATED_QUERIES));
     cells = new EdgesByWeight[snapshot.getCellsOfRank(exchange.getRank()).length];
     Arrays.setAll(cells, cellReader);
-    offeredIndexes = new IntArrayList(sets.countIndexes());
+    edges = new PassEdges(exchange, cells, sets);
+    selected = new SelectedEdges(cells);
+    offeredIndexes = new IntArrayList();
     lightest = new long[Math.multiplyExact(WORD_COUNT, sets.countIndexes())];
   }
 
@@ -97,81 +98,33 @@ final class FilterBoruvka {
 
   /** Collective: marks the forest. */
   void runPasses(SnapshotLayout layout, PassLimits limits, double fittingShare, Worker worker) {
+    VertexLinks.linkVertices(exchange, cells, sets, selected);
+    rounds.endRound(sets.countIndexes());
     double share =
         FIRST_PASS_EDGES_PER_VERTEX * layout.vertexCount() / Math.max(1, layout.edgeCount());
     for (double totalShare = share; ; totalShare += share) {
       limits.startPass(Math.min(share, fittingShare));
       worker.reportProgress("merging components", Math.sqrt(limits.getProgress()));
-      collectEdges(limits);
-      if (!limits.isFirstPass()) {
-        sets.compressPaths();
-        sets.findParents(ends, 0, 2 * edgeCount);
-      }
-      int workCount = edgeCount;
-      for (dropLoops(); Reductions.matchAny(exchange, edgeCount > 0); dropLoops()) {
-        workCount += edgeCount;
+      sets.compressPaths();
+      sets.selectGiant();
+      edges.collectEdges(limits);
+      while (Reductions.matchAny(exchange, edges.count > 0)) {
+        int workCount = edges.count;
         mergeComponents();
-        sets.findParents(ends, 0, 2 * edgeCount);
+        edges.updateEnds();
         rounds.endRound(workCount);
-        workCount = 0;
       }
       if (limits.isLastPass()) {
+        selected.markEdges(exchange, rankOfCell, marks);
         return;
       }
       share = PASS_GROWTH * totalShare;
     }
   }
 
-  private void collectEdges(PassLimits limits) {
-    int[] starts = new int[cells.length];
-    int[] stops = new int[cells.length];
-    int storedCount = 0;
-    for (int slot = 0; slot < cells.length; slot++) {
-      starts[slot] = limits.getScannedCount(slot);
-      stops[slot] = limits.advanceCell(slot, cells[slot]);
-      storedCount += stops[slot] - starts[slot];
-    }
-    EdgeBlock block = new EdgeBlock();
-    for (int slot = 0; slot < cells.length; slot++) {
-      exchange.checkAborted();
-      for (int next = starts[slot]; next < stops[slot]; ) {
-        next = block.unpackEdges(cells[slot], next, stops[slot]);
-        block.keepSourcesBelow(cells[slot].getLayout().getFirstGhost());
-        if (edgeCount + block.length > origins.length) {
-          // About half of the stored edges are primary copies.
-          int capacity = Math.max(storedCount / 8 * 5, (edgeCount + block.length) / 2 * 3 + 1);
-          origins = Arrays.copyOf(origins, capacity);
-          ends = Arrays.copyOf(ends, Math.multiplyExact(2, capacity));
-        }
-        appendEdges(slot, block);
-      }
-    }
-  }
-
-  private void appendEdges(int slot, EdgeBlock block) {
-    CellLayout layout = cells[slot].getLayout();
-    sets.findLabels(layout, block.sources, block.length, ends, 2 * edgeCount);
-    sets.findLabels(layout, block.targets, block.length, ends, 2 * edgeCount + 1);
-    for (int index = 0; index < block.length; index++) {
-      origins[edgeCount + index] = ForestMarks.packOrigin(slot, block.edges[index]);
-    }
-    edgeCount += block.length;
-  }
-
-  private void dropLoops() {
-    int keptCount = 0;
-    for (int edge = 0; edge < edgeCount; edge++) {
-      long source = ends[2 * edge];
-      long target = ends[2 * edge + 1];
-      ends[2 * keptCount] = source;
-      ends[2 * keptCount + 1] = target;
-      origins[keptCount] = origins[edge];
-      keptCount += (int) (-(source ^ target) >>> 63);
-    }
-    edgeCount = keptCount;
-  }
-
-  /** Collective: links every component along its lightest edge, and marks that edge. */
+  /**
+   * Collective: links every component but the giant along its lightest edge, and selects that edge.
+   */
   private void mergeComponents() {
     exchange.exchangeRecords(this::sendCandidates, this::receiveCandidates);
     int[] indexes = offeredIndexes.toIntArray();
@@ -184,8 +137,7 @@ final class FilterBoruvka {
       tokens[slot] = ~lightest[offset + TOKEN];
       lightest[offset + TOKEN] = 0;
     }
-    sets.linkRoots(indexes, neighbors);
-    boolean[] selected = new boolean[edgeCount];
+    sets.linkRoots(indexes, neighbors, indexes.length);
     exchange.exchangeRecords(
         outbox -> {
           for (long token : tokens) {
@@ -194,21 +146,18 @@ final class FilterBoruvka {
         },
         (_, records) -> {
           while (records.hasRemaining()) {
-            selected[records.getInt()] = true;
+            long origin = edges.origins[records.getInt()];
+            selected.selectEdge((int) (origin >>> 32), (int) origin);
           }
         });
-    for (int edge = 0; edge < edgeCount; edge++) {
-      if (selected[edge]) {
-        long origin = origins[edge];
-        marks.markEdge(origin, cells[(int) (origin >>> 32)].getWeight((int) origin));
-      }
-    }
   }
 
   /** A cell's edges ascend, so only the first one of a component in a cell can be its lightest. */
   private void sendCandidates(Exchange.Outbox outbox) {
+    long[] ends = edges.ends;
+    long[] origins = edges.origins;
     int currentSlot = -1;
-    for (int edge = 0; edge < edgeCount; edge++) {
+    for (int edge = 0; edge < edges.count; edge++) {
       int slot = (int) (origins[edge] >>> 32);
       if (slot != currentSlot) {
         currentSlot = slot;
@@ -217,7 +166,8 @@ final class FilterBoruvka {
       long weight = cells[slot].getWeight((int) origins[edge]);
       long edgeId = cells[slot].getEdgeId((int) origins[edge]);
       for (int end = 2 * edge; end < 2 * edge + 2; end++) {
-        if (!combinesCandidates || proposed.putIfAbsent(ends[end], end) == end) {
+        if (!sets.isGiant(ends[end])
+            && (!combinesCandidates || proposed.putIfAbsent(ends[end], end) == end)) {
           outbox
               .beginRecord(sets.getRank(ends[end]))
               .putVarLong(sets.getIndex(ends[end]))

@@ -28,8 +28,7 @@ public record ForestOptions(
 
   /** Returns whether contracting the cells would leave most edges undecided. */
   boolean prefersFilter(SnapshotLayout layout) {
-    return layout.cutEdgeCount() > maxContractedCutShare * layout.edgeCount()
-        && !HubLevels.isWorthwhile(layout);
+    return layout.cutEdgeCount() > maxContractedCutShare * layout.edgeCount();
   }
 
   boolean isEnabled(Optimization optimization) {

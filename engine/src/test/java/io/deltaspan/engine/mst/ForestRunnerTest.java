@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.Optimization;
@@ -143,6 +144,19 @@ class ForestRunnerTest {
             .output()
             .counters();
     assertThat(filtered.bytesSent()).isLessThan(contracted.bytesSent() / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"random, 2147483647", "attachment, 40"})
+  void sendsFewBytesPerVertexOnShapesWithoutLocality(String model, int hubDegree) {
+    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create(model, 15, 3));
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 12, hubDegree, 1);
+    WorkCounters counters =
+        TestForests.computeCheckedForest(
+                graph, snapshot, 5, 0, ROUNDS_ONLY.withMaxContractedCutShare(0.25))
+            .output()
+            .counters();
+    assertThat(counters.bytesSent()).isLessThan(24L << 15);
   }
 
   @Test
