@@ -33,21 +33,6 @@ public final class EdgesByWeight {
     return new EdgesByWeight(snapshot.readRowsByWeight(cellIndex));
   }
 
-  /** Reads a cell past the cache, with one edge per arc of its {@link CellArcs}. */
-  public static EdgesByWeight readArcs(SnapshotReader snapshot, int cellIndex) {
-    CellArcs arcs = CellArcs.read(snapshot, cellIndex, Direction.FORWARD);
-    return new EdgesByWeight(
-        new CellRows(
-                new CellTopology(
-                    arcs.layout(),
-                    arcs.vertexIds(),
-                    arcs.edgeIds(),
-                    arcs.sources(),
-                    arcs.targets()),
-                new CellWeights(arcs.weights(), null, new BitSet()))
-            .sortByWeight());
-  }
-
   /** Returns the result of {@link #read}, from the node's cache when it is there. */
   public static EdgesByWeight load(SnapshotReader snapshot, int cellIndex) {
     return snapshot.loadView(

@@ -116,17 +116,24 @@ public final class SearchGraph {
     return snapshot.loadView(
         cellIndex,
         new CacheKey(layout.directed(), direction, arithmetic),
-        () -> {
-          CellArcs cell = CellArcs.read(snapshot, cellIndex, direction);
-          return build(
-              cell.layout(),
-              layout.directed(),
-              cell.sources(),
-              cell.targets(),
-              arithmetic.convertWeights(cell.weights()),
-              arithmetic.getWordCount());
-        },
+        () -> read(snapshot, layout, cellIndex, direction),
         SearchGraph::getMemoryBytes);
+  }
+
+  private static SearchGraph read(SnapshotReader snapshot, SnapshotLayout layout, int cellIndex, Direction direction) {
+    DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
+    CellArcs cell = CellArcs.read(snapshot, cellIndex, direction);
+    return build(cell.layout(), layout.directed(), cell.sources(), cell.targets(), arithmetic.convertWeights(cell.weights()), arithmetic.getWordCount());
+  }
+
+  /** Like {@link #loadOwned}, past the cache, for a caller that converts the graphs. */
+  public static List<SearchGraph> readOwned(Exchange exchange, AssignedSnapshot snapshot, Direction direction) {
+    List<SearchGraph> graphs = new ArrayList<>();
+    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
+      exchange.checkAborted();
+      graphs.add(read(snapshot.openReader(), snapshot.layout(), cellIndex, direction));
+    }
+    return graphs;
   }
 
   /** Returns the search graphs of this worker's cells, in ascending cell order. */

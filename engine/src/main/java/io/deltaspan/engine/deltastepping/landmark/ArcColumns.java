@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /** Collects directed arcs for a {@link SearchGraph}. Arcs in row order need no sorting. */
 record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weights) {
-  ArcColumns(int capacity) {
-    this(new IntArrayList(capacity), new IntArrayList(capacity), new LongArrayList(capacity));
+  ArcColumns() {
+ this(new IntArrayList(), new IntArrayList(), new LongArrayList());
   }
 
   void appendArc(int source, int target, long weight) {
@@ -18,18 +18,12 @@ record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weig
     weights.add(weight);
   }
 
-  /** Returns the same arcs with source and target exchanged, without copying them. */
-  ArcColumns reverseArcs() {
-    return new ArcColumns(targets, sources, weights);
-  }
-
-  /** Unless {@code directed}, each arc also stands for its reverse. */
-  SearchGraph buildGraph(CellLayout layout, boolean directed) {
+  SearchGraph buildGraph(CellLayout layout) {
     sources.trim();
     targets.trim();
     weights.trim();
     return SearchGraph.build(
-        layout, directed, sources.elements(), targets.elements(), weights.elements());
+        layout, true, sources.elements(), targets.elements(), weights.elements());
   }
 
   /**

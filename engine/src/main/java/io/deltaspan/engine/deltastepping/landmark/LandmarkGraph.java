@@ -61,7 +61,7 @@ record LandmarkGraph(
       CellLayout layout = input.graph().layout;
       ArcColumns arcs = reduceArcs(input);
       CellLayout keptLayout = arcs.dropUnusedCopies(layout);
-      graphs.add(arcs.buildGraph(keptLayout, true));
+      graphs.add(arcs.buildGraph(keptLayout));
       long[] kept = Arrays.copyOf(input.potentials(), keptLayout.getFirstGhost());
       for (int vertex = layout.ownedCount(), old = vertex; vertex < kept.length; old++) {
         if (layout.hubIndexes()[old - layout.firstHub()]
@@ -95,7 +95,7 @@ record LandmarkGraph(
 
   private static ArcColumns reduceArcs(CellInput input) {
     SearchGraph graph = input.graph();
-    ArcColumns arcs = new ArcColumns(0);
+    ArcColumns arcs = new ArcColumns();
     for (int source = 0; source < graph.layout.getFirstGhost(); source++) {
       for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
         if (input.isArcKept(source, arc)) {

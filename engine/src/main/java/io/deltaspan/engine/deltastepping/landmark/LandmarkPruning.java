@@ -43,11 +43,6 @@ final class LandmarkPruning {
    */
   private static final double MIN_NONLOCAL_SHARE = 0.5;
 
-  /** Before pruning the share is 0.94 on Kronecker graphs, and 0.64 on a grid with many hubs. */
-  private static final double MIN_UNPRUNED_NONLOCAL_SHARE = 0.75;
-
-  private static final int SAMPLE_STRIDE = 61;
-
   private LandmarkPruning() {}
 
   /**
@@ -87,28 +82,19 @@ final class LandmarkPruning {
   private static Result buildGraph(Worker worker, AssignedSnapshot snapshot) {
     Exchange exchange = worker.getExchange();
     worker.reportProgress("read", 0);
-    List<EdgesByWeight> cells = new ArrayList<>();
-    for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
-      exchange.checkAborted();
-      cells.add(EdgesByWeight.readArcs(snapshot.openReader(), cellIndex));
-    }
-    if (!lacksLocality(exchange, cells)) {
-      return NOT_PRUNED;
-    }
-    worker.reportProgress("filter", 0);
-    DetourFilter.Result filtered = DetourFilter.filterCells(exchange, snapshot, cells);
+    // The reversed graphs are dropped before the others are read.
+    LandmarkDistances reversed =
+        snapshot.layout().directed()
+            ? LandmarkDistances.compute(exchange, snapshot, SearchGraph.readOwned(exchange, snapshot, Direction.REVERSE))
+            : null;
+    List<SearchGraph> graphs = SearchGraph.readOwned(exchange, snapshot, Direction.FORWARD);
     worker.reportProgress("landmark", 0);
-    LandmarkDistances potentials = LandmarkDistances.compute(exchange, snapshot, filtered.graphs());
-    LandmarkDistances offsets = potentials;
-    WorkCounters work = filtered.work().add(potentials.work());
-    if (snapshot.layout().directed()) {
-      offsets = LandmarkDistances.compute(exchange, snapshot, filtered.reverseGraphs());
-      work = work.add(offsets.work());
-      filtered.reverseGraphs().clear();
-    }
+    LandmarkDistances potentials = LandmarkDistances.compute(exchange, snapshot, graphs);
+    LandmarkDistances offsets = reversed == null ? potentials : reversed;
+    WorkCounters work = potentials.work().add(reversed == null ? WorkCounters.ZERO : reversed.work());
     worker.reportProgress("prune", 0);
     List<LandmarkGraph.CellInput> inputs = new ArrayList<>();
-    for (SearchGraph graph : filtered.graphs()) {
+    for (SearchGraph graph : graphs) {
       inputs.add(
           new LandmarkGraph.CellInput(
               graph, potentials.getDistances(graph), offsets.getDistances(graph)));
@@ -122,22 +108,6 @@ final class LandmarkPruning {
         LandmarkGraph.build(
             exchange, snapshot, inputs, potentials.detachedDistance(), offsets.detachedDistance()),
         work);
-  }
-
-  /** Collective: returns whether enough edges in a sample have a hub or a ghost as an end. */
-  private static boolean lacksLocality(Exchange exchange, List<EdgesByWeight> cells) {
-    long[] counts = new long[2];
-    for (EdgesByWeight cell : cells) {
-      for (int edge = 0; edge < cell.getEdgeCount(); edge += SAMPLE_STRIDE) {
-        int largerEnd =
-            Math.max(
-                cell.getSource(edge, Direction.FORWARD), cell.getSource(edge, Direction.REVERSE));
-        counts[0]++;
-        counts[1] += largerEnd >= cell.getLayout().firstHub() ? 1 : 0;
-      }
-    }
-    counts = exchange.allReduce(counts, Exchange.Reducer.SUM);
-    return counts[1] >= MIN_UNPRUNED_NONLOCAL_SHARE * counts[0];
   }
 
   /** Collective: returns whether lanes pay, and fit every worker's memory. */

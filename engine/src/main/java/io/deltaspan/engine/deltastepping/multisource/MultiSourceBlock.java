@@ -75,9 +75,10 @@ final class MultiSourceBlock {
       int lane = Long.numberOfTrailingZeros(columns);
       prefetchSink += store.prefetchHeads(list, lane);
       int count = store.relaxColumn(list, lane);
-      prefetchSink += queue.prefetchStates(list, count);
       store.findPriorities(list, count, lane);
-      queue.addRows(list, graph.hasPotentials() ? addPotentials(list, count) : count);
+      count = graph.hasPotentials() ? addPotentials(list, count) : count;
+      prefetchSink += prefetchPairs(queue.states, list, count);
+      queue.addRows(list, count);
     }
     list.size = 0;
   }
@@ -87,6 +88,7 @@ final class MultiSourceBlock {
    */
   private int addPotentials(RelaxationList list, int count) {
     long[] potentials = graph.potentials;
+    prefetchSink += prefetchPairs(potentials, list, count);
     int keptCount = 0;
     for (int index = 0; index < count; index++) {
       int row = list.heads[index];
@@ -97,6 +99,15 @@ final class MultiSourceBlock {
       keptCount += (int) ((potentials[2 * row + 1] - (ceiling - value)) >>> 63);
     }
     return keptCount;
+  }
+
+  /** Loads the pair of each improved row into the cache, and returns a value that depends on them. */
+  private static long prefetchPairs(long[] pairs, RelaxationList list, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += pairs[2 * list.heads[index]];
+    }
+    return sum;
   }
 
   /** Returns the weight from which the arcs of {@code row} improve no lane that has changed. */

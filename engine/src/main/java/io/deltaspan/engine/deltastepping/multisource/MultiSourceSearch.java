@@ -35,7 +35,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   /** A graph has few hops if this share of its arcs leaves their tiles. */
   private static final double MIN_NONLOCAL_SHARE = 0.3;
 
-  private static final int MIN_WINDOW_SIZE = 4;
+  private static final int MIN_WINDOW_SIZE = 2;
 
   /** A block keeps about this many workers busy. */
   private static final int WORKERS_PER_BLOCK = 4;

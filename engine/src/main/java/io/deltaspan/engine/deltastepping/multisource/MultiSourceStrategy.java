@@ -1,5 +1,7 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import io.deltaspan.engine.graph.Direction;
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
@@ -75,7 +77,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
     if (Reductions.minValue(exchange, cached == null ? 0 : 1) > 0) {
       return Optional.of(Objects.requireNonNull(cached));
     }
-    List<SearchGraph> cells = SearchGraph.loadOwned(exchange, snapshot);
+    List<SearchGraph> cells = SearchGraph.readOwned(exchange, snapshot, Direction.FORWARD);
     if (Reductions.minValue(
             exchange, worker.getMemoryBudgetBytes() - MultiSourceGraph.estimateBuildBytes(cells))
         < 0) {
@@ -101,8 +103,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
             worker,
             request,
             graph,
-            // The cells' own graphs may still be in the cache.
-            2 * graph.getMemoryBytes()
+graph.getMemoryBytes()
                 + MultiSourceBatch.estimateEncoderBytes(graph.findLargestCell(), wordCount),
             graph.getLayouts().stream()
                 .mapToInt(cell -> PlainBatchWriter.countStoredWords(cell, wordCount))

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import io.deltaspan.engine.graph.Direction;
+
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
@@ -53,7 +55,7 @@ final class ReplicatedBatch {
                     : Long.BYTES * (1L + wordCount))
             + 12 * layout.vertexCount();
     int largestCell = Arrays.stream(layout.cellVertexCounts()).max().orElse(0);
-    // The cells' own graphs and their ghosts may be in the cache too.
+    // The cells' own graphs and their ghosts are needed while the graph is built.
     long nodeBytes = 2 * graphBytes + Long.BYTES * GraphShape.countCopies(layout);
     long freeBytes =
         Reductions.minValue(
@@ -153,7 +155,7 @@ final class ReplicatedBatch {
                 snapshot.layout(), snapshot.parts(), new int[snapshot.rankOfCell().length]);
         entry.set(
             MultiSourceGraph.mergeCells(
-                SearchGraph.loadOwned(new SingleWorkerExchange(exchange::checkAborted), whole)));
+                SearchGraph.readOwned(new SingleWorkerExchange(exchange::checkAborted), whole, Direction.FORWARD)));
       }
       return Objects.requireNonNull(entry.get());
     }

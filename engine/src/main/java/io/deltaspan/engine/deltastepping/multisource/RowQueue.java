@@ -43,7 +43,7 @@ final class RowQueue {
    * Per row: its priority or, unless it is pending, the complement of its last one; then its
    * changed lanes.
    */
-  private final long[] states;
+  final long[] states;
 
   private final long[] words;
 
@@ -68,18 +68,6 @@ final class RowQueue {
       states[index] = ~0L;
       states[index + 1] = 0;
     }
-  }
-
-  /**
-   * Loads the states of the first {@code count} improvements, and returns a value that depends on
-   * them.
-   */
-  long prefetchStates(RelaxationList list, int count) {
-    long sum = 0;
-    for (int index = 0; index < count; index++) {
-      sum += states[2 * list.heads[index]];
-    }
-    return sum;
   }
 
   /** Adds the first {@code count} improvements of {@code list}. */
