@@ -5,13 +5,9 @@ import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.CellRows;
-import io.deltaspan.format.snapshot.CellTopology;
-import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The edges of a cell in ascending order of (weight, edge id), read in place. It takes about a

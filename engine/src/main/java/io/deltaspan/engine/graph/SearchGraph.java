@@ -120,14 +120,22 @@ public final class SearchGraph {
         SearchGraph::getMemoryBytes);
   }
 
-  private static SearchGraph read(SnapshotReader snapshot, SnapshotLayout layout, int cellIndex, Direction direction) {
+  private static SearchGraph read(
+      SnapshotReader snapshot, SnapshotLayout layout, int cellIndex, Direction direction) {
     DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
     CellArcs cell = CellArcs.read(snapshot, cellIndex, direction);
-    return build(cell.layout(), layout.directed(), cell.sources(), cell.targets(), arithmetic.convertWeights(cell.weights()), arithmetic.getWordCount());
+    return build(
+        cell.layout(),
+        layout.directed(),
+        cell.sources(),
+        cell.targets(),
+        arithmetic.convertWeights(cell.weights()),
+        arithmetic.getWordCount());
   }
 
   /** Like {@link #loadOwned}, past the cache, for a caller that converts the graphs. */
-  public static List<SearchGraph> readOwned(Exchange exchange, AssignedSnapshot snapshot, Direction direction) {
+  public static List<SearchGraph> readOwned(
+      Exchange exchange, AssignedSnapshot snapshot, Direction direction) {
     List<SearchGraph> graphs = new ArrayList<>();
     for (int cellIndex : snapshot.getCellsOfRank(exchange.getRank())) {
       exchange.checkAborted();

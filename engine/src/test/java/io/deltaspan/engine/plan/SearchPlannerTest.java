@@ -59,7 +59,7 @@ class SearchPlannerTest {
     "power-law, 4,  UNUSED,   0,       LANDMARK_LANES, NO_LOCALITY",
     "power-law, 1,  UNUSED,   0,       DELTA_STEPPING, NO_LOCALITY",
     "few-hubs,  64, DECLINED, 0,       SOURCE_LANES,   INDEX_DECLINED",
-    "float64,   64, UNUSED,   0,       SOURCE_LANES,   ROUNDED_SUMS"
+    "float64,   64, UNUSED,   0,       DELTA_STEPPING, ROUNDED_SUMS"
   })
   void predictsMethodAndReason(
       String shape,

@@ -44,7 +44,7 @@ public final class SavingCodec {
       codeLengths[symbols[rank]] = rank + 1;
       codeBits += (rank + 1L) * frequencies[symbols[rank]];
     }
-    long symbolCount = Math.ceilDiv(savings.length, stride) - frequencies[ESCAPE];
+    long symbolCount = Math.ceilDiv((long) savings.length, stride) - frequencies[ESCAPE];
     if (codeBits >= symbolCount * (Long.SIZE - Long.numberOfLeadingZeros(usedBits))) {
       output.putPackedInts(new int[0]).putPackedLongs(savings);
       return;

@@ -9,7 +9,7 @@ import java.util.Arrays;
 /** Collects directed arcs for a {@link SearchGraph}. Arcs in row order need no sorting. */
 record ArcColumns(IntArrayList sources, IntArrayList targets, LongArrayList weights) {
   ArcColumns() {
- this(new IntArrayList(), new IntArrayList(), new LongArrayList());
+    this(new IntArrayList(), new IntArrayList(), new LongArrayList());
   }
 
   void appendArc(int source, int target, long weight) {

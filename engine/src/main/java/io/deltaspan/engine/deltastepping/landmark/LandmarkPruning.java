@@ -3,7 +3,6 @@ package io.deltaspan.engine.deltastepping.landmark;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.Direction;
-import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -85,13 +84,15 @@ final class LandmarkPruning {
     // The reversed graphs are dropped before the others are read.
     LandmarkDistances reversed =
         snapshot.layout().directed()
-            ? LandmarkDistances.compute(exchange, snapshot, SearchGraph.readOwned(exchange, snapshot, Direction.REVERSE))
+            ? LandmarkDistances.compute(
+                exchange, snapshot, SearchGraph.readOwned(exchange, snapshot, Direction.REVERSE))
             : null;
     List<SearchGraph> graphs = SearchGraph.readOwned(exchange, snapshot, Direction.FORWARD);
     worker.reportProgress("landmark", 0);
     LandmarkDistances potentials = LandmarkDistances.compute(exchange, snapshot, graphs);
     LandmarkDistances offsets = reversed == null ? potentials : reversed;
-    WorkCounters work = potentials.work().add(reversed == null ? WorkCounters.ZERO : reversed.work());
+    WorkCounters work =
+        potentials.work().add(reversed == null ? WorkCounters.ZERO : reversed.work());
     worker.reportProgress("prune", 0);
     List<LandmarkGraph.CellInput> inputs = new ArrayList<>();
     for (SearchGraph graph : graphs) {

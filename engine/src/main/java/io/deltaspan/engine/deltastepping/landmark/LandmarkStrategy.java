@@ -52,9 +52,9 @@ public final class LandmarkStrategy extends PlainStrategy {
   }
 
   /**
-   * The pruning regroups additions, so it needs fixed-point distances. Only the pruning
-   * tells whether a graph that is not clearly power-law suits it, and a job of few sources uses it
-   * only if the pruned graph is cached.
+   * The pruning regroups additions, so it needs fixed-point distances. Only the pruning tells
+   * whether a graph that is not clearly power-law suits it, and a job of few sources uses it only
+   * if the pruned graph is cached.
    */
   @Override
   public Applicability assessProblem(SearchProblem problem) {

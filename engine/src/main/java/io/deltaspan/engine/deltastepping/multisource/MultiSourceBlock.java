@@ -101,7 +101,9 @@ final class MultiSourceBlock {
     return keptCount;
   }
 
-  /** Loads the pair of each improved row into the cache, and returns a value that depends on them. */
+  /**
+   * Loads the pair of each improved row into the cache, and returns a value that depends on them.
+   */
   private static long prefetchPairs(long[] pairs, RelaxationList list, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {

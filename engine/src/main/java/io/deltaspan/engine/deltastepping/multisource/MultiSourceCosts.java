@@ -23,7 +23,7 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
   private static final double MESSAGE_NANOS = 120;
 
   /** The scans that each doubling of the lanes adds to an arc's first. */
-  private static final double SCANS_PER_DOUBLING = 0.8;
+  private static final double SCANS_PER_DOUBLING = 0.6;
 
   public static MultiSourceCosts forSnapshot(SnapshotLayout snapshot) {
     return new MultiSourceCosts(
@@ -38,7 +38,14 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
 
   /** Returns the time of all workers together, if each has a share of the cells. */
   public double estimatePartitionedNanos(int sourceCount) {
-    return BUILD_NANOS_PER_ARC * arcCount + estimateSearchNanos(sourceCount, MESSAGE_NANOS);
+    // With many hops, the wavefronts of few blocks leave workers idle.
+    int laneCount = MultiSourceSearch.selectLaneCount(cutShare);
+    double imbalance =
+        laneCount == RowFormat.MAX_LANE_COUNT
+            ? 1
+            : 1 + 1.0 / Math.ceilDiv(Math.max(1, sourceCount), laneCount);
+    return BUILD_NANOS_PER_ARC * arcCount
+        + imbalance * estimateSearchNanos(sourceCount, MESSAGE_NANOS);
   }
 
   /** Returns the time of one worker that builds the whole graph and searches it by itself. */
@@ -47,7 +54,8 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
   }
 
   private double estimateSearchNanos(int sourceCount, double messageNanos) {
-    int laneCount = Math.clamp(sourceCount, 1, MultiSourceSearch.selectLaneCount(cutShare));
+    int maxLaneCount = MultiSourceSearch.selectLaneCount(cutShare);
+    int laneCount = Math.clamp(sourceCount, 1, maxLaneCount);
     RowFormat format = RowFormat.select(layout, laneCount, Short.SIZE);
     double lineCount = format.countRowBytes() / (double) RowFormat.CACHE_LINE_BYTES;
     double stepCount = format.isVectorized() ? lineCount : laneCount * layout.getWordCount() / 2.0;
@@ -55,9 +63,12 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
         SCAN_NANOS
             + LINE_NANOS * stepCount
             + cutShare * (MISS_NANOS * Math.max(1, lineCount) + messageNanos);
-    return Math.ceilDiv(sourceCount, laneCount)
+    // With many hops, the fewer blocks there are, the farther apart are the sources of each.
+    int blockCount = Math.ceilDiv(sourceCount, laneCount);
+    double spread = maxLaneCount == RowFormat.MAX_LANE_COUNT ? 1 : 1 + 1.5 / Math.sqrt(blockCount);
+    return blockCount
         * arcCount
-        * estimateScansPerArc(laneCount)
+        * Math.min(laneCount, spread * estimateScansPerArc(laneCount))
         * scanNanos;
   }
 }

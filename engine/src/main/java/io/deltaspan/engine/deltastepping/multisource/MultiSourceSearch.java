@@ -35,17 +35,16 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   /** A graph has few hops if this share of its arcs leaves their tiles. */
   private static final double MIN_NONLOCAL_SHARE = 0.3;
 
-  private static final int MIN_WINDOW_SIZE = 2;
+  private static final int MIN_WINDOW_SIZE = 4;
 
   /** A block keeps about this many workers busy. */
   private static final int WORKERS_PER_BLOCK = 4;
 
   /**
-   * A search may give up after more scans than both of these. One per lane suffices in exact order.
+   * A block may give up after one scan per arc and lane, which suffices in exact order, and this
+   * many more.
    */
-  private static final int MAX_SCANS_PER_LANE_ARC = 2;
-
-  private static final long MIN_WASTED_SCAN_COUNT = 1 << 22;
+  private static final long MIN_WASTED_SCAN_COUNT = 1 << 20;
 
   private record Seed(int row, long[] distance) {}
 
@@ -190,9 +189,8 @@ public final class MultiSourceSearch implements SourceBatchSearch {
       long maxScanCount =
           retainsBlocks
               ? Long.MAX_VALUE
-              : Math.max(
-                  MIN_WASTED_SCAN_COUNT,
-                  MAX_SCANS_PER_LANE_ARC * format.laneCount() * graph.totals.arcCount());
+              : MIN_WASTED_SCAN_COUNT
+                  + Math.max(LOCAL_LANE_COUNT, format.laneCount()) * graph.getArcCount();
       MultiSourceTable table =
           new MultiSourceTable(
               exchange,

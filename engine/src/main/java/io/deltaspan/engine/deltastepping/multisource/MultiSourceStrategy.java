@@ -1,13 +1,12 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import io.deltaspan.engine.graph.Direction;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.strategy.SearchMethod;
@@ -16,6 +15,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
+import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -25,11 +25,14 @@ import java.util.Optional;
 
 /**
  * Searches the whole snapshot with a {@link MultiSourceSearch}. It declines if one source does not
- * fit the memory, or if the search gives up.
+ * fit the memory, if the search gives up, or if the previous batch has scanned too many arcs.
  */
 public final class MultiSourceStrategy extends PlainStrategy {
   /** The more sources a batch has, the nearer to each other are those of a block. */
   private static final int MIN_WIDTH = 512;
+
+  /** With more scans per arc than this share of the lanes, separate searches are faster. */
+  private static final double MAX_SCANS_PER_LANE = 0.6;
 
   private record CacheKey(int rank, int workerCount, IntList rankOfCell)
       implements PartSource.DerivedKey<MultiSourceGraph> {}
@@ -97,13 +100,21 @@ public final class MultiSourceStrategy extends PlainStrategy {
       MultiSourceGraph graph) {
     Exchange exchange = worker.getExchange();
     SnapshotLayout layout = snapshot.layout();
+    WorkCounters previous =
+        request.previousBatch() == null ? WorkCounters.ZERO : request.previousBatch().counters();
+    if ((double) previous.relaxationCount()
+        > MAX_SCANS_PER_LANE
+            * MultiSourceSearch.getPreferredLaneCount(graph)
+            * (double) previous.reachedArcCount()) {
+      return Optional.empty();
+    }
     int wordCount = GraphShape.countWords(layout);
     MultiSourceBatch batch =
         MultiSourceBatch.planBatch(
             worker,
             request,
             graph,
-graph.getMemoryBytes()
+            graph.getMemoryBytes()
                 + MultiSourceBatch.estimateEncoderBytes(graph.findLargestCell(), wordCount),
             graph.getLayouts().stream()
                 .mapToInt(cell -> PlainBatchWriter.countStoredWords(cell, wordCount))

@@ -1,7 +1,5 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import io.deltaspan.engine.graph.Direction;
-
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
@@ -9,6 +7,7 @@ import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.single.CellTable;
 import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
+import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.PartSource;
@@ -145,7 +144,7 @@ final class ReplicatedBatch {
   private static MultiSourceGraph loadGraph(
       Exchange exchange, AssignedSnapshot snapshot, long sizeBytes) {
     AtomicReference<MultiSourceGraph> entry;
-    synchronized (CacheKey.class) {
+    synchronized (ReplicatedBatch.class) {
       entry = snapshot.parts().getDerived(new CacheKey(), AtomicReference::new, _ -> sizeBytes);
     }
     synchronized (entry) {
@@ -155,7 +154,8 @@ final class ReplicatedBatch {
                 snapshot.layout(), snapshot.parts(), new int[snapshot.rankOfCell().length]);
         entry.set(
             MultiSourceGraph.mergeCells(
-                SearchGraph.readOwned(new SingleWorkerExchange(exchange::checkAborted), whole, Direction.FORWARD)));
+                SearchGraph.readOwned(
+                    new SingleWorkerExchange(exchange::checkAborted), whole, Direction.FORWARD)));
       }
       return Objects.requireNonNull(entry.get());
     }

@@ -100,7 +100,7 @@ final class RowArcs {
   int countLightArcs(int row, long weightLimit) {
     int count = 0;
     for (int arc = starts[row]; arc < starts[row + 1]; arc++) {
-      count += (int) ((arcs[arc] >>> Integer.SIZE) - weightLimit >>> 63);
+      count += (int) (((arcs[arc] >>> Integer.SIZE) - weightLimit) >>> 63);
     }
     return count;
   }

@@ -1,12 +1,14 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.single.CellTable;
@@ -20,10 +22,13 @@ import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestWorkers;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +138,67 @@ class MultiSourceSearchTest {
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
   }
 
+  @ParameterizedTest
+  @CsvSource({"LARGE_HUBS, 12", "MEDIUM_HUBS, 6"})
+  void balancesTheScansOfHubs(SkewedWorkload workload, int maxScansPerArc) {
+    TestGraph graph = workload.createGraph(160, 1);
+    TestSnapshot snapshot =
+        TestJobs.partitionGraph(graph, new PartitionOptions(PartitionOptions.AUTOMATIC, 800));
+
+    WorkCounters counters =
+        verifySearch(graph, snapshot, workload.drawDepots(160, 128, 1), 8, Long.MAX_VALUE, 16)
+            .orElseThrow();
+
+    assertThat(counters.relaxationCount()).isLessThan(maxScansPerArc * counters.reachedArcCount());
+    assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
+  }
+
+  /** Random cells cut nearly every edge of a lattice, and a fixed Δ orders none of its rows. */
+  @Test
+  void givesUpIfLanesAreCorrectedTooOften() {
+    TestGraph graph = SkewedWorkload.LOG_UNIFORM_WEIGHTS.createGraph(160, 1);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, TestSnapshots.NO_HUBS, 1);
+    AssignedSnapshot assigned = snapshot.assignCells(4);
+    long[] addresses =
+        TestJobs.findAddresses(snapshot, graph.drawVertexIds(16, new SplittableRandom(1)));
+
+    assertThat(
+            TestWorkers.runWorkers(
+                4,
+                0,
+                new MemoryArtifact(),
+                worker -> {
+                  MultiSourceSearch search =
+                      createSearch(worker.getExchange(), assigned, addresses);
+                  search.setOptions(new SearchOptions(1L << 60, Set.of(), 1));
+                  return search.streamBlocks(
+                      Long.MAX_VALUE, _ -> fail("the block has finished"), _ -> {});
+                }))
+        .containsOnly(Optional.empty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, true", "10, false"})
+  void declinesAfterABatchOfTooManyScans(int scansPerArc, boolean expected) {
+    TestSnapshot snapshot =
+        TestSnapshots.createSnapshot(
+            SkewedWorkload.UNIFORM.createGraph(20, 1), 1, TestSnapshots.NO_HUBS, 0);
+    SourceBatchOutput previous =
+        new SourceBatchOutput(List.of(), WorkCounters.ZERO.withRelaxations(scansPerArc, 1));
+    SourceBatchRequest request = new SourceBatchRequest(new long[16], 0, previous, 1);
+
+    assertThat(
+            TestWorkers.runWorkers(
+                1,
+                0,
+                new MemoryArtifact(),
+                worker ->
+                    new MultiSourceStrategy()
+                        .runBatch(worker, TestJobs.createInput(snapshot.assignCells(1)), request)
+                        .isPresent()))
+        .containsOnly(expected);
+  }
+
   /** With enough memory each worker searches a copy, and sends only its columns. */
   @Test
   void replicatesAGraphWithoutLocalityIfItFits() {
@@ -155,6 +221,15 @@ class MultiSourceSearchTest {
     assertThat(verifySearch(graph, snapshot, graph.listVertexIds(), 2, 1000, 16)).isEmpty();
   }
 
+  private static MultiSourceSearch createSearch(
+      Exchange exchange, AssignedSnapshot snapshot, long[] addresses) {
+    MultiSourceGraph rows =
+        new MultiSourceGraph(
+            exchange, snapshot.rankOfCell(), SearchGraph.loadOwned(exchange, snapshot), 1, null);
+    return MultiSourceSearch.startAtVertices(
+        exchange, rows, snapshot.layout().weightFormat(), addresses);
+  }
+
   /** Runs the partitioned search, and compares each column that it yields with Dijkstra's. */
   private static Optional<WorkCounters> verifySearch(
       TestGraph graph,
@@ -172,19 +247,8 @@ class MultiSourceSearchTest {
                 new MemoryArtifact(),
                 worker -> {
                   Exchange exchange = worker.getExchange();
-                  MultiSourceGraph rows =
-                      new MultiSourceGraph(
-                          exchange,
-                          assigned.rankOfCell(),
-                          SearchGraph.loadOwned(exchange, assigned),
-                          1,
-                          null);
                   MultiSourceSearch search =
-                      MultiSourceSearch.startAtVertices(
-                          exchange,
-                          rows,
-                          graph.weightFormat(),
-                          TestJobs.findAddresses(snapshot, sourceIds));
+                      createSearch(exchange, assigned, TestJobs.findAddresses(snapshot, sourceIds));
                   search.setLaneCount(laneCount);
                   CellTable.ResultConsumer consumer =
                       (source, cell, words) -> distances[source][cell.cellIndex()] = words.clone();
