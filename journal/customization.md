@@ -36,10 +36,11 @@ From the graph to the encoded sweep, against the contraction of the same day (90
 | `layers`, `express`, `skips` | | | | | No: the trial fails |
 
 The first guess, from the prototype, was that lattices gain nothing, and only roads were planned (8a5daf1d). The contraction then gained less than its prototype, which reversed that.
-With unrelated weights a road's plan still serves, with a fifth more arcs. `transport` is refused after 1.2 to 1.6 times a contraction's time, is contracted, and asks for a new plan.
+With unrelated weights a road's plan still serves, with a fifth more arcs. `transport` is refused, contracted, and planned again.
+Its top then grows 1.6 to 1.9 times, and in a night at most 1.1 times. Refusing at 1.4 wastes 0.5 to 0.7 of a contraction; waiting for the core wasted 1.2 to 1.6.
 
-**Planning** takes 10 µs per vertex on France and 20 to 30 on `transport`, with its contraction and its trial. That is about five builds, and is repaid after 4 and 10 to 15 refreshes.
-It moves work out of the refresh rather than saving it. Half is the flow. Terminals of 40% instead of 30% save a third, for 3% more arcs.
+**Planning** takes 10 µs per vertex on France and 20 to 30 on `transport`, with its contraction and its trial. That is three to six contractions, and is repaid after about 5 and 10 to 15 refreshes.
+It moves work out of the refresh rather than saving it. The flow is its largest part. Terminals of 40% instead of 30% save a third, for 3% more arcs.
 
 ## Each change's gain
 
@@ -55,10 +56,10 @@ It moves work out of the refresh rather than saving it. Half is the flow. Termin
 | Patched columns for contracted sweeps, `transport` | 26.5 bytes | 24.3 |
 
 These changed nothing: flat copy loops for the intermediate contraction, which were bound by memory; a front's fixed cost from 200 to 800 cycles; the delay from 0.2 to 0.8;
-fronts of 400 to 640 on `transport`; and turning off the vectors' bounds checks. Fronts of 1,200 miss the L2 cache and take 1.4 times as long.
+fronts of 400 to 640 on `transport`; and turning off the vectors' bounds checks. Fronts of 1,200 exceed the L2 cache and take 1.4 times as long.
 Helpers that returned a vector were boxed without type profiles, so the kernel has none.
 
-**The roofline is far.** `transport` needs about 1,500 vector operations per vertex by estimate, and takes about three times as many cycles when idle. The profile is flat: bounds of
+**The roofline is far.** Counted from its fronts, `transport` needs 500 vector additions and minima per vertex, and France 2 × 62. The fronts of `transport` take an estimated five cycles for each on an idle host. The profile is flat: bounds of
 pivots 25%, the top 17%, elimination 10%, encoding 10%, copies between fronts 10%, zeroing 4%. The next steps are 16-bit lanes in the lower fronts, and buffers that outlive a cell.
 
 **A program repeats its plan's fronts**, for 2.7 bytes per vertex, so it is read alone and plans can be replaced freely. It is still no larger than release 0.2.0's (26.5).

@@ -97,7 +97,8 @@ class CustomizedIndexTest {
               graph, NestedDissection.orderVertices(graph, interior, 0, () -> {}), 100);
       plans.writePart(
           PartId.pack(CustomizationPlan.LAYER, cell),
-          new CustomizationPlan(fronts, Integer.MAX_VALUE, Integer.MAX_VALUE).encode());
+          new CustomizationPlan(fronts, Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)
+              .encode());
     }
     return plans;
   }

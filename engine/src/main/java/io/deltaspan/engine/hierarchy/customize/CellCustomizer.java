@@ -174,6 +174,11 @@ public final class CellCustomizer {
         wordCount);
   }
 
+  /** Before {@link #extractTop}, counts the edges that the fronts have left. */
+  int countTopEdges() {
+    return topSources.size();
+  }
+
   int countIncomingArcs() {
     return kept.pivotArcCounts[kept.sideCount - 1];
   }

@@ -21,10 +21,12 @@ import java.util.function.IntUnaryOperator;
  * A plan affects only the cost. It is checked against the graph, so an outdated one is never wrong.
  * The constants stem from journal/customization.md.
  *
- * @param maxArcCount a result with a larger sweep is refused, and the cell is planned again
+ * @param maxTopEdgeCount a result whose fronts leave more is refused, and the cell is planned again
+ * @param maxArcCount the same for its sweep
  * @param maxCoreEdgeCount the same for its core
  */
-public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEdgeCount) {
+public record CustomizationPlan(
+    FrontTree fronts, int maxTopEdgeCount, int maxArcCount, int maxCoreEdgeCount) {
   /** The layer of an index that has a part per cell. */
   public static final int LAYER = 1;
 
@@ -47,12 +49,15 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
   private static final double MAX_LATTICE_ARC_RATIO = 1.65;
 
   /** With more edges in the top, as a share of the cell's, a contraction is cheaper. */
-  private static final double MAX_TOP_SHARE = 0.6;
+  private static final double MAX_TOP_SHARE = 0.45;
+
+  /** A top with this share is cheap, however it has grown. */
+  private static final double SMALL_TOP_SHARE = 0.15;
 
   /** With more entries in the fronts per arc of a contraction, that is cheaper. */
   private static final long MAX_ENTRIES_PER_ARC = 11;
 
-  /** The factor by which other weights may enlarge the top and the sweep. */
+  /** The factor by which other weights may enlarge the top, the sweep and the core. */
   private static final double MAX_GROWTH = 1.4;
 
   /** A core may have this share of the sweep's arcs more than a contraction's. */
@@ -97,23 +102,22 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
       return new Part.Writer().encode();
     }
+    int edgeCount = cell.sources().length;
     CustomizationPlan trial =
         new CustomizationPlan(
             fronts,
+            (int) (MAX_TOP_SHARE * edgeCount),
             (int) ((isRoad ? MAX_ROAD_ARC_RATIO : MAX_LATTICE_ARC_RATIO) * arcCount),
             (int) (1.1 * contracted.coreSources().length + CORE_TOLERANCE * arcCount));
     return trial
-        .customizeCell(
-            cell,
-            IntUnaryOperator.identity(),
-            arithmetic,
-            directed,
-            MAX_TOP_SHARE / MAX_GROWTH,
-            checkAborted)
+        .customizeCell(cell, IntUnaryOperator.identity(), arithmetic, directed, checkAborted)
         .map(
             result ->
                 new CustomizationPlan(
                         fronts,
+                        (int)
+                            Math.max(
+                                MAX_GROWTH * result.topEdgeCount(), SMALL_TOP_SHARE * edgeCount),
                         (int) (MAX_GROWTH * result.countArcs()),
                         (int) (MAX_GROWTH * trial.maxCoreEdgeCount))
                     .encode())
@@ -124,7 +128,7 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
     Part.Writer part = new Part.Writer();
     ByteWriter output = part.openSection(PLAN);
     fronts.write(output);
-    output.putVarLong(maxArcCount).putVarLong(maxCoreEdgeCount);
+    output.putVarLong(maxTopEdgeCount).putVarLong(maxArcCount).putVarLong(maxCoreEdgeCount);
     return part.encode();
   }
 
@@ -143,7 +147,8 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
     }
     ByteReader input = part.openSection(PLAN);
     return Optional.of(
-        new CustomizationPlan(FrontTree.read(input), input.getVarInt(), input.getVarInt()));
+        new CustomizationPlan(
+            FrontTree.read(input), input.getVarInt(), input.getVarInt(), input.getVarInt()));
   }
 
   /**
@@ -158,17 +163,6 @@ public record CustomizationPlan(FrontTree fronts, int maxArcCount, int maxCoreEd
       DistanceLayout arithmetic,
       boolean directed,
       Runnable checkAborted) {
-    return customizeCell(graph, snapshotIndexes, arithmetic, directed, MAX_TOP_SHARE, checkAborted);
-  }
-
-  private Optional<CustomizedCell> customizeCell(
-      CoreCell graph,
-      IntUnaryOperator snapshotIndexes,
-      DistanceLayout arithmetic,
-      boolean directed,
-      double maxTopShare,
-      Runnable checkAborted) {
-    long maxTopEdgeCount = (long) (maxTopShare * graph.sources().length);
     return CellCustomizer.customizeCell(
             graph, snapshotIndexes, fronts, arithmetic, directed, maxTopEdgeCount, checkAborted)
         .filter(pivots -> pivots.countIncomingArcs() <= maxArcCount)

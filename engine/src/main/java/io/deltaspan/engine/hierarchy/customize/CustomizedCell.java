@@ -12,15 +12,20 @@ import java.util.BitSet;
 
 /** A cell whose pivots are eliminated and whose top is contracted. */
 public record CustomizedCell(
-    CellCustomizer pivots, CellLayout topLayout, ContractedCell top, boolean directed) {
+    CellCustomizer pivots,
+    CellLayout topLayout,
+    int topEdgeCount,
+    ContractedCell top,
+    boolean directed) {
 
   static CustomizedCell contractTop(
       CellCustomizer pivots, DistanceLayout arithmetic, boolean directed, Runnable checkAborted) {
+    int topEdgeCount = pivots.countTopEdges();
     CoreCell graph = pivots.extractTop();
     ContractedCell top =
         CellContractor.contractCell(
             graph, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, checkAborted);
-    return new CustomizedCell(pivots, graph.layout(), top, directed);
+    return new CustomizedCell(pivots, graph.layout(), topEdgeCount, top, directed);
   }
 
   public CoreCell extractCore() {
