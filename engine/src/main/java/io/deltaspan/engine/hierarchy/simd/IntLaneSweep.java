@@ -148,7 +148,39 @@ public final class IntLaneSweep extends OffsetLaneSweep {
   }
 
   @Override
+  int countNarrowVectors() {
+    return sourceCount <= LENGTH ? 1 : NARROW_VECTOR_COUNT;
+  }
+
+  @Override
   void relaxNarrowRows(SweepProgram program, int from, int to, int initialSlot) {
+    if (rowStride == LENGTH) {
+      relaxSingleVectors(program, from, to, initialSlot);
+    } else {
+      relaxFourVectors(program, from, to, initialSlot);
+    }
+  }
+
+  /** For the blocks of the upper levels, and for the few sources that a change affects. */
+  private void relaxSingleVectors(SweepProgram program, int from, int to, int initialSlot) {
+    int[] rows = offsets;
+    int[] starts = program.inArcs().starts;
+    int[] arcs = program.inArcs().arcs;
+    int[] slots = program.slots();
+    for (int position = from; position < to; position++) {
+      IntVector minimum = fromArray(SPECIES, rows, FIRST_INDEX + initialSlot * LENGTH);
+      int end = 2 * starts[position + 1];
+      for (int index = 2 * starts[position]; index < end; index += 2) {
+        minimum =
+            fromArray(SPECIES, rows, FIRST_INDEX + arcs[index] * LENGTH)
+                .add(IntVector.broadcast(SPECIES, arcs[index + 1]))
+                .min(minimum);
+      }
+      TYPE.cast(minimum).intoArray(rows, FIRST_INDEX + slots[position] * LENGTH);
+    }
+  }
+
+  private void relaxFourVectors(SweepProgram program, int from, int to, int initialSlot) {
     int[] rows = offsets;
     int[] starts = program.inArcs().starts;
     int[] arcs = program.inArcs().arcs;

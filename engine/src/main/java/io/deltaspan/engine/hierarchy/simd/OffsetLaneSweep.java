@@ -194,7 +194,7 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
   final void prepareLandmark(SweepTask task, int[] sources, int slotCount) {
     sourceCount = sources.length;
     isWide = sourceCount > NARROW_VECTOR_COUNT * vectorLength;
-    rowStride = (isWide ? WIDE_ROW_BYTES / VECTOR_BYTES : NARROW_VECTOR_COUNT) * vectorLength;
+    rowStride = (isWide ? WIDE_ROW_BYTES / VECTOR_BYTES : countNarrowVectors()) * vectorLength;
     Arrays.setAll(bases, lane -> lane < sourceCount ? basesBySource[sources[lane]] : 0);
     if (isWide) {
       for (OffsetLaneSweep sibling : siblings) {
@@ -212,6 +212,11 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
     }
     clearUnusedLanes(slotCount - 2);
     clearUnusedLanes(slotCount - 1);
+  }
+
+  /** Returns the vectors of a row in a pass of {@link #sourceCount} lanes that is not wide. */
+  int countNarrowVectors() {
+    return NARROW_VECTOR_COUNT;
   }
 
   /** Returns the array length for {@code slotCount} rows of the current pass. */
