@@ -29,11 +29,15 @@ final class MultiSourceBlock {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
+  /** With many hops, most arcs stay in their tile, whose rows are in the cache. */
+  private final boolean prefetchesHeads;
+
   /** The initial value of every lane. */
   private final long ceiling;
 
   MultiSourceBlock(MultiSourceGraph graph, RowFormat format, long ceiling) {
     this.ceiling = ceiling;
+    prefetchesHeads = MultiSourceSearch.getPreferredLaneCount(graph) == RowFormat.MAX_LANE_COUNT;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
     queue = new RowQueue(graph.rowCount);
@@ -73,7 +77,7 @@ final class MultiSourceBlock {
   void relaxArcs(RelaxationList list, long lanes) {
     for (long columns = store.findColumns(lanes); columns != 0; columns &= columns - 1) {
       int lane = Long.numberOfTrailingZeros(columns);
-      prefetchSink += store.prefetchHeads(list, lane);
+      prefetchSink += prefetchesHeads ? store.prefetchHeads(list, lane) : 0;
       int count = store.relaxColumn(list, lane);
       store.findPriorities(list, count, lane);
       count = graph.hasPotentials() ? addPotentials(list, count) : count;
