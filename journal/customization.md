@@ -28,19 +28,20 @@ From the graph to the encoded sweep, against the contraction of the same day (90
 |---|---|---|---|---|---|
 | Bremen, integers | 0.48 | 1.71 / 1.70 | 12.6 / 14.7 | 1.0 in 32 bits | Yes |
 | France, exact sums | 0.50 to 0.55 | 3.28 / 3.00 | 58.7 / 59.1 | 0.9 to 1.05 | Yes |
-| `transport` | 0.61 | 11.1 / 7.0 | 25.7 / 24.5 | 1.0 to 1.1 in 32 bits, **1.1 in 16** | Yes |
-| The same, directed | 0.72 before the last two gains | 10.6 / 7.2 | | 1.0 | Yes |
-| `float` | **1.1**, against an earlier contraction | 11.0 / 6.8 | 103 / 65, before columns | **1.3** | No |
+| `transport` | 0.61 to 0.67 | 11.1 / 7.0 | 25.7 / 24.5 | 1.0 to 1.1 in 32 bits, **1.1 in 16** | Yes |
+| The same, directed | 0.59 | 10.3 / 7.2 | 45.8 / 47.6 | 1.0 | Yes |
+| `float` | **1.06** | 11.5 / 6.7 | **96 / 64** | **1.3** | No |
 | `raster` | **1.4**, against the old contraction | 13.7 / 7.5 | | | No |
 | `free_zones` | **1.1** | 1.5 times | | | No: too many entries per arc |
 | `layers`, `express`, `skips` | | | | | No: the trial fails |
 
+With AVX2 the times are 0.52 on France and 0.76 on `transport`.
 The first guess, from the prototype, was that lattices gain nothing, and only roads were planned (8a5daf1d). The contraction then gained less than its prototype, which reversed that.
 With unrelated weights a road's plan still serves, with a fifth more arcs. `transport` is refused, contracted, and planned again.
 Its top then grows 1.6 to 1.9 times, and in a night at most 1.1 times. Refusing at 1.4 wastes 0.5 to 0.7 of a contraction; waiting for the core wasted 1.2 to 1.6.
 
 **Planning** takes 10 µs per vertex on France and 20 to 30 on `transport`, with its contraction and its trial. That is three to six contractions, and is repaid after about 5 and 10 to 15 refreshes.
-It moves work out of the refresh rather than saving it. The flow is its largest part. Terminals of 40% instead of 30% save a third, for 3% more arcs.
+It moves work out of the refresh rather than saving it. The flow is its largest part. Terminals of 40% instead of 30% save a third, for 3% more arcs. Single augmenting searches instead of phases were slower.
 
 ## Each change's gain
 
