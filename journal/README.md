@@ -107,6 +107,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Job details outside the catalog](job-details.md)
 - [Placement groups](placement-groups.md)
 - [Uploads as leased artifacts](leased-uploads.md)
+- [Uploads as columns of numbers](encoded-uploads.md)
 - [Idempotency keys, and building an index again](idempotency-and-reindex.md)
 - [A reserve for full disks](full-disks.md)
 - [Room for repair](room-for-repair.md)

@@ -22,7 +22,7 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 | Owner | Layer | Parts, for C cells |
 |---|---|---|
 | Snapshot | 0, weights | C |
-| | 1, topology | C; vertex shards, names and vertex overlay at today's indexes; cell table; edge overlay; edge shards. Both overlays always exist |
+| | 1, topology | C; vertex shards, names and vertex overlay at today's indexes; shard table; edge overlay; edge shards. Both overlays always exist |
 | | 2, attributes | C |
 | | 3, coordinates | C; bounding boxes |
 | Index | 0, programs | As today |
@@ -37,10 +37,10 @@ Such an artifact is a **layer**. Code addresses a part by `layer << 24 | index`,
 | Lifetime | Layer 0's entry has `layer_ids`, which count as references. No other layer refers to anything |
 | Manifest, version 2 | Packed indexes and sizes, then digests, of the written parts only |
 | Confirming shared copies | The leader looks up the layers and their origins in the reconciler's differences, and the table's replica nodes in the membership. A short part is repaired before the commit; nothing else is read |
-| Catalog layout | `storage_version: 2`, scalar counts, the first part of each range, `closed_edge_count`, `weight_span` (its non-zero counts), and the attributes' names and formats. No array per cell |
+| Catalog layout | As before, and `layers`: the cell count, the shard table's part, the edge shards' count, `closed_edge_count` and `weight_span` (its non-zero counts). The two counts per cell stay: in a part, they would make each planning step on the leader read a blob |
 
 A what-if of k cells thus writes k weights parts and a manifest, and its log entry has at most k runs. Its catalog entry has at most two runs per cell that changed since
-the last refresh. One that adds edges also rewrites the cell table, an estimated 100 KB for 8,192 cells.
+the last refresh. 
 
 ## The order of a cell's edges
 
@@ -80,14 +80,13 @@ All new parts are a `Part`. Numbers are LEB128 unless stated, and local indexes 
 | | `ends` | Patched sources; patched zigzag of target minus source |
 | | `digest` | Of the other sections |
 | Weights | `topology` | That digest; a reader refuses another |
-| | `counts` | Open rows, open primary rows, open arcs, largest weight |
 | | `weights` | Patched column; of two weights, the smaller |
 | | `arc_codes`, a feature | Patched column, with today's meaning. It holds the reverse weight and closed directions |
 | | `closed`, a feature | Ascending positions of removed rows, which keep their last weight |
 | Attributes | `topology`; `attribute.N` | The digest; a patched column for the layout's attribute N, in its own `WeightFormat`. One value serves both directions, and none is missing |
 | Coordinates | `longitudes`, `latitudes` | Patched columns by local index, with mirrors and ghosts, so a line needs no second cell. The value is 0 if unknown, else 1 plus the offset from -180° or -90° in units of 10⁻⁷°, rounded to the nearest |
 | Bounding boxes | `boxes` | Four packed columns by cell: the extremes of its owned vertices, 0 without any. A cell across the antimeridian gets a wide box |
-| Cell table | `cells`, `edge_shards` | Packed owned vertex counts and stored row counts, closed ones included; the ascending first id of each shard |
+| Shard table | `first_ids` | The ascending first id of each edge shard |
 | Edge shard, edge overlay | `pages` | The ascending first id and the packed byte offset of each page |
 | | `entries` | Pages of 4,096 ids: ascending ids; patched cells; the ascending entry indexes of cut edges; their patched second cells |
 
@@ -172,7 +171,7 @@ Ghosts keep the snapshot's addresses on every level, so [no part depends on a ne
 
 A forest stays a version 1 bitmap over the **open rows by (weight, id)**. That order is total, so it is the same for a released cell and its conversion.
 `readRowsByWeight` computes it, and trees, their check, and the exports of forests and snapshots read only that view. Their rows and order stay.
-Exports count rows by the weights' `counts`, not by the cell table. Distances keep their order, because no stored snapshot's local indexes change.
+Exports plan their pieces by the stored rows, closed ones included. Distances keep their order, because no stored snapshot's local indexes change.
 
 | Option, on `transport` | ns per row | Bytes per night |
 |---|---|---|
@@ -181,13 +180,17 @@ Exports count rows by the weights' `counts`, not by the cell table. Distances ke
 | Decode, sort in reused buffers, gather only the ends | 46; 62 with doubles (sums of separate timings) | 1.38 |
 
 A tree now takes about 65 core-ns per edge, on a faster host. **A snapshot's first tree will take an estimated 1.7 to 2.4 times as long**; later ones are unchanged while the views stay cached.
-The third option is the next step, then sorting only rows that a filter keeps. Routes move to position order, so a cold `path` sorts nothing.
+The second option was built. On a synthetic cell of 858,000 rows, decoding takes 11 ns per row, the sort 20, and gathering and packing 45.
+Sorting only the leading 33 bits and then the ties took the sort of doubles from 80 to 35. Interleaving the columns before the gather was no faster: its 20 MB leave the cache.
+The third option is the next step, then sorting only rows that a filter keeps.
+
+**Attributes and coordinates are only defined here.** No code writes or reads their layers yet.
 
 ## Released data
 
 | Data | Reading |
 |---|---|
-| Snapshot without `storage_version` | `format.legacy.ReleasedSnapshotReader`. The view by weight is the stored cell. Topology and weights cost a decoding and a sort by id: 76 / 43 ns per row, cached |
+| Snapshot without `layers` | `format.legacy.ReleasedSnapshotReader`. The view by weight is the stored cell. Topology and weights cost a decoding and a sort by id: 76 / 43 ns per row |
 | Index, batch, forest, manifest | The same decoders: no new feature, level 1, no further layer. Their version 1 branches move to `legacy` |
 | An unfinished build's `pruned` checkpoint | Its bits follow the old order. The new section has another name, and such a build starts again |
 
@@ -207,32 +210,21 @@ interface PartSource { // Existing methods take a part id.
 interface PartSink { void writePart(int partId, byte[] content); }
 
 // format.snapshot; each part's record has encode() and decode(byte[]).
-record CellTopology(CellLayout layout, long[] vertexIds, long[] edgeIds, int[] sources, int[] targets) {
-  int findPosition(long edgeId); // -1 if absent.
-}
-record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet closed) {
-  long getArcWeight(int arcIndex); // NO_ARC if closed.
-}
+record CellTopology(CellLayout layout, long[] vertexIds, long[] edgeIds, int[] sources, int[] targets) {}
+record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet closed) {}
+record CellRows(CellTopology topology, CellWeights weights) {}
 interface SnapshotReader {
-  static SnapshotReader open(PartSource parts, SnapshotLayout layout);
-  CellTopology readTopology(int cell);
-  CellWeights readWeights(int cell);
+  static SnapshotReader open(PartSource parts); // Released if it has no layer 1.
+  CellRows readRows(int cell);
   PackedCell readRowsByWeight(int cell);
-  long[] readVertexIds(int cell);
-  long[] readAttribute(int cell, int attribute);
-  CellCoordinates readCoordinates(int cell);
-  BoundingBoxes readBoundingBoxes();
-  EdgeDirectory openEdgeDirectory(); // A released snapshot has none.
 }
 interface EdgeDirectory {
   int findShard(long edgeId);
   void findCells(long[] ascendingIds, int count, int[] firstCells, int[] secondCells); // -1 for none.
 }
-final class SnapshotWriter { // Over a PartSink.
-  void writeCell(CellTopology topology, CellWeights weights, List<long[]> attributes);
-  void writeWeights(CellTopology topology, CellWeights weights);
-  void writeAttributes(CellTopology topology, List<long[]> attributes);
-  void writeCoordinates(int cell, CellCoordinates coordinates);
+record SnapshotWriter(PartSink sink) {
+  void writeCell(CellRows rows);
+  void writeWeights(int cell, UUID topologyDigest, CellWeights weights);
 }
 
 // engine; CellArcs gains int[] arcIndexes and omits closed rows.
@@ -246,7 +238,6 @@ Optional<long[][]> BatchReader.readStoredTable(int cell, int[] localIndexes, int
 // control, jobs, query
 record LayerPlan(long baseArtifactId, int partCount) {} // StagePlan.layers; a layer without a write is reused.
 ArtifactRecord.resolveBlob(int partId); ArtifactRecord.findReplicaNodeIds(int partId); ArtifactRecord.listChangedParts(int layer, ArtifactRecord base);
-SnapshotLayout SnapshotLayouts.loadLayout(SnapshotRecord snapshot); // With the cached cell table; replaces decodeLayout.
 ```
 
 A load or a large derivation learns its part counts while it runs, so a written part beyond `partCount` extends the layer. The recheck needs the base's weights, so a derived index's stage lists the base snapshot as an input;
@@ -260,7 +251,7 @@ After it, the packages edit disjoint files. Each pins its format with stored byt
 | Package | Files | Content | Needs |
 |---|---|---|---|
 | 1. Readers | `common`, `format`, `format.snapshot`, `format.legacy`, `engine.graph`, `engine.mst`, `engine.verify` | The first commit; the patched column; all snapshot codecs; the tree's sort | |
-| 2. Layers | `storage`, `control`, `query.artifact`, `jobs.stage` | The three commands, manifest, confirmation, stages on few nodes; `SnapshotLayouts` | |
+| 2. Layers | `storage`, `control`, `query.artifact`, `jobs.stage` | The three commands, manifest, confirmation, stages on few nodes | |
 | 3. Load | `ingest.partition`, `ingest.input`, `ingest.directory`, `jobs.load` | The directory's builder first; then cells in id order, attributes and coordinates. `InteriorOrder` must select the lightest neighbors itself | 1, 2; the switch of the load after 4 |
 | 4. Derivation | `ingest.derive`, `jobs.derive`, `LoadDetail` | Conversion, refresh, what-if as tasks, compaction | 1, 2, the builder of 3 |
 | 5. Customization | `engine.hierarchy.customize`, `format.index`, `CellIndex`, and `hierarchy.build` except for package 6 | Plans, both sweep encodings, faster contraction, zero-weight components | First commit; 2 to store plans |
