@@ -80,6 +80,13 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
     return result;
   }
 
+  /** Bounds the entries in the pages of {@code shard} from {@code firstId} to {@code lastId}. */
+  public long countPageEntries(int shard, long firstId, long lastId) {
+    long[] firstIds = loadPageTable(shard).firstIds;
+    int start = AscendingIds.findLowerBound(firstIds, 0, firstId);
+    return (AscendingIds.findLowerBound(firstIds, start, lastId) - start + 1L) * EdgeEntries.PAGE_LENGTH;
+  }
+
   /** Returns the largest id that has an entry. Reads one page. */
   public long findMaxEdgeId() {
     long[] overlayIds = readOverlay().edgeIds();

@@ -25,7 +25,7 @@ public record EdgeEntries(long[] edgeIds, int[] firstCells, int[] secondCells) {
   static final String PAGES = "pages";
   static final String ENTRIES = "entries";
 
-  private static final int PAGE_LENGTH = 4096;
+  static final int PAGE_LENGTH = 4096;
 
   public int getEntryCount() {
     return edgeIds.length;

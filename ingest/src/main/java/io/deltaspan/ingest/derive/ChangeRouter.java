@@ -1,11 +1,11 @@
 package io.deltaspan.ingest.derive;
 
+import java.util.function.Consumer;
 import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.RadixSort;
-import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.EdgeEntries;
 import io.deltaspan.ingest.derive.RowViolations.Kind;
@@ -20,13 +20,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Moves each row that names an edge id to the workers of the edge's cells, in two shuffles: to the
- * shard of the edge directory that has the id, and from there to the cells that it lists.
+ * Moves each row that names an edge id to the workers of the edge's cells. The rows of a sorted file
+ * fill their pages of the edge directory, so their parser looks them up. Other rows first meet at
+ * the worker of their shard.
  */
-final class ChangeRouter {
+final class ChangeRouter implements ChangeTable.Router {
   // The columns of a routed row. Without reverse weights in the update, it has only the first two.
   static final int EDGE_ID = 0;
   static final int WEIGHT = 1;
@@ -43,68 +43,82 @@ final class ChangeRouter {
 
   private static final int CACHED_BATCH_LENGTH = 1 << 15;
 
+  /** A parser looks up its rows of a shard if they are at least this share of their pages. */
+  private static final double MIN_PAGE_FILL = 0.25;
+
   private final Worker worker;
   private final Exchange exchange;
+  private final LoadMemory memory;
   private final BaseSnapshot base;
+  private final int cellCount;
   private final EdgeDirectory directory;
   private final RowViolations violations;
+  private final List<RowPartitions> routedTables = new ArrayList<>();
 
-  ChangeRouter(
-      Worker worker, BaseSnapshot base, EdgeDirectory directory, RowViolations violations) {
+  ChangeRouter(Worker worker, LoadMemory memory, BaseSnapshot base, RowViolations violations) {
     this.worker = worker;
+    this.memory = memory;
     this.base = base;
-    this.directory = directory;
     this.violations = violations;
     exchange = worker.getExchange();
+    cellCount = base.layout().countCells();
+    directory = base.openEdgeDirectory();
   }
 
   /**
-   * Collective: returns the rows of each table for this worker's cells, by cell. The tables stay
-   * apart, since a few removals would make sorted updates need a sort.
+   * Returns the rows of each table for this worker's cells, by cell. The tables stay apart, since a
+   * few removals would make sorted updates need a sort.
    */
-  List<RowPartitions> routeTables(List<ChangeTable> tables, LoadMemory memory) {
-    List<RowPartitions> routed = new ArrayList<>();
-    for (ChangeTable table : tables) {
-      if (table.columnNames.containsKey(ColumnRole.EDGE_ID)) {
-        routed.add(routeTable(table, memory));
-      }
-    }
-    findRepeatedIds(tables);
-    return routed;
+  List<RowPartitions> listRoutedTables() {
+    return routedTables;
   }
 
-  private RowPartitions routeTable(ChangeTable table, LoadMemory memory) {
-    int columnCount = hasReverseWeights(table) ? 3 : 2;
+  @Override
+  public void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer) {
+    worker.reportProgress("finding the changed edges", 0);
     int batchLength =
         Math.clamp(memory.budgetBytes() / BUDGET_PER_BATCH_ROW, MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
-    worker.reportProgress("finding the changed edges", 0);
-    RowPartitions rowsOfShard = new RowPartitions(memory.store(), columnCount, batchLength);
-    rowsOfShard.shuffleRows(
-        exchange,
-        shard -> base.rankOfEdgeShard()[shard],
-        sender -> {
-          for (ChangeTable.Rows rows : table.rows) {
-            exchange.checkAborted();
-            sender.sendRanges(
-                directory.shardFirstIds(),
-                RowPartitions.sortRows(takeColumns(table.change, rows, columnCount)));
-          }
-        });
+    // The partitions are the cells, and then the shards.
+    RowPartitions rows = new RowPartitions(memory.store(), hasReverseWeights(table) ? 3 : 2, batchLength);
+    rows.shuffleRows(exchange, this::findRank, sender -> producer.accept(columns -> sendChunk(sender, columns)));
     worker.reportProgress("finding the changed edges", 0.5);
-    int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * base.layout().countCells());
-    RowPartitions rowsOfCell = new RowPartitions(memory.store(), columnCount, batchLength);
-    rowsOfCell.shuffleRows(
+    int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * cellCount);
+    rows.shuffleRows(
         exchange,
-        cell -> base.rankOfCell()[cell],
+        this::findRank,
         sender -> {
-          for (int shard : rowsOfShard.listPartitions()) {
-            exchange.checkAborted();
-            rowsOfShard.readBatches(
-                shard, minLength, columns -> sendToCells(sender, shard, columns));
-            rowsOfShard.releasePartition(shard);
+          for (int partition : rows.listPartitions()) {
+            if (partition >= cellCount) {
+              exchange.checkAborted();
+              rows.readBatches(partition, minLength, columns -> sendToCells(sender, partition - cellCount, columns));
+              rows.releasePartition(partition);
+            }
           }
         });
-    return rowsOfCell;
+    routedTables.add(rows);
+  }
+
+  private int findRank(int partition) {
+    return partition < cellCount ? base.rankOfCell()[partition] : base.rankOfEdgeShard()[partition - cellCount];
+  }
+
+  private void sendChunk(RowPartitions.Sender sender, long[][] chunk) {
+    RowPartitions.Sender dispatcher =
+        (shard, columns, start, end) -> {
+          long[] ids = columns[EDGE_ID];
+          if (end - start < MIN_BATCH_LENGTH
+              || end - start < MIN_PAGE_FILL * directory.countPageEntries(shard, ids[start], ids[end - 1])) {
+            sender.sendRows(cellCount + shard, columns, start, end);
+          } else {
+            sendToCells(
+                sender,
+                shard,
+                end - start == ids.length
+                    ? columns
+                    : Arrays.stream(columns).map(column -> Arrays.copyOfRange(column, start, end)).toArray(long[][]::new));
+          }
+        };
+    dispatcher.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk));
   }
 
   private boolean hasReverseWeights(ChangeTable table) {
@@ -113,37 +127,13 @@ final class ChangeRouter {
         && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
   }
 
-  /** The table keeps its ids, by which an error finds its row. */
-  private static long[][] takeColumns(Change change, ChangeTable.Rows rows, int columnCount) {
-    long otherValue =
-        switch (change) {
-          case UPDATE_WEIGHTS -> ChangeTable.UNCHANGED;
-          case REMOVE_EDGES -> ChangeTable.REMOVED;
-          case ADD_EDGES -> ChangeTable.ADDED;
-        };
-    long[] ids = rows.edgeIds().readLongs();
-    long[] weights = takeColumn(rows.weights(), ids.length, otherValue);
-    return columnCount == 2
-        ? new long[][] {ids, weights}
-        : new long[][] {ids, weights, takeColumn(rows.reverseWeights(), ids.length, otherValue)};
-  }
-
-  private static long[] takeColumn(@Nullable SpillBuffer column, int length, long otherValue) {
-    if (column != null) {
-      return column.takeLongs();
-    }
-    long[] values = new long[length];
-    Arrays.fill(values, otherValue);
-    return values;
-  }
-
   /** Groups the ascending rows of {@code shard} by cell, with a counting sort. */
   private void sendToCells(RowPartitions.Sender sender, int shard, long[][] columns) {
     long[] ids = columns[EDGE_ID];
     EdgeEntries entries = directory.findEntries(shard, ids);
     int[] firstCells = entries.firstCells();
     int[] secondCells = entries.secondCells();
-    int[] offsets = new int[base.layout().countCells() + 1];
+    int[] offsets = new int[cellCount + 1];
     for (int row = 0; row < ids.length; row++) {
       if (firstCells[row] != NO_CELL) {
         offsets[firstCells[row] + 1]++;
@@ -177,7 +167,7 @@ final class ChangeRouter {
   }
 
   /** Collective: checks the ids that need not be in the base, and so may reach no cell. */
-  private void findRepeatedIds(List<ChangeTable> tables) {
+  void findRepeatedIds(List<ChangeTable> tables) {
     LongArrayList ownIds = new LongArrayList();
     exchange.exchangeRecords(
         outbox ->

@@ -15,7 +15,6 @@ import io.deltaspan.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -54,22 +53,19 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
       BaseSnapshot base,
       LoadRequest request,
       InputReader.NodeContext context) {
+    LongStream.Builder namedIds = LongStream.builder();
+    ChangeTable.Router router =
+        (_, producer) -> producer.accept(columns -> Arrays.stream(columns[ChangeRouter.EDGE_ID]).forEach(namedIds));
     List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, base, new ArrayList<>()).readTables(request);
+        new ChangeReader(worker, context, memory, base, router, new ArrayList<>()).readTables(request);
     if (!FormatSelector.create(base, request, tables).keepsFormat()
         || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)) {
       return Optional.empty();
     }
     long[] vertexIds =
         tables.stream().flatMapToLong(ChangeSurvey::streamVertexIds).distinct().toArray();
-    EdgeDirectory directory =
-        EdgeDirectory.open(base.parts(), Objects.requireNonNull(base.layout().layers()));
-    long[] edgeIds =
-        tables.stream()
-            .flatMap(table -> table.rows.stream())
-            .flatMapToLong(rows -> Arrays.stream(rows.edgeIds().readLongs()))
-            .sorted()
-            .toArray();
+    EdgeDirectory directory = base.openEdgeDirectory();
+    long[] edgeIds = namedIds.build().sorted().toArray();
     List<int[]> ranges = new ArrayList<>();
     RowPartitions.Sender collector =
         (shard, _, start, end) -> ranges.add(new int[] {shard, start, end});

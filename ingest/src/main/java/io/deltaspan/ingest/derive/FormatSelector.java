@@ -88,7 +88,7 @@ record FormatSelector(SnapshotLayout layout, List<ChangeTable> tables, boolean i
                                   old.format(kept.getArcWeight(arc)),
                                   rows.topology().edgeIds()[arc / 2]))));
     }
-    violations.refuseFirstViolation();
+    violations.refuseFirstViolation(tables);
     long[] maxima = exchange.allReduce(ownMaxima, Exchange.Reducer.MAX);
     int decimalCount = streamFormats().mapToInt(WeightFormat::decimalCount).max().orElseThrow();
     // A base that was loaded with --weight-decimals may lack the headroom already.

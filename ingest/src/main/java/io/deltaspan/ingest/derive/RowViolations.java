@@ -23,14 +23,12 @@ final class RowViolations {
   private static final long NONE = -1;
 
   private final Exchange exchange;
-  private final List<ChangeTable> tables;
 
   /** By kind, {@code Long.MAX_VALUE} less the id, so that the smallest id has the largest code. */
   private final long[] codes = new long[Kind.values().length];
 
-  RowViolations(Exchange exchange, List<ChangeTable> tables) {
+  RowViolations(Exchange exchange) {
     this.exchange = exchange;
-    this.tables = tables;
     Arrays.fill(codes, NONE);
   }
 
@@ -44,7 +42,7 @@ final class RowViolations {
   }
 
   /** Collective: throws for the first violation of any worker, and names its file and line. */
-  void refuseFirstViolation() {
+  void refuseFirstViolation(List<ChangeTable> tables) {
     long[] firstCodes = exchange.allReduce(codes, Exchange.Reducer.MAX);
     for (int index = 0; index < firstCodes.length; index++) {
       if (firstCodes[index] != NONE) {

@@ -88,7 +88,7 @@ public final class SnapshotDeriver {
       LoadMemory memory,
       BaseSnapshot base,
       List<ChangeTable> tables,
-      List<String> notes) {
+ RowViolations violations, List<String> notes) {
     this.worker = worker;
     this.memory = memory;
     this.base = base;
@@ -96,8 +96,8 @@ public final class SnapshotDeriver {
     this.notes = notes;
     exchange = worker.getExchange();
     layers = Objects.requireNonNull(base.layout().layers(), "the base must be stored in layers");
-    violations = new RowViolations(exchange, tables);
-    edgeDirectory = EdgeDirectory.open(base.parts(), layers);
+    this.violations = violations;
+    edgeDirectory = base.openEdgeDirectory();
     edgeEntries = new EdgeDirectoryBuilder(worker, memory.store());
     vertexDirectory = new DirectoryEditor(exchange, base);
     edgeRouter = new EdgeRouter(exchange, base);
@@ -112,13 +112,16 @@ public final class SnapshotDeriver {
       LoadRequest request,
       InputReader.NodeContext context) {
     List<String> notes = new ArrayList<>();
+    RowViolations violations = new RowViolations(worker.getExchange());
+    ChangeRouter router = new ChangeRouter(worker, memory, base, violations);
     List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, base, notes).readTables(request);
-    return new SnapshotDeriver(worker, memory, base, tables, notes)
-        .applyTables(context.nodeIdOfRank(), FormatSelector.create(base, request, tables));
+        new ChangeReader(worker, context, memory, base, router, notes).readTables(request);
+    router.findRepeatedIds(tables);
+    return new SnapshotDeriver(worker, memory, base, tables, violations, notes)
+        .applyTables(router.listRoutedTables(), context.nodeIdOfRank(), FormatSelector.create(base, request, tables));
   }
 
-  private Result applyTables(int[] nodeIdOfRank, FormatSelector formats) {
+  private Result applyTables(List<RowPartitions> routedTables, int[] nodeIdOfRank, FormatSelector formats) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {
@@ -130,9 +133,6 @@ public final class SnapshotDeriver {
           });
       schema = schema.adoptWeightName(table);
     }
-    memory.store().setHeapLimit(memory.budgetBytes() / 4);
-    List<RowPartitions> routedTables =
-        new ChangeRouter(worker, base, edgeDirectory, violations).routeTables(tables, memory);
     WeightEditor weights =
         new WeightEditor(base, schema, findTable(Change.UPDATE_WEIGHTS), routedTables, violations);
     WeightFormat format = formats.selectFormat(exchange, base, weights, violations);
@@ -147,7 +147,8 @@ public final class SnapshotDeriver {
     ChangeTable additions = findTable(Change.ADD_EDGES);
     if (additions != null) {
       // A cell cannot store an id twice.
-      violations.refuseFirstViolation();
+      violations.refuseFirstViolation(tables);
+      memory.store().setHeapLimit(memory.budgetBytes() / 4);
       maxEdgeId = numberEdges(additions, maxEdgeId);
       for (EdgeBatch batch : additions.addedEdges) {
         WeightConverter.convertRows(batch.weights(), batch.arcCodes(), additions.format, format);
@@ -155,7 +156,7 @@ public final class SnapshotDeriver {
       edgeRouter.routeEdges(additions, vertexDirectory, memory, nodeIdOfRank);
     }
     LayoutBuilder totals = writeCells(weights, format);
-    violations.refuseFirstViolation();
+    violations.refuseFirstViolation(tables);
     SnapshotLayout layout = finishSnapshot(totals);
     TextIds textIds = base.textIds();
     if (textIds != null && additions != null && additions.mayHaveOtherSpellings) {

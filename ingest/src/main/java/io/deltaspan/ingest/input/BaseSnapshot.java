@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import java.util.Objects;
+import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -26,6 +28,10 @@ public record BaseSnapshot(
     PartSource parts,
     int[] rankOfCell,
     int[] rankOfEdgeShard) {
+  public EdgeDirectory openEdgeDirectory() {
+    return EdgeDirectory.open(parts, Objects.requireNonNull(layout.layers()));
+  }
+
   /** Returns the ascending indexes of the cells that {@code rank} reads and rewrites. */
   public int[] listCells(int rank) {
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();

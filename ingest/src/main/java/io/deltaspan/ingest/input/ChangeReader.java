@@ -4,7 +4,6 @@ import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -41,6 +40,7 @@ public record ChangeReader(
     InputReader.NodeContext context,
     LoadMemory memory,
     BaseSnapshot base,
+    ChangeTable.Router router,
     List<String> notes) {
   /** An added edge is an object with its endpoints, while it is routed and while it is stored. */
   public static final int BYTES_PER_ADDED_EDGE = 400;
@@ -177,28 +177,25 @@ public record ChangeReader(
     boolean directed = base.layout().directed();
     ArcCollector arcs =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns());
-    SpillStore store = memory.store();
-    input
-        .getOwnChunks()
-        .forEach(
-            (chunk, parsed) -> {
-              worker.getExchange().checkAborted();
-              ParsedRows rows = parsed.takeBatch(table.format, 0);
-              arcs.inspectRows(chunk, rows, table.format);
-              table.measureWeights(rows.weights());
-              table.measureWeights(rows.reverseWeights());
-              table.addRows(
-                  chunk,
-                  parsed,
-                  new ChangeTable.Rows(
-                      store.storeLongs(rows.edgeIds()),
-                      table.change == Change.UPDATE_WEIGHTS
-                          ? store.storeLongs(encodeUpdates(parsed, rows, table))
-                          : null,
-                      rows.reverseWeights() == null || !directed
-                          ? null
-                          : store.storeLongs(rows.reverseWeights())));
-            });
+    router.routeRows(
+        table,
+        sink ->
+            input
+                .getOwnChunks()
+                .forEach(
+                    (chunk, parsed) -> {
+                      worker.getExchange().checkAborted();
+                      ParsedRows rows = parsed.takeChanges(table.format);
+                      arcs.inspectRows(chunk, rows, table.format);
+                      table.addSource(chunk, parsed, () -> parsed.getEdgeIds().elements());
+                      table.measureWeights(rows.weights());
+                      table.measureWeights(rows.reverseWeights());
+                      long[] weights = encodeUpdates(parsed, rows, table);
+                      sink.accept(
+                          rows.reverseWeights() == null || !directed
+                              ? new long[][] {rows.edgeIds(), weights}
+                              : new long[][] {rows.edgeIds(), weights, rows.reverseWeights()});
+                    }));
     arcs.validateRows();
     table.skipsMissingWeights = Boolean.TRUE.equals(request.skipMissingWeights());
     table.vertexRowWeight =
@@ -211,6 +208,10 @@ public record ChangeReader(
   private long[] encodeUpdates(ParsedChunk parsed, ParsedRows rows, ChangeTable table) {
     long[] weights = rows.weights();
     long[] reverse = rows.reverseWeights();
+    if (table.change == Change.REMOVE_EDGES) {
+      Arrays.fill(weights, ChangeTable.REMOVED);
+      return weights;
+    }
     if (!table.columnNames.containsKey(ColumnRole.WEIGHT)) {
       Arrays.fill(weights, ChangeTable.UNCHANGED);
     } else if (reverse != null && !base.layout().directed()) {
@@ -243,17 +244,19 @@ public record ChangeReader(
 
     addDeclaredVertices(input, table);
     if (input.getColumns().hasEdgeIds()) {
-      input
-          .getOwnChunks()
-          .forEach(
-              (chunk, parsed) ->
-                  table.addRows(
-                      chunk,
-                      parsed,
-                      new ChangeTable.Rows(
-                          memory.store().storeLongs(parsed.getEdgeIds().toLongArray()),
-                          null,
-                          null)));
+      router.routeRows(
+          table,
+          sink ->
+              input
+                  .getOwnChunks()
+                  .forEach(
+                      (chunk, parsed) -> {
+                        long[] edgeIds = parsed.getEdgeIds().toLongArray();
+                        long[] weights = new long[edgeIds.length];
+                        Arrays.fill(weights, ChangeTable.ADDED);
+                        table.addSource(chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs);
+                        sink.accept(new long[][] {edgeIds, weights});
+                      }));
     }
     ArcCollector.Result rows =
         new ArcCollector(worker.getExchange(), input, request, directed, base.schema().columns())

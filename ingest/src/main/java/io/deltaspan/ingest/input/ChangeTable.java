@@ -1,7 +1,8 @@
 package io.deltaspan.ingest.input;
 
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import io.deltaspan.api.Change;
-import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.Collectives;
@@ -21,16 +22,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker's share of the updated, removed or added edges of a derivation. */
 public final class ChangeTable {
-  /**
-   * The edge ids of a chunk's rows, and their new weights.
-   *
-   * @param weights null unless the table is an update
-   * @param reverseWeights null without such a column, or if the base is undirected
-   */
-  public record Rows(
-      SpillBuffer edgeIds, @Nullable SpillBuffer weights, @Nullable SpillBuffer reverseWeights) {}
+  /** Receives the rows that name an edge id, while their table is read. */
+  public interface Router {
+    /**
+     * Collective: runs {@code producer} once. It passes the columns of each own chunk: the ids, the
+     * weights and, if {@code table} has them, the reverse weights.
+     */
+    void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer);
+  }
 
-  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed) {}
+  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> edgeIds) {}
 
   /** Replaces the weight of an arc that keeps its old one. */
   public static final long UNCHANGED = -2;
@@ -57,9 +58,6 @@ public final class ChangeTable {
 
   /** The header name of each role that has a column, or an empty string. */
   public final Map<ColumnRole, String> columnNames;
-
-  /** Empty for added edges without ids. */
-  public final List<Rows> rows = new ArrayList<>();
 
   /** The added edges. Without an id column, their ids are their row indexes. */
   public final List<EdgeBatch> addedEdges = new ArrayList<>();
@@ -111,7 +109,7 @@ public final class ChangeTable {
   /** Streams the ids of this worker's rows for which not {@link #requiresEdge}. */
   public LongStream streamNewIds() {
     return change == Change.ADD_EDGES
-        ? rows.stream().flatMapToLong(chunk -> Arrays.stream(chunk.edgeIds.readLongs()))
+        ? sources.stream().flatMapToLong(source -> Arrays.stream(source.edgeIds.get()))
         : vertexRowIds.longStream();
   }
 
@@ -128,17 +126,15 @@ public final class ChangeTable {
     maxWeight = max;
   }
 
-  void addRows(InputPlan.Chunk chunk, ParsedChunk parsed, Rows chunkRows) {
-    sources.add(new Source(chunk, parsed));
-    rows.add(chunkRows);
+  void addSource(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> edgeIds) {
+    sources.add(new Source(chunk, parsed, edgeIds));
   }
 
   /** Collective: returns the file and line of the first two rows that have {@code edgeId}. */
   public List<String> locateRows(long edgeId) {
     List<Collectives.Proposal<String>> found = new ArrayList<>();
-    for (int index = 0; index < rows.size(); index++) {
-      long[] ids = rows.get(index).edgeIds().readLongs();
-      Source source = sources.get(index);
+    for (Source source : sources) {
+      long[] ids = source.edgeIds.get();
       for (int row = 0; row < ids.length && found.size() < 2; row++) {
         if (ids[row] == edgeId) {
           found.add(

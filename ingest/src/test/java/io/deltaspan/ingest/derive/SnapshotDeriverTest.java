@@ -223,19 +223,26 @@ class SnapshotDeriverTest {
     }
   }
 
-  @Test
-  void routesRowsInBatchesIfMemoryIsShort() {
+  /** The parsers look up sorted rows themselves, and send shuffled ones to their shards. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void routesRowsInBatchesIfMemoryIsShort(boolean isSorted) {
     Model model = new Model(4);
     StoredSnapshot base =
         StoredSnapshot.loadText(
             directory, model.addRows(140_000, 30_000, false), 5000, 100, Map.of("directed", false));
     model.rows.replaceAll((_, row) -> model.drawRow(row.source(), row.target()));
-    String updates =
-        model.rows.entrySet().stream()
-            .map(entry -> entry.getKey() + " " + entry.getValue().weight() + "\n")
-            .collect(Collectors.joining());
+    List<String> lines = new ArrayList<>();
+    model.rows.forEach((edgeId, row) -> lines.add(edgeId + " " + row.weight() + "\n"));
+    if (!isSorted) {
+      Collections.shuffle(lines, model.random);
+    }
+    String updates = String.join("", lines);
     assertThat(base.deriveText(Map.of(UPDATE_WEIGHTS, updates), Map.of(), 1 << 20).readRows())
         .isEqualTo(model.rows);
+    assertThatThrownBy(
+            () -> base.deriveText(Map.of(UPDATE_WEIGHTS, updates + lines.getFirst()), Map.of(), 1 << 20))
+        .hasMessageContaining("line 140001: duplicate edge_id");
   }
 
   /** Each of the three nodes has the memory for 1,000 added edges. */

@@ -224,6 +224,16 @@ public final class ParsedChunk {
     var _ = directions.takeValues();
   }
 
+  /** Removes the weights of updates or removals after {@link #moveToStore}, and keeps their ids. */
+  public ParsedRows takeChanges(WeightFormat format) {
+    return new ParsedRows(
+        new long[0],
+        new long[0],
+        getWeights().encodeWeights(format),
+        hasReverseWeights ? reverseWeights.getColumn().encodeWeights(format) : null,
+        getEdgeIds().elements());
+  }
+
   /** Removes the rows, numbering them from {@code firstRowIndex} if they have no ids. */
   public ParsedRows takeBatch(WeightFormat format, long firstRowIndex) {
     long[] ids = hasEdgeIds ? edgeIds.takeValues() : new long[getRowCount()];
