@@ -84,7 +84,8 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   public long countPageEntries(int shard, long firstId, long lastId) {
     long[] firstIds = loadPageTable(shard).firstIds;
     int start = AscendingIds.findLowerBound(firstIds, 0, firstId);
-    return (AscendingIds.findLowerBound(firstIds, start, lastId) - start + 1L) * EdgeEntries.PAGE_LENGTH;
+    return (AscendingIds.findLowerBound(firstIds, start, lastId) - start + 1L)
+        * EdgeEntries.PAGE_LENGTH;
   }
 
   /** Returns the largest id that has an entry. Reads one page. */

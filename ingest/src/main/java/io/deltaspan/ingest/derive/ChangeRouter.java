@@ -1,6 +1,5 @@
 package io.deltaspan.ingest.derive;
 
-import java.util.function.Consumer;
 import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 
 import io.deltaspan.api.Change;
@@ -20,11 +19,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * Moves each row that names an edge id to the workers of the edge's cells. The rows of a sorted file
- * fill their pages of the edge directory, so their parser looks them up. Other rows first meet at
- * the worker of their shard.
+ * Moves each row that names an edge id to the workers of the edge's cells. The rows of a sorted
+ * file fill their pages of the edge directory, so their parser looks them up. Other rows first meet
+ * at the worker of their shard.
  */
 final class ChangeRouter implements ChangeTable.Router {
   // The columns of a routed row. Without reverse weights in the update, it has only the first two.
@@ -79,8 +79,10 @@ final class ChangeRouter implements ChangeTable.Router {
     int batchLength =
         Math.clamp(memory.budgetBytes() / BUDGET_PER_BATCH_ROW, MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);
     // The partitions are the cells, and then the shards.
-    RowPartitions rows = new RowPartitions(memory.store(), hasReverseWeights(table) ? 3 : 2, batchLength);
-    rows.shuffleRows(exchange, this::findRank, sender -> producer.accept(columns -> sendChunk(sender, columns)));
+    RowPartitions rows =
+        new RowPartitions(memory.store(), hasReverseWeights(table) ? 3 : 2, batchLength);
+    rows.shuffleRows(
+        exchange, this::findRank, sender -> producer.accept(columns -> sendChunk(sender, columns)));
     worker.reportProgress("finding the changed edges", 0.5);
     int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * cellCount);
     rows.shuffleRows(
@@ -90,7 +92,10 @@ final class ChangeRouter implements ChangeTable.Router {
           for (int partition : rows.listPartitions()) {
             if (partition >= cellCount) {
               exchange.checkAborted();
-              rows.readBatches(partition, minLength, columns -> sendToCells(sender, partition - cellCount, columns));
+              rows.readBatches(
+                  partition,
+                  minLength,
+                  columns -> sendToCells(sender, partition - cellCount, columns));
               rows.releasePartition(partition);
             }
           }
@@ -99,7 +104,9 @@ final class ChangeRouter implements ChangeTable.Router {
   }
 
   private int findRank(int partition) {
-    return partition < cellCount ? base.rankOfCell()[partition] : base.rankOfEdgeShard()[partition - cellCount];
+    return partition < cellCount
+        ? base.rankOfCell()[partition]
+        : base.rankOfEdgeShard()[partition - cellCount];
   }
 
   private void sendChunk(RowPartitions.Sender sender, long[][] chunk) {
@@ -107,7 +114,8 @@ final class ChangeRouter implements ChangeTable.Router {
         (shard, columns, start, end) -> {
           long[] ids = columns[EDGE_ID];
           if (end - start < MIN_BATCH_LENGTH
-              || end - start < MIN_PAGE_FILL * directory.countPageEntries(shard, ids[start], ids[end - 1])) {
+              || end - start
+                  < MIN_PAGE_FILL * directory.countPageEntries(shard, ids[start], ids[end - 1])) {
             sender.sendRows(cellCount + shard, columns, start, end);
           } else {
             sendToCells(
@@ -115,7 +123,9 @@ final class ChangeRouter implements ChangeTable.Router {
                 shard,
                 end - start == ids.length
                     ? columns
-                    : Arrays.stream(columns).map(column -> Arrays.copyOfRange(column, start, end)).toArray(long[][]::new));
+                    : Arrays.stream(columns)
+                        .map(column -> Arrays.copyOfRange(column, start, end))
+                        .toArray(long[][]::new));
           }
         };
     dispatcher.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk));

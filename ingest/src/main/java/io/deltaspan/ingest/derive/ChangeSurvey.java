@@ -55,9 +55,12 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
       InputReader.NodeContext context) {
     LongStream.Builder namedIds = LongStream.builder();
     ChangeTable.Router router =
-        (_, producer) -> producer.accept(columns -> Arrays.stream(columns[ChangeRouter.EDGE_ID]).forEach(namedIds));
+        (_, producer) ->
+            producer.accept(
+                columns -> Arrays.stream(columns[ChangeRouter.EDGE_ID]).forEach(namedIds));
     List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, base, router, new ArrayList<>()).readTables(request);
+        new ChangeReader(worker, context, memory, base, router, new ArrayList<>())
+            .readTables(request);
     if (!FormatSelector.create(base, request, tables).keepsFormat()
         || tables.stream().anyMatch(table -> table.mayHaveOtherSpellings)) {
       return Optional.empty();

@@ -88,7 +88,8 @@ public final class SnapshotDeriver {
       LoadMemory memory,
       BaseSnapshot base,
       List<ChangeTable> tables,
- RowViolations violations, List<String> notes) {
+      RowViolations violations,
+      List<String> notes) {
     this.worker = worker;
     this.memory = memory;
     this.base = base;
@@ -118,10 +119,14 @@ public final class SnapshotDeriver {
         new ChangeReader(worker, context, memory, base, router, notes).readTables(request);
     router.findRepeatedIds(tables);
     return new SnapshotDeriver(worker, memory, base, tables, violations, notes)
-        .applyTables(router.listRoutedTables(), context.nodeIdOfRank(), FormatSelector.create(base, request, tables));
+        .applyTables(
+            router.listRoutedTables(),
+            context.nodeIdOfRank(),
+            FormatSelector.create(base, request, tables));
   }
 
-  private Result applyTables(List<RowPartitions> routedTables, int[] nodeIdOfRank, FormatSelector formats) {
+  private Result applyTables(
+      List<RowPartitions> routedTables, int[] nodeIdOfRank, FormatSelector formats) {
     Map<ColumnRole, String> columnNames = new TreeMap<>();
     InputSchema schema = base.schema();
     for (ChangeTable table : tables) {

@@ -1,9 +1,8 @@
 package io.deltaspan.ingest.input;
 
-import java.util.Objects;
-import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
+import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -12,6 +11,7 @@ import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -254,7 +254,8 @@ public record ChangeReader(
                         long[] edgeIds = parsed.getEdgeIds().toLongArray();
                         long[] weights = new long[edgeIds.length];
                         Arrays.fill(weights, ChangeTable.ADDED);
-                        table.addSource(chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs);
+                        table.addSource(
+                            chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs);
                         sink.accept(new long[][] {edgeIds, weights});
                       }));
     }

@@ -1,7 +1,5 @@
 package io.deltaspan.ingest.input;
 
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import io.deltaspan.api.Change;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -17,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

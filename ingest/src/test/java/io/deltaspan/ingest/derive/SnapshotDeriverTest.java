@@ -241,7 +241,9 @@ class SnapshotDeriverTest {
     assertThat(base.deriveText(Map.of(UPDATE_WEIGHTS, updates), Map.of(), 1 << 20).readRows())
         .isEqualTo(model.rows);
     assertThatThrownBy(
-            () -> base.deriveText(Map.of(UPDATE_WEIGHTS, updates + lines.getFirst()), Map.of(), 1 << 20))
+            () ->
+                base.deriveText(
+                    Map.of(UPDATE_WEIGHTS, updates + lines.getFirst()), Map.of(), 1 << 20))
         .hasMessageContaining("line 140001: duplicate edge_id");
   }
 

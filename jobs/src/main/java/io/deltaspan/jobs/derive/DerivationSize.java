@@ -44,7 +44,8 @@ record DerivationSize(
             ? base.edgeCount()
             : (long)
                 Math.min(
-                    changedEdgeCount, 2.0 * addedRowCount * base.edgeCount() / base.countCells());
+                    (double) changedEdgeCount,
+                    2.0 * addedRowCount * base.edgeCount() / base.countCells());
     long weightBytes =
         (changedEdgeCount - rewrittenEdgeCount)
             * (base.twoWayRows() ? 2 : 1)
