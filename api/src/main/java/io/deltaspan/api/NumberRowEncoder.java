@@ -165,7 +165,7 @@ final class NumberRowEncoder {
       }
       int literal = text[MAX_DIGIT_COUNT + end] & 0xff;
       numbers[token] = readNumber(end, digitCount);
-      shapes[token] = literal << 8 | 1 << 5;
+      shapes[token] = (long) literal << 8 | 1 << 5;
       lineStarts[line + 1] = ++token;
       line += ((literal ^ '\n') - 1) >>> 31;
       start = end + 1;

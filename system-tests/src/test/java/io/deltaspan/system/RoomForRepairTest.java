@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,7 +105,10 @@ class RoomForRepairTest {
       assertThat(search.error()).contains("at the size of its first results", "room for repair");
       assertThat(cluster.getStatus().headroomBytes()).isGreaterThan(30 << 20);
 
-      Path edges = cluster.writeFile("1000000,2000000,3000000\n".repeat(4_000_000));
+      // Text would be stored in fewer bytes. The upload is refused before anything is parsed.
+      byte[] content = new byte[96_000_000];
+      new SplittableRandom(1).nextBytes(content);
+      Path edges = Files.write(cluster.writeFile(""), content);
       cluster
           .run("load", edges, "--name=large", "--undirected")
           .requireFailure(3, "an upload of", "'deltaspan snapshot delete NAME'", "g (");
