@@ -23,7 +23,7 @@ At 3 ms that is 43 MB/s, or 150 ms for the 6 MB that a member of an upper group 
 
 ## The first run after a restart
 
-Sixteen nodes of one thread on eight cores of a host with a load average near 100; `transport-22`, seed 77, 500 sources. The two commits differ only in this change, and ran alternately.
+Sixteen nodes of one thread on eight cores of a host with a load average near 100; `transport-22`, seed 77, 500 sources. The builds, of about 07c13934 and ffe6ceff, ran alternately.
 All summaries were equal.
 
 | | Polls | Heartbeats |
@@ -32,6 +32,7 @@ All summaries were equal.
 | MB sent | 130, 136, 142 | 85, 78, 88 |
 | Sweeps of the first level, of 32 needed | 63, 55, 55 | 34, 33, 32 |
 | Sweeps of cells | 62, 63, 68 | 52, 53, 53 |
+| Takeovers, in two further runs | 111, 108 | 0, 15 |
 | CPU seconds, mostly compilation | 127, 129, 124 | 99, 109, 118 |
 | Seconds | 14.7, 14.4, 13.1 | 11.7, 12.7, 13.0 |
 

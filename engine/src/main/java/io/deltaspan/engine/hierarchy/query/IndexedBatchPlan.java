@@ -184,8 +184,14 @@ public record IndexedBatchPlan(
     for (int level = 0; level < summary.levels.size(); level++) {
       long levelBytes = arcBytes * Arrays.stream(summary.levels.get(level).groupArcCounts()).sum();
       // The node of each block loads the group, at most once.
-      int blockCount = Math.ceilDiv(sourceAddresses.length, blockWidths[level]);
-      share += (double) levelBytes / Math.max(memoryBytes / blockCount, (double) nodeMemoryBytes);
+      double copyCount = Math.ceilDiv(sourceAddresses.length, blockWidths[level]);
+      if (workerMemoryBytes >= LARGE_WORKER_BYTES) {
+        // A load puts consecutive cells on one node, so a group spans few nodes.
+        double nodeCount = memoryBytes / (double) nodeMemoryBytes;
+        copyCount =
+            Math.min(copyCount, 2 + nodeCount / summary.levels.get(level).groups().countGroups());
+      }
+      share += (double) levelBytes / Math.max(memoryBytes / copyCount, (double) nodeMemoryBytes);
     }
     return share;
   }

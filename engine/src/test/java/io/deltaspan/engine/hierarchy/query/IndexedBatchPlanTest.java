@@ -12,6 +12,8 @@ import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,47 @@ class IndexedBatchPlanTest {
     long rowBytesPerSource = 32_000L * 2 * Long.BYTES;
     assertThat(4 * rowBytesPerSource * createPlan(500).sourceAddresses().length)
         .isLessThanOrEqualTo(WORKER_COUNT * WORKER_BYTES / 3);
+  }
+
+  /** The sizes are extrapolated to {@code transport-31}, on 40 machines of 8 cores and 32 GB. */
+  @Test
+  void admitsTwoWholeDepotRunsOnTheLargestGraph() {
+    int cellCount = 8192;
+    SnapshotLayout layout =
+        new SnapshotLayout(
+            false,
+            WeightFormat.INTEGER,
+            1L << 31,
+            8_500_000_000L,
+            8,
+            22_000_000,
+            28_000_000,
+            1,
+            IntStream.range(0, cellCount).map(_ -> 1 << 18).toArray(),
+            IntStream.range(0, cellCount).map(_ -> 1_040_000).toArray());
+    long[] vertexCounts = {5_600_000, 2_800_000, 1_400_000, 700_000, 300_000};
+    List<IndexLevel> levels = new ArrayList<>();
+    for (int level = 0; level < vertexCounts.length; level++) {
+      int groupCount = 1024 >> (2 * level);
+      long[] arcCounts = new long[groupCount];
+      Arrays.fill(arcCounts, 300_000L << level);
+      CellGroups groups = CellGroups.divideMembers(groupCount * (level == 0 ? 8 : 4), groupCount);
+      long arcCount = 20 * vertexCounts[level];
+      levels.add(new IndexLevel(groups, 0, arcCounts, vertexCounts[level], arcCount, 9 * arcCount));
+    }
+    IndexSummary summary =
+        new IndexSummary(
+            IndexSummary.encode(
+                levels, new IndexSummary.Update(1, Pruning.NONE, 0, "", List.of())));
+    long[] sources =
+        IntStream.range(0, 500).mapToLong(source -> VertexAddress.pack(16 * source, 0)).toArray();
+    long workerBytes = 2_200_000_000L;
+
+    IndexedBatchPlan plan =
+        IndexedBatchPlan.create(layout, summary, sources, 320, workerBytes, MemoryBackoff.NONE);
+
+    assertThat(plan.sourceAddresses()).hasSize(500);
+    assertThat(plan.estimateShares(layout, summary, 320, 8 * workerBytes).total()).isLessThan(0.5);
   }
 
   @Test
