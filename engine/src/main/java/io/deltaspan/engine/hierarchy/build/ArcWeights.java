@@ -12,38 +12,46 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 final class ArcWeights {
   private static final int INDEX_BITS = 28;
   private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
+  private static final int MAX_INITIAL_COUNT = 1 << 22;
   private static final long MAX_DOUBLE_BITS = Double.doubleToRawLongBits(Double.MAX_VALUE);
 
   final DistanceLayout arithmetic;
   final boolean pooled;
-  private final long[] sum;
+  private final int wordCount;
 
   /** The first distance is zero. */
   private long[] pool;
 
   private int pooledCount = 1;
 
-  ArcWeights(DistanceLayout arithmetic) {
+  /** The pool starts with room for {@code expectedCount} weights. */
+  ArcWeights(DistanceLayout arithmetic, long expectedCount) {
     this.arithmetic = arithmetic;
     pooled = arithmetic.getWordCount() > 1;
-    sum = new long[arithmetic.getWordCount()];
-    pool = new long[sum.length];
+    wordCount = arithmetic.getWordCount();
+    pool = new long[pooled ? wordCount * (int) Math.min(1 + expectedCount, MAX_INITIAL_COUNT) : 0];
   }
 
   long encodeWeight(long[] distances, int index) {
     if (!pooled) {
       return distances[index];
     }
-    long bits = Math.min(arithmetic.roundDistance(distances, index), MAX_DOUBLE_BITS);
-    if (bits == 0) {
-      return 0;
-    }
+    reservePoolEntry();
+    arithmetic.copyDistance(distances, index, pool, pooledCount);
+    return finishPoolEntry();
+  }
+
+  private void reservePoolEntry() {
     if (pooledCount > INDEX_MASK) {
       throw new IllegalStateException("a cell has more than " + INDEX_MASK + " exact weights");
     }
-    pool = LongArrays.grow(pool, Math.multiplyExact(pooledCount + 1, sum.length));
-    arithmetic.copyDistance(distances, index, pool, pooledCount);
-    return (bits & ~INDEX_MASK) | pooledCount++;
+    pool = LongArrays.grow(pool, Math.multiplyExact(pooledCount + 1, wordCount));
+  }
+
+  /** Returns the handle of the distance after the pool's last one, and keeps it unless it is 0. */
+  private long finishPoolEntry() {
+    long bits = Math.min(arithmetic.roundDistance(pool, pooledCount), MAX_DOUBLE_BITS);
+    return bits == 0 ? 0 : (bits & ~INDEX_MASK) | pooledCount++;
   }
 
   /** Stores the first {@code count} weights as the distances from {@code firstIndex}. */
@@ -61,8 +69,9 @@ final class ArcWeights {
     if (!pooled) {
       return arithmetic.add(left, right);
     }
-    arithmetic.addDistances(pool, getIndex(left), pool, getIndex(right), sum, 0);
-    return encodeWeight(sum, 0);
+    reservePoolEntry();
+    arithmetic.addDistances(pool, getIndex(left), pool, getIndex(right), pool, pooledCount);
+    return finishPoolEntry();
   }
 
   /** Stores in {@code output}, which may be {@code distances}, a distance plus {@code weight}. */

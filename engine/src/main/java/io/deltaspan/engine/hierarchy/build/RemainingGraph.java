@@ -18,6 +18,9 @@ final class RemainingGraph {
   /** Bounds the cost of one list scan. */
   static final int MAX_LIST_SIZE = 256;
 
+  /** A contraction adds one to three shortcuts per edge. */
+  private static final int WEIGHTS_PER_EDGE = 3;
+
   final boolean directed;
   final ArcWeights weights;
   final int vertexCount;
@@ -34,7 +37,7 @@ final class RemainingGraph {
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
 
   RemainingGraph(CoreCell cell, DistanceLayout arithmetic, boolean directed) {
-    weights = new ArcWeights(arithmetic);
+    weights = new ArcWeights(arithmetic, (long) WEIGHTS_PER_EDGE * cell.sources().length);
     this.directed = directed;
     vertexCount = cell.layout().getFirstGhost();
     int[] sources = cell.sources();
