@@ -135,3 +135,40 @@ a pair from its other end.
 
 Listing a vertex's unbeaten pairs once, without a branch, for both its priority and its shortcuts, and replacing the streams of
 a pass by loops, gave another 0.95 on `transport`, 0.92 on `layers` and 0.99 with two weights per row.
+
+## A second round
+
+The goal was 2.3 times less CPU time, which a prototype had reached on an AMD EPYC. **It was missed: the gain is 1.2 to 1.4.**
+Each figure is a median ratio to 13cda3d7, alternating in one JVM on a 2.8 GHz Xeon with a load average of 40 to 120; equal code differs by 0.06.
+The inputs are cells and groups of the shapes at scale 20, seed 5, and of France.
+
+| Design | `transport` cell | Its arcs per vertex (7.58) | Elsewhere |
+|---|---|---|---|
+| The prototype: each list in 32 lanes of AVX-512, 16-bit matrix, static arrays, higher thresholds | 1.6 to 1.85, with the sweep's compilation | 7.76 | No ties, doubles, AVX2 or degree above 32. Core edges: `raster` +27%, `express` +13% |
+| Each region as an adjacency matrix with bitsets, 16 bits, a second matrix of 30 bits for near ties (fb75600b, removed in a92e8cad) | 1.1 to 1.35 | 7.66 | Water 0.5 to 0.6, `express` groups 0.55 to 0.65, `transport` groups 0.8 |
+| **The lists of before, with the changes below** | 1.3 to 1.4 | 7.60 | `float` and France 1.25 to 1.3, `transport` groups 1.2 to 1.3, water 1.1 to 1.2. Cores within 3% |
+
+The adjacency matrix was meant to give the prototype's gain on any processor and at any degree. It needs no search, but copying a region's arcs
+in and out costs as much, and its weights take 590 KB. Nanoseconds per vertex by phase, with the prototype's thresholds:
+
+| | Lists | Region and scaling | Sweeps | Pruning | First priorities | Contracting | Storing, result |
+|---|---|---|---|---|---|---|---|
+| Prototype | 686 | 864 | 578 | 57 | 299 | 841 | 38 |
+| Adjacency matrix, aligned | 715 | 897 | 642 | 171 | 528 | 1,192 | 478 |
+
+In water, paths differ by 10^-4 to 10^-5 of their length. With 16 bits, each vertex took 370 exact comparisons and the cell three times as long.
+
+| Change to the lists | Gain by itself | Kept |
+|---|---|---|
+| Priority 4 × added − removed + 2 × level; first threshold 20; percentile 75 | About 1.1, at equal arcs | yes |
+| First threshold 30, percentile 80 | Another 1.1, for 1% more arcs, and 5% on `skips` | no |
+| SIMD search of a list, a bucket queue, one test of the pairs for priority and shortcuts, flat pruning, packing without a sort, a sweep less in dense regions | 1.05 to 1.1 together; 1.2 in water | yes |
+| 16-bit entries where near ties and heavy arcs are rare | 1.1 on `transport`; without the rule, 0.4 in water | yes |
+| A pool of exact weights that starts at three per edge | A quarter less allocation; time within the noise | yes |
+| A gather per neighbor instead of the scalar pair loop | 0.95 to 1.0 | no |
+| A bit matrix that spares most searches before an append | 1.0, and 0.9 in water | no |
+| Aligned rows, in a humongous array | 1.04 | no: every piece of a parallel contraction would allocate one |
+| No first priorities: contract by degree | 10% less work, for 5% more arcs | no |
+
+Wrong guess: that instruction counts predict the time. Three changes that each removed a tenth of the instructions gained nothing. About
+90 loops per vertex end at an unpredictable count, which the prototype's lanes avoid; without performance counters that cause is unproven.

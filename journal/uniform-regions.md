@@ -65,3 +65,24 @@ It takes 6 to 7 ns per arc, of which a third is relaxation and a quarter prefetc
 - A water cell takes 3.5 to 4 times as long to contract as one of `transport`. A worker may have only such cells.
 - Above the node's memory the distributed search returns. Sources as lanes, or a dense nested dissection of the water
   (by estimate 30 sweep arcs per water vertex, and n^1.5 work), would remove that step. Neither was built.
+
+## Nested dissection of the top: measured, not used
+
+The customization's separators and dense fronts can eliminate what the contraction leaves. These runs used them on cores of seed 5,
+with the levels merged into one last group by force. Times are CPU seconds of one thread on a busy 2.8 GHz Xeon, one run each; distances were not checked.
+
+| Input: vertices, edges | Largest front | Operations | Ordering, fronts | Sweep arcs added | Edges left |
+|---|---|---|---|---|---|
+| Top of `raster-22`: 87,826, 2.8 million | 2,027 | 1.7e10 | 4.4, 4.3 | 12.9 million | 0 |
+| Top of `terminals-22`: 216,628, 3.9 million | 3,468 | 3.5e10 | 6.1, 13.1 | 9.9 million | 503,043 between hubs |
+| Top of `flights-21`: 29,315, 377,258 | 20,610 | 1.9e12 | 2.4, not run | | |
+| A water cell's core: 7,465, 214,941 | 1,243 | 1.3e9 | 0.15, 0.5 | 1.2 million | 402,444 |
+| A land cell's core: 1,794, 17,189 | 1,303 | 4.0e8 | 0.01, 0.3 | 0.1 million | 763,299 |
+| The last 601 vertices of `transport-23` | 212 | 4.0e6 | 0.01, 0.03 | 20,067 | 28 |
+
+- **Below the last level it enlarges the core**, since the boundary becomes a clique. It pays only for an area that one group encloses.
+- **In a last group it costs 2.1 and 4.6 µs per vertex of the snapshot, on one thread**, in every refresh and what-if. The search that it saves is parallel.
+- At scale 26 that group would have about 100 million arcs, against a limit of 5 million, and by extrapolation take five minutes.
+- On `transport` the contraction finishes the same vertices sooner.
+
+It would suit a background job for a base that serves many runs, with one task per connected body of water and fronts that several threads share.

@@ -124,7 +124,8 @@ final class PassEdges {
               | (firstGhost - 1 - higher) >>> 31;
       ends[2 * (count + keptCount)] = root;
       origins[count + keptCount] =
-          ForestMarks.packOrigin(slot, block.edges[index]) | (firstGhost - 1L - source) & SECONDARY;
+          ForestMarks.packOrigin(slot, block.edges[index])
+              | ((firstGhost - 1L - source) & SECONDARY);
       block.targets[keptCount] = higher;
       keptCount += (int) (-difference >>> 63);
     }
