@@ -30,3 +30,26 @@ Branch-free forms of the ghost lookup and of the cache moved the first from 12% 
 
 Not built: a replicated bitmap of the giant component would spare the queries of the last three passes, an estimated sixth of
 the time, but takes 256 MB per worker at full size.
+
+## Using that a cell has all edges of its vertices
+
+Both cells store a cut edge, but the filter read only the primary copy, and asked for the roots of both ends. Candidates were 38% of the profile's tree, and queries 37%.
+
+| Change | Effect on `random`, per vertex |
+|---|---|
+| Each cell links its vertices along their lightest edges, without a candidate | Edge-rounds fall from about 2 to 0.64 |
+| A cell drops a cut edge whose own end is in the giant, and the giant proposes nothing. The other cell keeps its copy if it needs it | No query or ghost lookup for most edges |
+| A selected secondary copy is sent to its source's cell at the end | Costs a fifth of the new time |
+| Passes grow by 0.5 instead of 0.75 | 0.51 edge-rounds, for 12% more supersteps. A growth of 0.3 gives 0.42, for 39% more |
+| Graphs with many hubs take the filter too; a cell asks for its mirrors' roots once per pass | `attachment` leaves the hash tables |
+
+Scale 22, seed 5, two nodes of four workers on a busy 2.8 GHz Xeon. CPU seconds of the nodes for the fifth tree, in two alternating clusters each; all total weights are equal.
+PBBS filter-Kruskal ran on the same eight cores and graph; its figure is the difference between 11 rounds and 1, per round.
+
+| | Before | After | PBBS | Sent, MB |
+|---|---|---|---|---|
+| `random` | 8.0, 9.2 | 5.8, 5.6 | 5.1 | 190 to 119 |
+| `attachment` | 11.5, 13.6 | 4.6, 5.3 | 5.5 | 300 to 82 |
+
+That is level with PBBS, so **the target of twice its speed is missed**. The profile is flat again: first links 16%, secondary copies 16%, rounds 14%, collecting 14%,
+compressing paths 8%, and 28% outside the tree's code. The first tree of new JVMs takes 4 to 7 times as long, since the filter has no warm-up and must sort the cells.

@@ -22,3 +22,6 @@ Contractions of the same inputs, which 13cda3d7 produced at scale 20, seed 5. Th
 | `layers`, a cell | 1,369; 8,284 | 1,344; 8,178 | 6.23 to **4.74** | 1.3 |
 
 The gain on `layers` was not expected: its free transfers join pairs of vertices, whose ties each kept a shortcut.
+
+The whole depot run on `free_zones-22`, seed 9173, on two nodes of two workers, beside 13cda3d7 on the same busy host: 3.4, 1.9 and **1.7** core-ns per distance
+in three runs, against 32.7, 23.4 and 20.2. The three summaries that were compared are equal. The new build has other changes of the depot run too.
