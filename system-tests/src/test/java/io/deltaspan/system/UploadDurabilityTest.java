@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -46,7 +47,7 @@ import org.junit.jupiter.api.Timeout;
 class UploadDurabilityTest {
   private static final TestGraph GRAPH =
       TestGraph.fromTriples(false, 0, 1, 4, 1, 2, 2, 2, 3, 7, 3, 0, 20, 0, 2, 5);
-  private static final String REFUSED_ROWS = "1,2,3\n".repeat(10);
+  private static final String REFUSED_MARKER = "refused upload";
   private static final int BLOCKING_JOB_COUNT = 40;
 
   private final List<String> blockingJobIds = new ArrayList<>();
@@ -175,7 +176,20 @@ class UploadDurabilityTest {
     assertThat(cluster.sendAsRoot(release, HttpResponse.BodyHandlers.ofString()).statusCode())
         .isEqualTo(204);
 
-    Path file = cluster.writeFile("source,target,weight\n" + REFUSED_ROWS.repeat(50_000));
+    // Random characters are stored as they are, so every chunk shows the marker.
+    StringBuilder text = new StringBuilder();
+    SplittableRandom random = new SplittableRandom(1);
+    for (int block = 0; block < 1000; block++) {
+      text.append(REFUSED_MARKER);
+      random.ints(3000, 1, 127).forEach(text::appendCodePoint);
+    }
+    UploadedChunk sample = uploadOneCopy(text.substring(0, 100_000));
+    assertThat(countBlobsOfRefusedLoad()).isPositive();
+    cluster.sendAsRoot(
+        cluster.createRequest("DELETE", "/v1/uploads/" + sample.chunkId(), ""),
+        HttpResponse.BodyHandlers.ofString());
+
+    Path file = cluster.writeFile(text.toString());
     CommandResult refusal =
         cluster.run("load", file, "--name=refused", "--directed", "--expected-edge-count=-1");
     assertThat(refusal.error()).contains("must not be negative");
@@ -282,13 +296,16 @@ class UploadDurabilityTest {
 
   /** Uploads to the first node. */
   private UploadedChunk uploadOneCopy() throws IOException, InterruptedException {
+    Path file = cluster.writeFile("");
+    GRAPH.writeCsv(file);
+    return uploadOneCopy(Files.readString(file));
+  }
+
+  private UploadedChunk uploadOneCopy(String content) throws IOException, InterruptedException {
     waitUntil(
         "all nodes are up",
         () ->
             client.getClusterStatus().nodes().stream().allMatch(node -> node.state().equals("up")));
-    Path file = cluster.writeFile("");
-    GRAPH.writeCsv(file);
-    String content = Files.readString(file);
     String address = cluster.getLauncher().getNodes().getFirst().getHttpAddress();
     HttpResponse<byte[]> response;
     do {
@@ -355,7 +372,7 @@ class UploadDurabilityTest {
 
   private static boolean hasRefusedRows(File file) {
     try {
-      return Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains(REFUSED_ROWS);
+      return Files.readString(file.toPath(), StandardCharsets.ISO_8859_1).contains(REFUSED_MARKER);
     } catch (IOException _) {
       return false;
     }
