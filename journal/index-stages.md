@@ -49,6 +49,25 @@ Large snapshots already get a fan-out of four above the first level, and at scal
 - A halo of two rings, blocking the group's boundary, and omitting the serial end on lower levels gained little or made the next level larger.
 - On `express-21`, a cell in three pieces has about 4% more sweep arcs. That does not add up along a chain, since a cell is always contracted from its rows.
 
+## On a cluster
+
+`transport-25`, seed 23, 8 nodes of 4 threads on a 32-core AMD EPYC, alternating runs of `bin/benchmark night --nights 2` and `day --one-at-a-time --what-ifs 9`. Both commits have the task stages and the pieces.
+Commit c7372ccf adds the shorter serial parts, the omitted end of the top, the cache's rule and, from another change, customization of lattices. A third run of each was cut off before its day.
+
+| Seconds | 173b511b | c7372ccf |
+|---|---|---|
+| Index of a local what-if, median | 0.98, 1.05 | 0.65, 0.56 |
+| With its upload and derivation | 1.15, 1.29 | 0.91, 0.91 |
+| Its depot run | 0.63, 0.56 | 0.55, 0.48 |
+| Its result, MB | 5.9 | 7.9 |
+| Index of 400 scattered edges | 7.2, 7.1 | 4.2, 4.1 |
+| Second night: the cells' stage | 7.7, 6.1, 7.8 | 5.8, 5.6, 6.3 |
+| Its three stages of groups, with their opening | 0.86, 0.61, 0.64 | 0.58, 0.59, 0.54 |
+| Planning after the load | None | 32, 26, 30 |
+
+A stage opens in 10 to 25 ms and commits in 10 to 25 more. So a refresh is nine tenths cells, and a dataflow could gain at most a tenth.
+**The target of 0.5 s for a what-if is missed, and its time still grows with the graph.**
+
 ## Stopping at an unchanged core failed
 
 Commit f1266b2f compared each new core with the base's, and copied the groups above an equal one. Tripling one random edge left a cell's core equal in 4 of 16 trials, and tripling 20 edges in none:

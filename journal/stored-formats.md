@@ -146,7 +146,7 @@ As built, a program repeats the plan's fronts, a plan is checked against the gra
 
 - The matrix entry of each edge is computed on opening. Storing it would add 3.9 / 1.7 bytes per vertex. Nothing stored depends on the vector width.
 - Planning is a further job of low priority, after a first index or a refresh that contracted cells with a missing or invalid plan. It writes layer 1 and shares layer 0.
-- A small derivation's build keeps the base's groups. It opens only the changed cells, their dependents below, and the members of the groups above them.
+- A small derivation's build keeps the base's groups. It opens only the changed cells, their neighbors if the index is pruned, and the members of the groups above them.
 
 **Zero-weight components need no format.** Before a cell or group is contracted, each strongly connected component of zero arcs moves its edges to one member, and the others become its leaves at weight 0.
 A sweep expresses that. A customization does not merge them. Routes and trees read the real rows.

@@ -3,22 +3,13 @@ package io.deltaspan.engine.hierarchy;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
-import io.deltaspan.engine.hierarchy.build.CellContractor;
-import io.deltaspan.engine.hierarchy.build.ContractedCell;
-import io.deltaspan.engine.hierarchy.build.ContractionOptions;
 import io.deltaspan.engine.hierarchy.build.EntryCompiler;
-import io.deltaspan.engine.hierarchy.build.SweepCompiler;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.index.SweepProgram;
-import io.deltaspan.format.snapshot.CellLayout;
-import java.util.BitSet;
 
-/**
- * The result of contracting a cell or a group of cells: what remains, and the sweep of the rest.
- */
-public record CellIndex(CoreCell core, SweepProgram program) {
+/** The sweep in a cell's part of an index. */
+public final class CellIndex {
   private static final String FORMAT_NAME = "cell index";
   private static final String CELL_COUNT = "cell_count";
   private static final String SWEEP = "sweep";
@@ -29,22 +20,7 @@ public record CellIndex(CoreCell core, SweepProgram program) {
   public static final PartSource.Decoder<Part> DECODER =
       new PartSource.Decoder<>(CellIndex::decodePart, part -> part.program().getMemoryBytes());
 
-  public static CellIndex build(
-      CoreCell cell,
-      BitSet blockedVertices,
-      DistanceLayout arithmetic,
-      boolean directed,
-      ContractionOptions options,
-      Runnable checkAborted) {
-    // cell is not used below, so the collector can free its edges during the contraction.
-    CellLayout layout = cell.layout();
-    ContractedCell contracted =
-        CellContractor.contractCell(
-            cell, blockedVertices, arithmetic, directed, options, checkAborted);
-    return new CellIndex(
-        CoreCell.extract(layout, contracted),
-        SweepCompiler.compileProgram(layout, directed, contracted));
-  }
+  private CellIndex() {}
 
   /** Returns the output for the sweep in a cell's {@code part}, which has its core. */
   public static ByteWriter openSweep(io.deltaspan.format.Part.Writer part, int cellCount) {

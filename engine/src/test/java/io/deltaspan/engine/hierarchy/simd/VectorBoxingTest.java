@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.deltaspan.engine.graph.CellArcs;
-import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.ChildJvm;
 import io.deltaspan.engine.hierarchy.CoreCell;
+import io.deltaspan.engine.hierarchy.build.CellContractor;
 import io.deltaspan.engine.hierarchy.build.ContractionOptions;
+import io.deltaspan.engine.hierarchy.build.SweepCompiler;
 import io.deltaspan.engine.hierarchy.query.DistanceRows;
 import io.deltaspan.engine.hierarchy.query.SweepSummary;
 import io.deltaspan.engine.hierarchy.query.SweepTask;
@@ -85,9 +86,11 @@ class VectorBoxingTest {
 
     private static SweepProgram buildProgram(CellArcs grid, DistanceLayout layout) {
       CoreCell cell = CoreCell.fromCell(grid, layout);
-      return CellIndex.build(
-              cell, new BitSet(), layout, false, ContractionOptions.DEFAULT, () -> {})
-          .program();
+      return SweepCompiler.compileProgram(
+          cell.layout(),
+          false,
+          CellContractor.contractCell(
+              cell, new BitSet(), layout, false, ContractionOptions.DEFAULT, () -> {}));
     }
 
     /** Each source misses one input, so the loops for unreachable vertices run too. */
