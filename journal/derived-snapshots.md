@@ -22,7 +22,7 @@ no derivation has to copy.
 
 An index from edge id to cell would add about 1.2 bytes per edge to every snapshot, and the snapshots of the first release
 have none. A scan of the id column needs no stored data, and the same hash join serves a table with a weight for every edge. A
-Bloom filter of up to 131,072 changes keeps the scan from sending ids.
+Bloom filter of up to 131,072 changes keeps the scan from sending ids. [A directory](edge-directory.md) has since replaced this join.
 
 ## Local indexes
 

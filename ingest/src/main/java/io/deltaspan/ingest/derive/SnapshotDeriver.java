@@ -38,7 +38,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives a snapshot that has the cells of its base (journal/derived-snapshots.md).
+ * Derives a snapshot that has the cells of its base (journal/edge-directory.md).
  *
  * <ol>
  *   <li>The {@link ChangeRouter} moves each row with an edge id to the cells of that edge.

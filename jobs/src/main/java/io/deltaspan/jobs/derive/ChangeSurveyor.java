@@ -75,7 +75,9 @@ final class ChangeSurveyor {
 
   private Optional<ChangeSurvey> runSurvey(
       Worker worker, BaseSnapshot base, LoadRequest request, InputReader.NodeContext context) {
-    permits.acquireUninterruptibly();
+    if (!acquirePermit()) {
+      return Optional.empty();
+    }
     try (SpillStore store = inputs.spillDirectory().openStore()) {
       return ChangeSurvey.surveyChange(
           worker, LoadMemory.collectBudgets(worker, store), base, request, context);
@@ -88,6 +90,16 @@ final class ChangeSurveyor {
       return Optional.empty();
     } finally {
       permits.release();
+    }
+  }
+
+  /** Gives up with the submission, so that no threads pile up behind surveys that hang. */
+  private boolean acquirePermit() {
+    try {
+      return permits.tryAcquire(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
     }
   }
 }
