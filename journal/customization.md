@@ -65,3 +65,19 @@ pivots 25%, the top 17%, elimination 10%, encoding 10%, copies between fronts 10
 
 **A program repeats its plan's fronts**, for 2.7 bytes per vertex, so it is read alone and plans can be replaced freely. It is still no larger than release 0.2.0's (26.5).
 **Groups have no plans**, since their edges change with the weights. A what-if's cell is contracted in pieces on several threads, which ends sooner than a customization on one.
+
+## Whole nights
+
+`bin/benchmark night`, one node on eight cores of the busy host, medians of three to five nights, with answers checked. Scale 21, seed 23. The rows for `transport` with and without plans alternated twice; the others ran once.
+
+| Graph | Build | Index, CPU s | First depot run, CPU s | New index bytes per edge |
+|---|---|---|---|---|
+| `transport` | 13cda3d7 | 17.1 | 3.3 | 6.95 |
+| | 92f0ce96 without plans | 12.4, 13.0 | 2.2, 2.3 | 6.42 |
+| | 92f0ce96 | 9.2, 8.0 | 2.4, 2.3 | 6.75, beside plans of about 0.7 |
+| `float` | 13cda3d7 | 25.0 | 8.3 | 19.1 |
+| | 92f0ce96, which stores no entry arcs | 16.1 | 9.9 | 17.5 |
+| France | 13cda3d7 | 8.4 | 4.1 | 22.9 |
+| | 6c243f30 | 4.4 | 4.5 | 21.4 |
+
+The index is about twice as cheap, where a refresh four times as fast needs five. Planning took 10 to 11 s on `transport` and 5 s on France. A decoded program of `transport` grows from about 68 to 101 bytes per vertex.
