@@ -24,6 +24,17 @@ The Java client sends this form, which the node stores without decoding it. For 
 - **A client with one core and a fast link now sends more slowly than it could**, at under 400 MB/s of text.
 - Parsing during the upload was not built. The roles of the columns are known only with the request, and a job that starts before its input is complete needs a new state in the catalog.
 
+**Result.** 33 million rows to five nodes on eight cores, alternately with 13cda3d7, three runs after one to warm up. The load average was 50 to 90, so the processors were the limit and not the disk.
+
+| 13cda3d7; now | Written by the nodes, MB | Seconds | Nodes' CPU, s | Client's CPU, s |
+|---|---|---|---|---|
+| Weights, command line | 1,268; 144 | 4.1 to 10.7; 4.2 to 7.7 | 10 to 18; 3.5 to 5.6 | 3.7; 7 to 14 |
+| Edges, command line | 1,969; 558 | 6.1 to 9.6; 6.3 to 8.2 | 13 to 18; 6.1 to 7.6 | 4.4; 12 to 16 |
+| Weights, Python | 1,268; 144 | 4.2 to 6.4; 2.9 to 4.8 | 8 to 13; 5.2 to 8.0 | 2.2; 2.2 |
+
+So at this size, and short of processors, **the command line is no faster**. Its new JVM spends 3 to 7 CPU seconds in the encoder before that is compiled, since 16 threads starve the compiler.
+Foreground compilation and lower thresholds gave no clear gain. On a fast link it may be better to let the warm nodes encode the first chunks.
+
 **Reading.** The content digest had a pass of its own, which now meant a second decoding: 3.8% of a load's samples. A worker now parses runs of 3 MiB and hashes them on the way.
 A test counts under 1.05 bytes read per byte, where there were two.
 
