@@ -98,6 +98,27 @@ class IndexedBatchTest {
     assertThat(jobs.countLevels()).isGreaterThanOrEqualTo(minLevelCount);
   }
 
+  /** A large table is read in one piece per cell. */
+  @Test
+  void sweepsAGroupOnceForSeparateTablesOfItsCells() {
+    SplittableRandom random = new SplittableRandom(6);
+    TestGraph graph = createGrid(24, false, random);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 4, NO_HUBS, 0);
+    IndexedJobs jobs = buildIndex(graph, snapshot, 1, LARGE_BUDGET_BYTES);
+    MemoryArtifact batch = new MemoryArtifact();
+    jobs.runTasks(
+        jobs.planBatch(findAddresses(snapshot, graph.drawVertexIds(100, random)), 1), 1, 0, batch);
+    IndexedBatchReader reader = new IndexedBatchReader(batch, jobs.index(), snapshot.layout());
+
+    for (int cell = 0; cell < 4; cell++) {
+      reader.readDistances(cell, IntStream.range(0, 100).toArray(), new int[] {3, 50});
+    }
+
+    // The one group's part is read once for each block of sources.
+    assertThat(batch.getPartCount()).isEqualTo(5);
+    assertThat(batch.countDecodedReads(4)).isEqualTo(2);
+  }
+
   /** The blob checksums are absent here, so only those of the distances detect the damage. */
   @Test
   void readsNoWrongTableFromDamagedBatch() {
