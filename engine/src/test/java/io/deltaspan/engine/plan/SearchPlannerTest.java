@@ -49,11 +49,11 @@ class SearchPlannerTest {
     "road,      1,  READY,    0,       INDEX,          SMALL_CORE",
     "road,      64, READY,    1000000, INDEX,          LARGE_CORE",
     "road,      64, BUILDING, 0,       INDEX,          INDEX_BUILDING",
-    "road,      63, BUILDING, 0,       SOURCE_LANES,   NO_INDEX_YET",
-    "road,      64, MISSING,  0,       SOURCE_LANES,   NO_INDEX_YET",
-    "road,      64, UNUSED,   0,       SOURCE_LANES,   POOR_CONTRACTION",
-    "road,      64, DECLINED, 0,       SOURCE_LANES,   INDEX_DECLINED",
-    "road,      4,  DECLINED, 0,       DELTA_STEPPING, INDEX_DECLINED",
+    "road,      63, BUILDING, 0,       DELTA_STEPPING, NO_INDEX_YET",
+    "road,      64, MISSING,  0,       DELTA_STEPPING, NO_INDEX_YET",
+    "road,      64, UNUSED,   0,       DELTA_STEPPING, POOR_CONTRACTION",
+    "road,      64, DECLINED, 0,       DELTA_STEPPING, INDEX_DECLINED",
+    "road,     128, DECLINED, 0,       SOURCE_LANES,   INDEX_DECLINED",
     "random,    64, BUILDING, 0,       SOURCE_LANES,   NO_LOCALITY",
     "random,    1,  UNUSED,   0,       DELTA_STEPPING, NO_LOCALITY",
     "power-law, 4,  UNUSED,   0,       LANDMARK_LANES, NO_LOCALITY",
@@ -77,7 +77,7 @@ class SearchPlannerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "road,      READY,    ,               ReplicatedTop CoreSearch MultiSource SingleSource",
+    "road,      READY,    ,               ReplicatedTop CoreSearch SingleSource MultiSource",
     "few-hubs,  READY,    ,               ReplicatedTop CoreSearch Landmark MultiSource SingleSource",
     "power-law, UNUSED,   DELTA_STEPPING, Landmark SingleSource",
     "random,    UNUSED,   SOURCE_LANES,   MultiSource SingleSource",

@@ -12,7 +12,7 @@ import io.deltaspan.format.snapshot.SnapshotLayout;
  */
 public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cutShare) {
   private static final double BUILD_NANOS_PER_ARC = 60;
-  private static final double SCAN_NANOS = 15;
+  private static final double SCAN_NANOS = 35;
 
   /**
    * What a scan adds per cache line of its row, what a cache miss adds to that, and a message too.
@@ -58,7 +58,8 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
     int laneCount = Math.clamp(sourceCount, 1, maxLaneCount);
     RowFormat format = RowFormat.select(layout, laneCount, Short.SIZE);
     double lineCount = format.countRowBytes() / (double) RowFormat.CACHE_LINE_BYTES;
-    double stepCount = format.isVectorized() ? lineCount : laneCount * layout.getWordCount() / 2.0;
+    // A scalar lane costs what a separate search spends on an arc.
+    double stepCount = layout.getWordCount() * (format.isVectorized() ? lineCount : 1.4 * laneCount);
     double scanNanos =
         SCAN_NANOS
             + LINE_NANOS * stepCount

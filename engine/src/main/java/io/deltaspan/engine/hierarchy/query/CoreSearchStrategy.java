@@ -19,12 +19,12 @@ import java.util.Optional;
  */
 public final class CoreSearchStrategy extends IndexStrategy implements CollectiveStrategy {
   /** The share of a core's arcs that miss the cache. */
-  private static final double CUT_SHARE = 0.1;
+  private static final double CUT_SHARE = 0.03;
 
   /** What a batch spends on barriers and on its sequential steps, whatever its size. */
   private static final double FIXED_NANOS = 0.5e9;
 
-  private static final double IMBALANCE = 1.5;
+  private static final double IMBALANCE = 1.1;
 
   @Override
   public Optional<SourceBatchOutput> runBatch(
