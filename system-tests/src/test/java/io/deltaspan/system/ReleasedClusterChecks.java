@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.LocalNode;
@@ -211,6 +212,10 @@ abstract class ReleasedClusterChecks {
       if (name.equals("no-index")) {
         // Its cancelled index may be built again.
         released.withObject("").remove(List.of("index_state", "index_job_id", "index_size_bytes"));
+        // The method of a future job is a prediction of this release, and is not stored.
+        if (released.get("search") instanceof ObjectNode search) {
+          search.remove(List.of("method", "expected_seconds"));
+        }
       } else if (convertedSnapshots.contains(name)) {
         released.withObject("").remove(List.of("index_job_id", "index_size_bytes"));
       }
