@@ -1,0 +1,74 @@
+# One multi-source search
+
+## Problem
+
+Three engines searched many sources: the row table ([row-search.md](row-search.md)), the landmark's lanes inside words
+([source-lanes.md](source-lanes.md)), and one scalar search per source on a copy of the top graph. Rules about shapes chose among them, and
+took rasters for small worlds. A road graph without an index shared no cache miss among its sources. The last commit with those
+engines, `DetourFilter` and `LaneFormat` is 09d2322a. No stored format has changed, so no reader has moved to `legacy`.
+
+## Whole jobs
+
+`bin/benchmark --seed 4711 --nodes 4 --threads-per-node 1 --fault-tolerance 1 --repeats 2`, 500 sources, 13cda3d7 and a2c617ab alternately, three
+times. Eight shapes ran side by side on four cores each of a 32-core AMD EPYC. Figures are the second run's seconds times four workers, in ns per
+distance. Two depots of each run were compared with Dijkstra.
+
+| Shape | Before | After | Target | Sent before, after, B per distance |
+|---|---|---|---|---|
+| `flights-22` | 11.3 (10.4 to 11.6) | 6.2 (6.0 to 6.5) | 6 | 0.30, 0.06 |
+| `terminals-22` | 11.8 (11.7 to 14.0) | 12.2 (10.4 to 12.4) | 10 | 0.05, 0.10 |
+| `raster-22` | 13.0 (12.5 to 14.5) | 13.7 (13.3 to 15.2) | 3 | 0.08, 0.08 |
+| `random-20` | 221, 230, and a timeout | 146 (146 to 155) | 70 | 25, 1.0 |
+| `transport-20`, no index | 154 (150 to 169) | 119 (117 to 124) | 80 | 0.04, 0.13 |
+| `float-19`, no index | 333 (323 to 384) | 360 (353 to 360) | | 0.24, 0.59 |
+| `kronecker-22` | 44 (42 to 44) | 50 (48 to 54) | 12 | 0.06, 0.57 |
+| `attachment-21` | Not in that generator | 48 (48 to 49) | 12 | 0.43 |
+
+The costs were then fitted to these runs. `float` goes back to separate searches, and `raster` to the distributed search of its core,
+whose blocks are chosen among all 500 sources.
+
+## Steps
+
+Thread CPU time of four workers in one JVM, in ns per distance, on a Xeon with a load of 30 to 100. A random cache line cost 24 ns there even
+when the misses overlapped, and equal runs differed by a fifth. Summaries equalled those of the old engines.
+
+| Step | Result |
+|---|---|
+| A flat list of arcs, branch-free columns, a bit per pending row, tiles of 4,096 | `transport-21`: 100 with 500 sources and 150 with 128; separate searches 173 |
+| A list per tile instead of the bits | 170: a pass read 930 rows to take 47 |
+| Rows beyond the threshold leave the list; improvements are compacted in the kernel | 131; a pass reads 137 |
+| Tiles of 32,768; of 2,048 | 157; 123. The scans stay at 5.3 |
+| Loading the targets first; and the rows' states | `transport` 129 to 125 to 116; `random` on copies 173 to 125. Targets cost 8% on `raster`'s core, so only graphs without locality load them |
+| A copy of the graph per node | `random-20` 178 to 125, and 14 to 1 B sent. The row table took 179 and sent 25 B |
+| Rows in the order of their potentials, two vectors per column, a transposition in the lane type, sampled code lengths | Together `kronecker-22` 50 to 38 and `attachment-21` 49 to 42. The old engine took 43 and 48 |
+| 64 lanes instead of 16 on a core with few hops | `flights-21` 19 to 7; `terminals-21` 25 to 12. The row table took 12 and 9 |
+| The distributed search of the core, instead of copies with 64 consecutive sources each | `raster-20` 15 to 11 of process time; 4 scans per arc instead of about 15 |
+
+## What failed
+
+- **Better blocks.** Bisecting the sources by exact distances from 16 of them saved 6% of the scans against the order of addresses (5.21 to 4.89).
+  Starting each lane at an offset that aligns it with the others saved 4%, and both 9%. Neither repays its pilot search. More sources per batch do: 3.9 scans with 500.
+- **A large Δ**, so that a tile is loaded once, took 6.8 scans instead of 5.3 for the same time. 32 lanes took 7.8 scans for the same time.
+- **The first profile was wrong.** The flight recorder put a quarter of the time in the minimum of a row; `perf` with kernels that are not inlined shows 3%.
+- **Lanes on a raster without an index** take 10.6 scans and 212 ns, against 180. Weights over twelve orders of magnitude take 16 scans. Hence the two limits on scans.
+- **Three sources on 64 workers** keep an imbalance of 2.97. Smaller budgets gave 2.55, 2.22, 2.10 and then 2.44, with up to three times the supersteps. Lanes would
+  make them one wavefront. `balancesFewSourcesOnManyWorkers` is still an expected failure.
+
+## Power-law graphs
+
+They miss their target fourfold, and `kronecker` is slower on real nodes than before, although it is faster in one JVM. The cause is not known.
+In one JVM a third of the time is encoding: the unary codes 10%, the transposition 11%, widening and conversion 9%, and the summary 3%. The search is
+spread over cache misses, with no method above 8%. Bit planes would encode whole rows, but store 0.35 and 0.97 B instead of 0.26 and 0.54; they are not built.
+
+Cells from the landmark's tree are not built either. Sending and receiving take 4% of the time, and `kronecker` cuts only 6% of its edges. Its
+bytes are hub rows in 16-bit lanes, which the old engine packed to the width of their savings.
+
+`DetourFilter` gained by reading cells that were stored in weight order. They no longer are, so the landmark's search now runs on the whole graph.
+
+## At scale
+
+With 64 workers, 142 cells and 128 sources on `transport-20`, lanes have an imbalance of 1.54, 6.8 scans per arc and frames of 1,729 B. Separate
+searches have 1.43, 1.1 and 339 B. A source takes 5.2 bytes per vertex instead of 8.6. Nothing larger was run.
+
+A batch is planned to take at most 55 s. Its blocks are chosen among its own sources, so short batches take more scans. Sorting the whole job's sources
+needs a permutation in the stored result.
