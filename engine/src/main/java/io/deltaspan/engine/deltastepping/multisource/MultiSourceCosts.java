@@ -59,7 +59,8 @@ public record MultiSourceCosts(DistanceLayout layout, double arcCount, double cu
     RowFormat format = RowFormat.select(layout, laneCount, Short.SIZE);
     double lineCount = format.countRowBytes() / (double) RowFormat.CACHE_LINE_BYTES;
     // A scalar lane costs what a separate search spends on an arc.
-    double stepCount = layout.getWordCount() * (format.isVectorized() ? lineCount : 1.4 * laneCount);
+    double stepCount =
+        layout.getWordCount() * (format.isVectorized() ? lineCount : 1.4 * laneCount);
     double scanNanos =
         SCAN_NANOS
             + LINE_NANOS * stepCount
