@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stages whose layers share the parts of a base, on a cluster that repairs no whole group. */
 class LayeredStageTest {
@@ -159,6 +161,23 @@ class LayeredStageTest {
       derived.streamPartIds().forEach(part -> assertCopiesExist(derived, part));
     }
     assertThat(getArtifact("base").findReplicaNodeIds(cell)).doesNotContain(lostId);
+  }
+
+  /** Layer 0 of the base is an origin of the derived snapshot, and layer 1 is reused whole. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoresTheManifestsThatOutliveTheBaseBeforeItAcknowledges(int layerIndex) {
+    ArtifactRecord.Layer layer = base.getLayer(layerIndex);
+    BlobId manifestId = new BlobId(layer.artifactId(), layer.partCount());
+    int lostId = base.findReplicaNodeIds(PartId.pack(layerIndex, layer.partCount()))[0];
+    cluster.killNode(findNodeIndex(lostId));
+    deriveSnapshot("first", "base", 0);
+    assertThat(cluster.listNodes())
+        .filteredOn(node -> node.store().containsBlob(manifestId))
+        .as("live nodes with manifest %s", manifestId)
+        .hasSizeGreaterThanOrEqualTo(2);
+    assertThat(getArtifact("base").findReplicaNodeIds(PartId.pack(layerIndex, layer.partCount())))
+        .doesNotContain(lostId);
   }
 
   @Test

@@ -62,6 +62,7 @@ class SharedPartCopiesTest {
         file.write(~content[content.length - 1]);
       }
     }
+    assertThat(intactFiles).as("damaged copies").isNotEmpty();
     String name = deriveSnapshot();
     intactFiles.forEach(
         (fileName, content) ->
@@ -71,6 +72,8 @@ class SharedPartCopiesTest {
     assertResults(name);
     graph.edges().weights()[0]--;
     assertResults(base);
+    // Results alone could come from the caches of the nodes that were not restarted.
+    waitUntil("all copies are restored", () -> cluster.getStatus().underReplicatedCount() == 0);
   }
 
   private boolean isRepaired(String fileName, byte[] content) {

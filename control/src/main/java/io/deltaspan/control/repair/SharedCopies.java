@@ -23,6 +23,8 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.ReplicaSelector;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -51,7 +54,10 @@ public record SharedCopies(
     InventoryCollector inventories,
     Reconciler reconciler) {
 
+  /** A blob with too few copies. {@code partId} is {@link #MANIFEST_PART_ID} for a manifest. */
   private record Shortage(int partId, BlobId blobId, int[] namedIds) {}
+
+  private static final int MANIFEST_PART_ID = -1;
 
   private static final Logger LOG = LoggerFactory.getLogger(SharedCopies.class);
 
@@ -81,6 +87,8 @@ public record SharedCopies(
         return parts;
       }
       if (restorationCount == MAX_RESTORATION_COUNT) {
+        // A manifest describes its own artifact, so no other can store it.
+        shortages.removeIf(shortage -> shortage.partId() == MANIFEST_PART_ID);
         return Stream.concat(parts.stream(), rewriteParts(assignment, shortages, view).stream())
             .sorted(Comparator.comparingInt(PartPlacement::partId))
             .toList();
@@ -142,21 +150,46 @@ public record SharedCopies(
     PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
     BitSet soundIds = findSoundNodes(view);
     List<Shortage> shortages = new ArrayList<>();
+    LongSet retainedIds = new LongLinkedOpenHashSet();
     for (WrittenLayer layer : layers) {
       ArtifactRecord.Layer base = WrittenLayer.findLayer(inputs, layer.base().artifactId());
+      if (!layer.isNew()) {
+        retainedIds.add(base.artifactId());
+      }
       BitSet written = new BitSet();
       layer.parts().forEach(part -> written.set(PartId.getIndex(part.partId())));
       for (int index = written.nextClearBit(0);
           index < layer.partCount();
           index = written.nextClearBit(index + 1)) {
         BlobId blobId = base.resolveBlob(index);
+        retainedIds.add(blobId.artifactId());
         int[] namedIds = table.findReplicaNodeIds(index, base.exceptions());
         if (!view.isReplicated(selectHolders(blobId, namedIds, view, soundIds))) {
           shortages.add(new Shortage(PartId.pack(layer.layer(), index), blobId, namedIds));
         }
       }
     }
+    retainedIds
+        .longStream()
+        .mapToObj(context.catalog()::findArtifact)
+        .flatMap(Optional::stream)
+        .flatMap(artifact -> findManifestShortage(artifact, table, view, soundIds).stream())
+        .forEach(shortages::add);
     return shortages;
+  }
+
+  /** The output keeps the manifest of {@code artifact} alive. One without a source is omitted. */
+  private static Optional<Shortage> findManifestShortage(
+      ArtifactEntry artifact, PlacementTable table, ReplicaView view, BitSet soundIds) {
+    if (!artifact.hasManifest()) {
+      return Optional.empty();
+    }
+    BlobId id = new BlobId(artifact.id(), artifact.blobCount() - 1);
+    int[] namedIds = artifact.findReplicaNodeIds(table, id.partIndex());
+    return view.isReplicated(selectHolders(id, namedIds, view, soundIds))
+            || view.selectSources(namedIds, id.artifactId(), id.partIndex()).length == 0
+        ? Optional.empty()
+        : Optional.of(new Shortage(MANIFEST_PART_ID, id, namedIds));
   }
 
   private BitSet findSoundNodes(ReplicaView view) {
