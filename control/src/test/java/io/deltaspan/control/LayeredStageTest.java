@@ -325,13 +325,12 @@ class LayeredStageTest {
   }
 
   private boolean isWaitingForIndex(String name) {
-    return getControl().findSnapshotId(name).isPresent()
-        && getControl()
-            .getJob(Objects.requireNonNull(getControl().getSnapshot(name).indexJobId()))
-            .status()
-            .progress()
-            .phase()
-            .contains("the index of snapshot first");
+    if (getControl().findSnapshotId(name).isEmpty()) {
+      return false;
+    }
+    String jobId = Objects.requireNonNull(getControl().getSnapshot(name).indexJobId());
+    JobRecord.Progress progress = getControl().getJob(jobId).status().progress();
+    return progress != null && progress.phase().contains("the index of snapshot first");
   }
 
   private static StagePlan inheritLayers(StageAssignment draft) {
