@@ -101,6 +101,14 @@ def test_orders_distance_table_as_requested(result):
     assert list(result.get_distance_table(3, sources=[777, 0]).index) == [777, 0]
 
 
+def test_stores_the_table_of_its_targets(client, result):
+    targets = [900, UNREACHABLE_VERTEX, 3]
+    stored = client.run_sssp(result.snapshot, SOURCES, targets=targets)
+    assert stored.get_distance_table(targets).equals(result.get_distance_table(targets))
+    with pytest.raises(deltaspan.InvalidInputError, match="unknown target 987654321"):
+        client.run_sssp(result.snapshot, SOURCES, targets=[987654321])
+
+
 def test_repeats_rows_and_columns_of_repeated_ids(result):
     sources, targets = [777, 0, 777, 777], [900, 900, 3, 900]
     table = result.get_distance_table(targets, sources=sources)
