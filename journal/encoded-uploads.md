@@ -35,6 +35,18 @@ The Java client sends this form, which the node stores without decoding it. For 
 So at this size, and short of processors, **the command line is no faster**. Its new JVM spends 3 to 7 CPU seconds in the encoder before that is compiled, since 16 threads starve the compiler.
 Foreground compilation and lower thresholds gave no clear gain. On a fast link it may be better to let the warm nodes encode the first chunks.
 
+On an idle EPYC of 32 cores, the command line loaded `transport-25` (seed 83) into eight new nodes, alternately with 13cda3d7. That disk is faster, so the upload had been only a quarter of the load.
+
+| | 13cda3d7 | 14f9025e |
+|---|---|---|
+| Until the submission, s | 10.5, 6.9, 6.8 | 3.6, 3.9, 3.9 |
+| Until the snapshot, s | 32.3, 27.5, 22.8 | 20.6, 20.2, 20.5 |
+| Nodes' CPU, s | 677, 503, 495 | 449, 445, 442 |
+| Client's CPU, s | 12.2, 8.4, 8.2 | 27.5, 25.5, 25.1 |
+
+The client takes about 9 ns per byte, over three times the warm encoder; that was not profiled. The job itself is hardly faster. Its profile is flat: finding cells 26%, writing them 23% with 6% for the
+edge directory, the other moves of edges 14%, and reading 14%.
+
 **Reading.** The content digest had a pass of its own, which now meant a second decoding: 3.8% of a load's samples. A worker now parses runs of 3 MiB and hashes them on the way.
 A test counts under 1.05 bytes read per byte, where there were two.
 
