@@ -37,7 +37,8 @@ class WrongResultTest {
     Job tree = cluster.runJob("mst", name);
     assertThat(cluster.runJob("verify", tree.jobId()).summary().valid()).isTrue();
 
-    replaceLatestPart(
+    replaceLatestParts(
+        1,
         parts -> {
           BitSet edges = ForestPart.decode(parts.getLast());
           assertThat(edges.cardinality()).isEqualTo(2);
@@ -62,7 +63,8 @@ class WrongResultTest {
     cluster.runJob("sssp", name, "--source=NLRTM");
     Job job = cluster.runJob("sssp", name, "--source=$1\\x");
 
-    replaceLatestPart(parts -> parts.get(parts.size() - 2));
+    // The part of the cell, and that of its group, which has the distances of the cell's core.
+    replaceLatestParts(2, parts -> parts.get(parts.size() - 2));
 
     assertThat(listViolations(job))
         .anyMatch(
@@ -72,19 +74,27 @@ class WrongResultTest {
   }
 
   /**
-   * Replaces part 0 of the latest output by a function of part 0 of all outputs, oldest first. The
-   * restart also empties the nodes' caches of decoded parts.
+   * Replaces each of the first {@code partCount} parts of the latest output by a function of that
+   * part of all outputs, oldest first. The restart also empties the nodes' caches of decoded parts.
    */
-  private void replaceLatestPart(Function<List<byte[]>, byte[]> replacement) {
+  private void replaceLatestParts(int partCount, Function<List<byte[]>, byte[]> replacement) {
     cluster.getLauncher().kill();
     List<BlobStore> stores =
         cluster.getLauncher().getNodes().stream()
             .map(node -> new BlobStore(node.getDataDirectory().resolve("blobs")))
             .toList();
+    for (int partIndex = 0; partIndex < partCount; partIndex++) {
+      replaceLatestPart(stores, partIndex, replacement);
+    }
+    cluster.startNodes();
+  }
+
+  private static void replaceLatestPart(
+      List<BlobStore> stores, int partIndex, Function<List<byte[]>, byte[]> replacement) {
     SortedMap<Long, byte[]> parts = new TreeMap<>();
     for (BlobStore store : stores) {
       for (BlobId blob : store.listBlobs()) {
-        if (blob.equals(new BlobId(blob.artifactId(), 0))) {
+        if (blob.equals(new BlobId(blob.artifactId(), partIndex))) {
           parts.put(blob.artifactId(), store.readRange(blob, 0, Integer.MAX_VALUE));
         }
       }
@@ -93,7 +103,7 @@ class WrongResultTest {
     parts
         .keySet()
         .removeIf(id -> stores.stream().noneMatch(store -> store.containsBlob(new BlobId(id, 1))));
-    BlobId part = new BlobId(parts.lastKey(), 0);
+    BlobId part = new BlobId(parts.lastKey(), partIndex);
     byte[] content = replacement.apply(List.copyOf(parts.values()));
     List<BlobStore> replicas = stores.stream().filter(store -> store.containsBlob(part)).toList();
     assertThat(replicas).hasSize(2);
@@ -101,7 +111,6 @@ class WrongResultTest {
       store.deleteBlob(part);
       store.writeBlob(part, content);
     }
-    cluster.startNodes();
   }
 
   private List<String> listViolations(Job job) {
