@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.ingest.partition.PartitionOptions;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.WorkCounters;
@@ -139,9 +140,10 @@ class ScaleFailureTest {
             index % 3 == 2
                 ? SkewedWorkload.MEAN_WEIGHT * random.nextLong(SIDE_LENGTH, 2 * SIDE_LENGTH)
                 : random.nextInt(SIDE_LENGTH * SIDE_LENGTH));
-    TestGraph graph =
-        TestGraph.concatenateBatches(
-            List.of(grid.edges(), TestGraph.fromTriples(false, triples).edges()));
+    EdgeBatch longEdges = TestGraph.fromTriples(false, triples).edges();
+    long firstId = Arrays.stream(grid.edges().edgeIds()).max().orElseThrow() + 1;
+    Arrays.setAll(longEdges.edgeIds(), row -> firstId + row);
+    TestGraph graph = TestGraph.concatenateBatches(List.of(grid.edges(), longEdges));
     long[] sourceIds = SkewedWorkload.UNIFORM.drawDepots(SIDE_LENGTH, SOURCE_COUNT, 1);
     Scenario scenario = createScenario(graph, sourceIds, PartitionOptions.AUTOMATIC, 32);
     long immediateCount = scenario.runSearch(0, Optimization.DEFERRED_UPDATES).frameCount();
