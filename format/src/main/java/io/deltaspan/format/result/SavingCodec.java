@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -16,22 +17,33 @@ import java.util.stream.IntStream;
  */
 public final class SavingCodec {
   /** The symbol of all savings from this value upwards; the other symbols are savings. */
-  private static final int ESCAPE = 31;
+  public static final int ESCAPE = 31;
 
   private static final int SAMPLE_SIZE = 2048;
 
   private SavingCodec() {}
 
+  public static void writeSavings(ByteWriter output, long[] savings) {
+    int[] codeLengths = writeSymbols(output, savings.length, index -> savings[index]);
+    if (codeLengths.length == 0) {
+      output.putPackedLongs(savings);
+    } else {
+      writeCodes(output, savings, codeLengths);
+    }
+  }
+
   /**
-   * Ranks the symbols by a sample of {@code savings}. Those that it misses get the longest codes.
+   * Starts a column: ranks the symbols by a sample of {@code count} savings. Those that it misses
+   * get the longest codes. Returns each symbol's code length, or none if only escapes must follow.
    */
-  static void writeSavings(ByteWriter output, long[] savings) {
+  public static int[] writeSymbols(ByteWriter output, int count, IntToLongFunction savings) {
     int[] frequencies = new int[ESCAPE + 1];
     long usedBits = 0;
-    int stride = savings.length / SAMPLE_SIZE | 1;
-    for (int index = 0; index < savings.length; index += stride) {
-      frequencies[toSymbol(savings[index])]++;
-      usedBits |= savings[index];
+    int stride = count / SAMPLE_SIZE | 1;
+    for (int index = 0; index < count; index += stride) {
+      long saving = savings.applyAsLong(index);
+      frequencies[toSymbol(saving)]++;
+      usedBits |= saving;
     }
     int[] symbols =
         IntStream.rangeClosed(0, ESCAPE)
@@ -44,13 +56,13 @@ public final class SavingCodec {
       codeLengths[symbols[rank]] = rank + 1;
       codeBits += (rank + 1L) * frequencies[symbols[rank]];
     }
-    long symbolCount = Math.ceilDiv((long) savings.length, stride) - frequencies[ESCAPE];
+    long symbolCount = Math.ceilDiv((long) count, stride) - frequencies[ESCAPE];
     if (codeBits >= symbolCount * (Long.SIZE - Long.numberOfLeadingZeros(usedBits))) {
-      output.putPackedInts(new int[0]).putPackedLongs(savings);
-      return;
+      output.putPackedInts(new int[0]);
+      return new int[0];
     }
-    output.putPackedInts(symbols).putVarLong(savings.length);
-    writeCodes(output, savings, codeLengths);
+    output.putPackedInts(symbols).putVarLong(count);
+    return codeLengths;
   }
 
   /** Writes each rank as that many zero bits and a one, in words, and then the escapes. */

@@ -8,6 +8,7 @@ import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,10 +122,14 @@ public final class SourceBatchPart {
     appendOffset();
   }
 
-  /** Appends the column that {@link SavingCodec#applySavings} derives from the reference. */
-  public void appendSavings(long offset, long[] savings, int checksum, long minDistance) {
+  /**
+   * Appends the column that {@link SavingCodec#applySavings} derives from the reference. {@code
+   * savingsWriter} writes what {@link SavingCodec#writeSavings} would.
+   */
+  public void appendSavings(
+      long offset, Consumer<ByteWriter> savingsWriter, int checksum, long minDistance) {
     minima.putLong(minDistance);
-    SavingCodec.writeSavings(columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset), savings);
+    savingsWriter.accept(columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset));
     appendOffset();
   }
 

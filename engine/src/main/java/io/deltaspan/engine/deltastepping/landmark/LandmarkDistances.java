@@ -38,8 +38,14 @@ record LandmarkDistances(
   /** Lanes are not aligned among detached vertices, so at most this share of arcs may join them. */
   private static final double MAX_DETACHED_SHARE = 0.25;
 
-  /** The largest finite distance, and the arcs between detached vertices with their weight. */
-  private record Totals(long largestDistance, long detachedWeight, long detachedArcCount) {}
+  /**
+   * The largest finite distance, and the arcs between detached vertices.
+   *
+   * @param detachedWeight of the arcs that do not leave a leaf
+   * @param maxLeafWeight of the others. Only an undirected snapshot has leaves
+   */
+  private record Totals(
+      long largestDistance, long detachedWeight, long detachedArcCount, long maxLeafWeight) {}
 
   /** Collective: searches {@code graphs}, which are this worker's cells in ascending order. */
   static LandmarkDistances compute(
@@ -67,16 +73,23 @@ record LandmarkDistances(
     Totals totals =
         Reductions.reduceRecord(
             exchange,
-            sumCells(graphs, distancesByCell),
+            sumCells(graphs, distancesByCell, snapshot.layout().directed()),
             (left, right) ->
                 new long[] {
                   Math.max(left[0], right[0]),
                   DistanceLayout.FIXED_POINT.add(left[1], right[1]),
-                  left[2] + right[2]
+                  left[2] + right[2],
+Math.max(left[3], right[3])
                 });
     // An undirected edge is two arcs. A saturated sum gives a distance above MAX_DISTANCE.
     long arcsPerEdge = snapshot.layout().directed() ? 1 : 2;
-    long pathBound = totals.detachedWeight() / (arcsPerEdge * arcsPerEdge);
+    // A path has at most two leaves. Without that, the isolated edges of a power-law graph would
+    // add up to a bound that needs wider lanes.
+    long leafWeight =
+        DistanceLayout.FIXED_POINT.add(totals.maxLeafWeight(), totals.maxLeafWeight());
+    long pathBound =
+        DistanceLayout.FIXED_POINT.add(totals.detachedWeight(), leafWeight)
+            / (arcsPerEdge * arcsPerEdge);
     long detachedDistance = 1 + Math.max(totals.largestDistance(), pathBound);
     for (long[] distances : distancesByCell.values()) {
       for (int index = 0; index < distances.length; index++) {
@@ -95,8 +108,9 @@ record LandmarkDistances(
     return Objects.requireNonNull(distancesByCell.get(graph.layout.cellIndex()));
   }
 
-  private static Totals sumCells(List<SearchGraph> graphs, Map<Integer, long[]> distancesByCell) {
+  private static Totals sumCells(List<SearchGraph> graphs, Map<Integer, long[]> distancesByCell, boolean isDirected) {
     long largestDistance = 0;
+long maxLeafWeight = 0;
     long weight = 0;
     long arcCount = 0;
     for (SearchGraph graph : graphs) {
@@ -106,14 +120,22 @@ record LandmarkDistances(
           largestDistance = Math.max(largestDistance, distances[source]);
           continue;
         }
+        boolean isLeaf =
+            !isDirected
+                && source < graph.layout.firstHub()
+                && graph.rowStarts[source + 1] - graph.rowStarts[source] == 1;
         for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
           if (distances[graph.getTarget(arc)] == UNREACHABLE) {
-            weight = DistanceLayout.FIXED_POINT.add(weight, graph.getWeight(arc));
+            if (isLeaf) {
+  maxLeafWeight = Math.max(maxLeafWeight, graph.getWeight(arc));
+} else {
+weight = DistanceLayout.FIXED_POINT.add(weight, graph.getWeight(arc));
+}
             arcCount++;
           }
         }
       }
     }
-    return new Totals(largestDistance, weight, arcCount);
+    return new Totals(largestDistance, weight, arcCount, maxLeafWeight);
   }
 }

@@ -4,15 +4,19 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 
 import io.deltaspan.engine.batch.ColumnSummary;
 import io.deltaspan.engine.batch.SourceBatchTotals;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.result.SavingCodec;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Worker;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one worker's lanes as a part per cell: the potentials once, and the savings per source.
@@ -25,6 +29,7 @@ final class LandmarkEncoder {
   private final long ceiling;
   private final Map<Integer, SourceBatchPart> openParts = new HashMap<>();
   private final long[] distances;
+  private final @Nullable NarrowColumn narrowColumn;
 
   /**
    * The cell of the last column, the vertices there that the landmark does not reach, and its
@@ -43,10 +48,18 @@ final class LandmarkEncoder {
     this.ceiling = ceiling;
     totals = new SourceBatchTotals(format, sourceOffsets.length);
     distances = new long[graph.rows().findLargestCell()];
+    // A single source stores distances, and the sum of a float64 snapshot has another unit.
+    narrowColumn =
+        NarrowColumn.IS_SUPPORTED
+                && ceiling < Integer.MAX_VALUE
+                && sourceOffsets.length > 1
+                && !format.float64()
+            ? new NarrowColumn(distances.length)
+            : null;
   }
 
   /** Each cell takes the sources in order, and its part is written after the last. */
-  void appendColumn(int source, CellLayout cell, long[] lanes) {
+  void appendColumn(int source, CellLayout cell, RowStore columns, int lane) {
     long[] potentials = Objects.requireNonNull(graph.cells().get(cell.cellIndex())).potentials();
     if (cellIndex != cell.cellIndex()) {
       cellIndex = cell.cellIndex();
@@ -54,10 +67,50 @@ final class LandmarkEncoder {
           IntStream.range(0, potentials.length)
               .filter(index -> potentials[index] == graph.detachedPotential())
               .toArray();
+      if (narrowColumn != null) {
+        narrowColumn.setPotentials(potentials, detachedIndexes);
+      }
+    }
+    SourceBatchPart part = openParts.computeIfAbsent(cellIndex, _ -> createPart(potentials));
+    if (!appendNarrowColumn(part, source, cell, columns, lane)) {
+      columns.copyColumn(lane, cell.getFirstGhost(), distances);
+      appendWideColumn(part, source, potentials);
+    }
+    if (source == sourceOffsets.length - 1) {
+      worker.writePart(cellIndex, part.toByteArray());
+      openParts.remove(cellIndex);
+    }
+  }
+
+  /** Returns false unless the column consists of savings and fits a {@link NarrowColumn}. */
+  private boolean appendNarrowColumn(
+      SourceBatchPart part, int source, CellLayout cell, RowStore columns, int lane) {
+    long offset = sourceOffsets[source];
+    if (narrowColumn == null || offset == graph.detachedOffset()) {
+      return false;
+    }
+    columns.copyNarrowColumn(lane, cell.getFirstGhost(), narrowColumn.values);
+    ColumnSummary summary = narrowColumn.convertLanes((int) ceiling, offset);
+    if (summary == null) {
+      return false;
+    }
+    totals.addAggregate(
+        source,
+        summary.reachedCount(),
+        summary.maximum(),
+        BigInteger.valueOf(summary.wrappingSum()));
+    part.appendSavings(offset, narrowColumn::writeSavings, summary.checksum(), summary.minimum());
+    return true;
+  }
+
+  /** Converts the lanes in {@link #distances} in place. */
+  private void appendWideColumn(
+      SourceBatchPart part, int source, long[] potentials) {
+    long offset = sourceOffsets[source];
+    if (savings.length != potentials.length) {
       savings = new long[potentials.length];
     }
-    long offset = sourceOffsets[source];
-    convertLanes(lanes, potentials, offset);
+    convertLanes(potentials, offset);
     boolean isDetached = offset == graph.detachedOffset();
     // A detached source or vertex has no path over the landmark, so only a saving reaches it.
     for (int index = 0; isDetached && index < savings.length; index++) {
@@ -68,15 +121,14 @@ final class LandmarkEncoder {
       savings[index] = (distances[index] + 1) & UNREACHABLE;
     }
     ColumnSummary summary = totals.addDistances(source, distances, savings.length);
-    SourceBatchPart part = openParts.computeIfAbsent(cellIndex, _ -> createPart(potentials));
     if (isDetached || sourceOffsets.length == 1) {
       part.appendColumn(distances, savings.length, summary.checksum(), summary.minimum());
     } else {
-      part.appendSavings(offset, savings, summary.checksum(), summary.minimum());
-    }
-    if (source == sourceOffsets.length - 1) {
-      worker.writePart(cellIndex, part.toByteArray());
-      openParts.remove(cellIndex);
+      part.appendSavings(
+          offset,
+          output -> SavingCodec.writeSavings(output, savings),
+          summary.checksum(),
+          summary.minimum());
     }
   }
 
@@ -87,9 +139,9 @@ final class LandmarkEncoder {
     return new SourceBatchPart(sourceOffsets.length, sourceOffsets.length > 1 ? reference : null);
   }
 
-  private void convertLanes(long[] lanes, long[] potentials, long offset) {
+  private void convertLanes(long[] potentials, long offset) {
     for (int index = 0; index < savings.length; index++) {
-      long saving = ceiling - lanes[index];
+      long saving = ceiling - distances[index];
       savings[index] = saving;
       distances[index] = offset + potentials[index] - saving;
     }

@@ -179,7 +179,7 @@ public final class LandmarkStrategy extends PlainStrategy {
     return search
         .streamBlocks(
             batch.windowBytes(),
-            block -> block.visitColumns(encoder::appendColumn, exchange),
+            block -> block.visitLanes(encoder::appendColumn, exchange),
             share -> worker.reportProgress("search", share))
         .map(
             work ->

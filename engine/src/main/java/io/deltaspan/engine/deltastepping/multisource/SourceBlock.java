@@ -9,6 +9,11 @@ import java.util.stream.IntStream;
 
 /** The final distances of some sources in one worker's cells. */
 public final class SourceBlock {
+  /** Receives one source's distances in a cell, as a lane of transposed rows. */
+  public interface LaneConsumer {
+    void acceptLane(int source, CellLayout cell, RowStore columns, int lane);
+  }
+
   /** The source of each lane. */
   private final int[] sources;
 
@@ -26,15 +31,25 @@ public final class SourceBlock {
    * order.
    */
   public void visitColumns(CellTable.ResultConsumer consumer, Exchange exchange) {
-    RowStore columns = RowStore.create(store.format, graph.findLargestCell());
     long[] distances = new long[graph.findLargestCell() * store.format.layout().getWordCount()];
+    visitLanes(
+        (source, cell, columns, lane) -> {
+          columns.copyColumn(lane, cell.getFirstGhost(), distances);
+          consumer.acceptDistances(source, cell, distances);
+        },
+        exchange);
+  }
+
+  /** Like {@link #visitColumns}, but leaves the distances in their lane type. */
+  public void visitLanes(LaneConsumer consumer, Exchange exchange) {
+    // The additional row is padding for vector loads.
+    RowStore columns = RowStore.create(store.format, graph.findLargestCell() + 1);
     for (CellLayout cell : graph.getLayouts()) {
       int[] rows = graph.getRows(cell.cellIndex());
       store.transposeRows(rows, columns);
       for (int lane = 0; lane < sources.length; lane++) {
         exchange.checkAborted();
-        columns.copyColumn(lane, rows.length, distances);
-        consumer.acceptDistances(sources[lane], cell, distances);
+        consumer.acceptLane(sources[lane], cell, columns, lane);
       }
     }
   }

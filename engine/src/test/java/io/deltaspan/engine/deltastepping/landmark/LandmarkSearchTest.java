@@ -22,6 +22,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,31 @@ class LandmarkSearchTest {
     WorkCounters counters = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, 0);
     // Separate searches scan each edge 128 times. The count includes the pruning.
     assertThat(counters.relaxationCount()).isLessThan(10L * graph.edges().getEdgeCount());
+  }
+
+  /** The lanes' ceiling must exceed the longest detached path, but not all their weights. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsNarrowLanesBesideManyIsolatedEdges(int innerEdgeCount) {
+    TestGraph core = createSmallWorld(1, 1, false);
+    LongArrayList triples = new LongArrayList();
+    for (int edge = 0; edge < core.edges().getEdgeCount(); edge++) {
+      triples.addAll(
+          LongArrayList.of(core.edges().sources()[edge], core.edges().targets()[edge], 1));
+    }
+    for (int vertex = 1000; vertex < 2000; vertex += 2) {
+      triples.addAll(LongArrayList.of(vertex, vertex + 1, 5000));
+    }
+    for (int vertex = 3000; vertex < 3002 + innerEdgeCount; vertex++) {
+      triples.addAll(LongArrayList.of(vertex, vertex + 1, 5000));
+    }
+    TestGraph graph = TestGraph.fromTriples(false, triples.toLongArray());
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
+
+    LandmarkGraph pruned = Objects.requireNonNull(loadGraphs(snapshot, 3, 8).getFirst().graph());
+
+    assertThat(2 * pruned.detachedPotential()).isBetween(5000L * (2 + innerEdgeCount), 25_000L);
+    TestJobs.runAndVerifyJob(graph, snapshot, new long[] {1, 1000, 3000, 3001, 2}, 3, 0, 1);
   }
 
   @Test

@@ -72,8 +72,11 @@ class RowBoxingTest {
       RowStore store = RowStore.create(format, ROW_COUNT);
       RelaxationList list = new RelaxationList(wordCount);
       byte[] packed = new byte[format.countRowBytes() + RowStore.PACKING_SLACK_BYTES];
+      RowStore columns = RowStore.create(format, ROW_COUNT + 1);
+      int[] column = new int[2 * ROW_COUNT];
       printAllocation(
           () -> {
+            columns.copyNarrowColumn(1, ROW_COUNT, column);
             store.fillLanes(1, ROW_COUNT, 7);
             list.size = 0;
             arcs.appendArcs(0, 0, ROW_COUNT, list, true);

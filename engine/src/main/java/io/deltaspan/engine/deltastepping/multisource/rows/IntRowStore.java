@@ -21,6 +21,15 @@ final class IntRowStore extends RowStore {
   private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
   private static final int LENGTH = SPECIES.length();
 
+  /** The lanes of two vectors, from each in turn. */
+  private static final int[] INTERLEAVING = new int[2 * LENGTH];
+
+  static {
+    for (int index = 0; index < INTERLEAVING.length; index++) {
+      INTERLEAVING[index] = index / 2 + index % 2 * LENGTH;
+    }
+  }
+
   private final int[] values;
 
   /** From a column's first vector to its second; 0 if a row is one vector. */
@@ -120,15 +129,21 @@ final class IntRowStore extends RowStore {
     return false;
   }
 
+  /** Each interleaving of a tile's halves rotates one bit of the row to the end of the index. */
   @Override
   public void transposeRows(int[] rows, RowStore columns) {
     int[] output = ((IntRowStore) columns).values;
-    int[] tile = new int[TRANSPOSED_ROW_COUNT * rowStride];
-    for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
-      int count = Math.min(TRANSPOSED_ROW_COUNT, rows.length - from);
-      gatherRows(rows, from, count, tile);
+    int[][] tiles = new int[2][TILE_ROW_COUNT * rowStride];
+    for (int from = 0; from < rows.length; from += TILE_ROW_COUNT) {
+      int count = Math.min(TILE_ROW_COUNT, rows.length - from);
+      gatherRows(rows, from, count, tiles[0]);
+      int current = 0;
+      for (int bit = 1; bit < TILE_ROW_COUNT; bit *= 2, current ^= 1) {
+        interleaveHalves(tiles[current], tiles[current ^ 1]);
+      }
       for (int lane = 0; lane < format.laneCount(); lane++) {
-        copyStrided(tile, lane, rowStride, output, lane * rows.length + from, count);
+        System.arraycopy(
+            tiles[current], lane * TILE_ROW_COUNT, output, lane * rows.length + from, count);
       }
     }
   }
@@ -142,10 +157,14 @@ final class IntRowStore extends RowStore {
     }
   }
 
-  private static void copyStrided(
-      int[] input, int from, int stride, int[] output, int to, int count) {
-    for (int index = 0, position = from; index < count; index++, position += stride) {
-      output[to + index] = input[position];
+  private static void interleaveHalves(int[] input, int[] output) {
+    for (int index = 0, half = input.length / 2; index < half; index += LENGTH) {
+      IntVector left = fromArray(SPECIES, input, index);
+      IntVector right = fromArray(SPECIES, input, half + index);
+      fromArray(SPECIES, INTERLEAVING, 0).selectFrom(left, right).intoArray(output, 2 * index);
+      fromArray(SPECIES, INTERLEAVING, LENGTH)
+          .selectFrom(left, right)
+          .intoArray(output, 2 * index + LENGTH);
     }
   }
 
@@ -156,6 +175,11 @@ final class IntRowStore extends RowStore {
       long value = getElement(first + index);
       output[index] = value | (SATURATION - value) >> 63 >>> 1;
     }
+  }
+
+  @Override
+  public void copyNarrowColumn(int lane, int count, int[] output) {
+    System.arraycopy(values, lane * count, output, 0, count);
   }
 
   @Override

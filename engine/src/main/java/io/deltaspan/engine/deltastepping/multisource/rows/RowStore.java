@@ -18,6 +18,9 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   /** The rows that are transposed together, while they are in the first-level cache. */
   public static final int TRANSPOSED_ROW_COUNT = 128;
 
+  /** The rows of a tile of narrow lanes. Two tiles fit the first-level cache. */
+  static final int TILE_ROW_COUNT = 64;
+
   /** The header of an array of ints or shorts with compact object headers; longs add 4 bytes. */
   private static final int ARRAY_HEADER_BYTES = 12;
 
@@ -115,6 +118,16 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
    * Copies the distances of one lane of the {@code count} rows that were transposed to this store.
    */
   public abstract void copyColumn(int lane, int count, long[] output);
+
+  /**
+   * Like {@link #copyColumn}, for lanes of at most 32 bits, which it does not map to UNREACHABLE.
+   * It may read and write one vector beyond {@code count}.
+   */
+  public void copyNarrowColumn(int lane, int count, int[] output) {
+    for (int index = 0; index < count; index++) {
+      output[index] = (int) getElement(lane * count + index);
+    }
+  }
 
   /** Returns the first lane of each column that has any of {@code lanes}. */
   public final long findColumns(long lanes) {

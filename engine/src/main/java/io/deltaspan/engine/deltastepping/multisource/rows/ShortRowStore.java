@@ -8,12 +8,14 @@ import static jdk.incubator.vector.VectorOperators.SUSUB;
 import static jdk.incubator.vector.VectorOperators.ULT;
 import static jdk.incubator.vector.VectorOperators.UMIN;
 import static jdk.incubator.vector.VectorOperators.XOR;
+import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
 
 import io.deltaspan.engine.VectorSupport;
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of unsigned 16-bit lanes. */
@@ -22,7 +24,19 @@ final class ShortRowStore extends RowStore {
 
   private static final VectorSpecies<Short> SPECIES = VectorSpecies.of(short.class, SHAPE);
   private static final VectorSpecies<Byte> BYTE_SPECIES = VectorSpecies.of(byte.class, SHAPE);
+  private static final VectorSpecies<Integer> INT_SPECIES = VectorSpecies.of(int.class, SHAPE);
+  private static final VectorSpecies<Short> HALF_SPECIES =
+      VectorSpecies.of(short.class, VectorShape.forBitSize(SHAPE.vectorBitSize() / 2));
   private static final int LENGTH = SPECIES.length();
+
+  /** The lanes of two vectors, from each in turn. */
+  private static final short[] INTERLEAVING = new short[2 * LENGTH];
+
+  static {
+    for (int index = 0; index < INTERLEAVING.length; index++) {
+      INTERLEAVING[index] = (short) (index / 2 + index % 2 * LENGTH);
+    }
+  }
 
   private final short[] values;
 
@@ -126,15 +140,21 @@ final class ShortRowStore extends RowStore {
     return false;
   }
 
+  /** Each interleaving of a tile's halves rotates one bit of the row to the end of the index. */
   @Override
   public void transposeRows(int[] rows, RowStore columns) {
     short[] output = ((ShortRowStore) columns).values;
-    short[] tile = new short[TRANSPOSED_ROW_COUNT * rowStride];
-    for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
-      int count = Math.min(TRANSPOSED_ROW_COUNT, rows.length - from);
-      gatherRows(rows, from, count, tile);
+    short[][] tiles = new short[2][TILE_ROW_COUNT * rowStride];
+    for (int from = 0; from < rows.length; from += TILE_ROW_COUNT) {
+      int count = Math.min(TILE_ROW_COUNT, rows.length - from);
+      gatherRows(rows, from, count, tiles[0]);
+      int current = 0;
+      for (int bit = 1; bit < TILE_ROW_COUNT; bit *= 2, current ^= 1) {
+        interleaveHalves(tiles[current], tiles[current ^ 1]);
+      }
       for (int lane = 0; lane < format.laneCount(); lane++) {
-        copyStrided(tile, lane, rowStride, output, lane * rows.length + from, count);
+        System.arraycopy(
+            tiles[current], lane * TILE_ROW_COUNT, output, lane * rows.length + from, count);
       }
     }
   }
@@ -148,10 +168,14 @@ final class ShortRowStore extends RowStore {
     }
   }
 
-  private static void copyStrided(
-      short[] input, int from, int stride, short[] output, int to, int count) {
-    for (int index = 0, position = from; index < count; index++, position += stride) {
-      output[to + index] = input[position];
+  private static void interleaveHalves(short[] input, short[] output) {
+    for (int index = 0, half = input.length / 2; index < half; index += LENGTH) {
+      ShortVector left = fromArray(SPECIES, input, index);
+      ShortVector right = fromArray(SPECIES, input, half + index);
+      fromArray(SPECIES, INTERLEAVING, 0).selectFrom(left, right).intoArray(output, 2 * index);
+      fromArray(SPECIES, INTERLEAVING, LENGTH)
+          .selectFrom(left, right)
+          .intoArray(output, 2 * index + LENGTH);
     }
   }
 
@@ -161,6 +185,16 @@ final class ShortRowStore extends RowStore {
     for (int index = 0; index < count; index++) {
       long value = getElement(first + index);
       output[index] = value | (SATURATION - value) >> 63 >>> 1;
+    }
+  }
+
+  @Override
+  public void copyNarrowColumn(int lane, int count, int[] output) {
+    for (int index = 0, first = lane * count; index < count; index += LENGTH / 2) {
+      fromArray(HALF_SPECIES, values, first + index)
+          .convertShape(ZERO_EXTEND_S2I, INT_SPECIES, 0)
+          .reinterpretAsInts()
+          .intoArray(output, index);
     }
   }
 
