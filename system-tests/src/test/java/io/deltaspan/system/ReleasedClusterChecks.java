@@ -214,7 +214,7 @@ abstract class ReleasedClusterChecks {
         released.withObject("").remove(List.of("index_state", "index_job_id", "index_size_bytes"));
         // The method of a future job is a prediction of this release, and is not stored.
         if (released.get("search") instanceof ObjectNode search) {
-          search.remove(List.of("method", "expected_seconds"));
+          search.put("method", "source_lanes").remove("expected_seconds");
         }
       } else if (convertedSnapshots.contains(name)) {
         released.withObject("").remove(List.of("index_job_id", "index_size_bytes"));
