@@ -19,6 +19,7 @@ public interface TaskProgram {
   record NodeCounters(
       int threadCount,
       long work,
+      long relaxationCount,
       long busyNanos,
       long bytesSent,
       long messageCount,

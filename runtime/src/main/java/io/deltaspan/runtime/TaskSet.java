@@ -61,6 +61,11 @@ public interface TaskSet {
     return 0;
   }
 
+  /** Returns the arcs that this node's searches have scanned so far. */
+  default long countRelaxations() {
+    return 0;
+  }
+
   /** Releases everything when the stage ends or exhausts the heap on this node. Idempotent. */
   default void close() {}
 

@@ -173,6 +173,7 @@ class IndexTest {
     assertThat(job.search().method()).isEqualTo(expectedMethod);
     // A replicated search of the top graph has no supersteps.
     assertThat(job.metrics().superstepCount() > 5).isEqualTo(expectedState.equals("unused"));
+    assertThat(job.metrics().relaxationsPerArc()).isPositive();
     OracleAssertions.assertDistances(cluster, job, graph, sources);
     assertThat(cluster.runJob("verify", job.jobId()).summary().valid()).isTrue();
   }

@@ -202,7 +202,7 @@ final class RunningTaskStage {
   TaskProtocol.Confirmation confirmParts(int[] writtenParts) {
     return new TaskProtocol.Confirmation(
         writtenParts.length == 0 ? null : output.addTotals(writtenParts),
-        node.getCounters(taskSet.countWork()));
+        node.getCounters(taskSet.countWork(), taskSet.countRelaxations()));
   }
 
   /** Does not block. */

@@ -184,10 +184,11 @@ final class StagePeers implements StageNode {
     return services.executor().countThreads();
   }
 
-  TaskProgram.NodeCounters getCounters(long work) {
+  TaskProgram.NodeCounters getCounters(long work, long relaxationCount) {
     return new TaskProgram.NodeCounters(
         countThreads(),
         work,
+        relaxationCount,
         busyNanos.sum(),
         bytesSent.sum(),
         messageCount.sum(),

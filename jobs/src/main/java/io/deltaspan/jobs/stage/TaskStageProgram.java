@@ -30,7 +30,7 @@ public interface TaskStageProgram extends TaskProgram {
                 .orElse(0),
             (double) nodes.stream().mapToLong(NodeCounters::work).sum()
                 / nodes.stream().mapToInt(NodeCounters::threadCount).sum(),
-            0,
+            nodes.stream().mapToLong(NodeCounters::relaxationCount).sum(),
             0,
             0);
     StageProgram.Outcome result = describeResult(summary.totals(), counters);

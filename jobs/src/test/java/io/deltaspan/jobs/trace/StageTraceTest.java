@@ -15,7 +15,7 @@ class StageTraceTest {
     PhaseTime start = new PhaseTime("start", 1, 0, startSecond * SECOND, startSecond * SECOND);
     PhaseTime sweep =
         new PhaseTime("sweep", 2, SECOND, (startSecond + 1) * SECOND, endSecond * SECOND);
-    return new NodeCounters(1, 0, 0, 0, 0, List.of(sweep, start));
+    return new NodeCounters(1, 0, 0, 0, 0, 0, List.of(sweep, start));
   }
 
   @Test

@@ -136,17 +136,10 @@ public final class IndexedBatchTasks implements TaskSet {
         taskIndex, taskIndex < groupParts.size() ? this::prepareGroup : this::prepareCell);
   }
 
-  /** The first task's part also stores the totals of the top graph's searches. */
   private CompletableFuture<PartEncoder> prepareGroup(int taskIndex) {
     return fetchInputs(taskIndex)
-        .thenCombine(
-            taskIndex == 0
-                ? dataflow.fetchSearchTotals()
-                : CompletableFuture.completedFuture(List.<byte[]>of()),
-            (columns, totals) ->
-                _ ->
-                    SourceBatchPart.concatenate(
-                        columns, SweepTotals.addEncoded(0, totals).encode()));
+        .thenApply(
+            columns -> _ -> SourceBatchPart.concatenate(columns, new SweepTotals(0).encode()));
   }
 
   private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
@@ -212,7 +205,12 @@ public final class IndexedBatchTasks implements TaskSet {
 
   @Override
   public long countWork() {
-    return sweptArcCount.sum() + dataflow.countSweptArcs();
+    return sweptArcCount.sum() + dataflow.countSweptArcs() + countRelaxations();
+  }
+
+  @Override
+  public long countRelaxations() {
+    return dataflow.countScannedArcs();
   }
 
   @Override

@@ -87,6 +87,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final int topLevel;
   private final ValueFetcher fetcher;
   private final LongAdder sweptArcCount = new LongAdder();
+  private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
   private final FutureCache<Integer, Supplier<MultiSourceGraph>> topGraph = new FutureCache<>();
@@ -127,6 +128,11 @@ final class LevelDataflow implements ValueFetcher.Values {
     return sweptArcCount.sum();
   }
 
+  /** Returns the arcs that this node's searches of the top graph have scanned. */
+  long countScannedArcs() {
+    return scannedArcCount.sum();
+  }
+
   CellGroups getGroups(int level) {
     return level == topLevel
         ? new CellGroups(new int[] {0, getGroups(level - 1).countGroups()})
@@ -145,12 +151,6 @@ final class LevelDataflow implements ValueFetcher.Values {
   CompletableFuture<List<byte[]>> fetchColumns(int level, int group, int from, int to) {
     int[] firstMembers = getGroups(level).firstMembers();
     return fetchBlocks(level, group, firstMembers[group + 1] - firstMembers[group], from, to);
-  }
-
-  /** Returns the encoded {@link SweepTotals} of each block's searches of the top graph. */
-  CompletableFuture<List<byte[]>> fetchSearchTotals() {
-    return fetchBlocks(
-        topLevel, 0, getGroups(topLevel).countMembers(), 0, plan.sourceAddresses().length);
   }
 
   /** Returns each source's upward search in a cell or group; empty if it starts elsewhere. */
@@ -428,7 +428,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     return Math.min(bytes, plan.workerMemoryBytes() / 2);
   }
 
-  /** Returns the rows of each group of the last level, and then the searches' totals. */
+  /** Returns the rows of each group of the last level. */
   private List<byte[]> searchTopGraph(MultiSourceGraph graph, int firstSource, List<long[]> exits) {
     TopSearch search =
         new TopSearch(
@@ -438,13 +438,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     for (int index = 0; index < exits.size(); index++) {
       search.addExit(index, findGroup(topLevel - 1, firstSource + index), exits.get(index));
     }
-    SweepTotals totals = new SweepTotals(0);
-    sweptArcCount.add(search.runSearch());
-    // The totals are stored, so they cannot have the scans, which depend on the node's vector
-    // width.
-    totals.addSearch(graph.getArcCount() * exits.size());
-    List<byte[]> outputs = search.encodeGroups();
-    outputs.add(totals.encode());
-    return outputs;
+    scannedArcCount.add(search.runSearch());
+    return search.encodeGroups();
   }
 }

@@ -19,9 +19,6 @@ public final class SweepTotals {
   private final long[] maxDistances;
   private final BigInteger[] sums;
 
-  /** Of the searches of the top graph. */
-  private long scannedArcCount;
-
   SweepTotals(int sourceCount) {
     reachedCounts = new long[sourceCount];
     maxDistances = new long[sourceCount];
@@ -35,16 +32,13 @@ public final class SweepTotals {
     sums[source] = sums[source].add(sum);
   }
 
-  void addSearch(long scannedCount) {
-    scannedArcCount += scannedCount;
-  }
-
   /** Each of {@code operands} is the encoded totals of at most {@code sourceCount} sources. */
   static SweepTotals addEncoded(int sourceCount, List<byte[]> operands) {
     SweepTotals totals = new SweepTotals(sourceCount);
     for (byte[] operand : operands) {
       ByteReader input = new ByteReader(operand);
-      totals.addSearch(input.getVarLong());
+      // Releases up to 0.2.0 stored a count of scanned arcs here.
+      input.getVarLong();
       for (int source = 0; input.hasRemaining(); source++) {
         totals.addSummary(
             source,
@@ -57,7 +51,7 @@ public final class SweepTotals {
   }
 
   byte[] encode() {
-    ByteWriter output = new ByteWriter().putVarLong(scannedArcCount);
+    ByteWriter output = new ByteWriter().putVarLong(0);
     for (int source = 0; source < sums.length; source++) {
       // A sum of doubles ends in about 1,000 zero bits.
       int shift = Math.max(0, sums[source].getLowestSetBit());
@@ -74,7 +68,7 @@ public final class SweepTotals {
   }
 
   /**
-   * Returns the outcome of a batch from the totals of all its parts.
+   * Returns the outcome of a batch from the totals of all its parts. The nodes count its relaxations.
    *
    * @throws io.deltaspan.common.DeltaspanException with {@code DISTANCE_OVERFLOW}
    */
@@ -93,6 +87,6 @@ public final class SweepTotals {
                         totals.maxDistances[source],
                         new BigDecimal(totals.sums[source]).multiply(unit).stripTrailingZeros()))
             .toList(),
-        WorkCounters.ZERO.withRelaxations(totals.scannedArcCount, arcCount * totals.sums.length));
+        WorkCounters.ZERO.withRelaxations(0, arcCount * totals.sums.length));
   }
 }
