@@ -79,7 +79,7 @@ record LandmarkDistances(
                   Math.max(left[0], right[0]),
                   DistanceLayout.FIXED_POINT.add(left[1], right[1]),
                   left[2] + right[2],
-Math.max(left[3], right[3])
+                  Math.max(left[3], right[3])
                 });
     // An undirected edge is two arcs. A saturated sum gives a distance above MAX_DISTANCE.
     long arcsPerEdge = snapshot.layout().directed() ? 1 : 2;
@@ -108,9 +108,10 @@ Math.max(left[3], right[3])
     return Objects.requireNonNull(distancesByCell.get(graph.layout.cellIndex()));
   }
 
-  private static Totals sumCells(List<SearchGraph> graphs, Map<Integer, long[]> distancesByCell, boolean isDirected) {
+  private static Totals sumCells(
+      List<SearchGraph> graphs, Map<Integer, long[]> distancesByCell, boolean isDirected) {
     long largestDistance = 0;
-long maxLeafWeight = 0;
+    long maxLeafWeight = 0;
     long weight = 0;
     long arcCount = 0;
     for (SearchGraph graph : graphs) {
@@ -127,10 +128,10 @@ long maxLeafWeight = 0;
         for (int arc = graph.rowStarts[source]; arc < graph.rowStarts[source + 1]; arc++) {
           if (distances[graph.getTarget(arc)] == UNREACHABLE) {
             if (isLeaf) {
-  maxLeafWeight = Math.max(maxLeafWeight, graph.getWeight(arc));
-} else {
-weight = DistanceLayout.FIXED_POINT.add(weight, graph.getWeight(arc));
-}
+              maxLeafWeight = Math.max(maxLeafWeight, graph.getWeight(arc));
+            } else {
+              weight = DistanceLayout.FIXED_POINT.add(weight, graph.getWeight(arc));
+            }
             arcCount++;
           }
         }

@@ -104,8 +104,7 @@ final class LandmarkEncoder {
   }
 
   /** Converts the lanes in {@link #distances} in place. */
-  private void appendWideColumn(
-      SourceBatchPart part, int source, long[] potentials) {
+  private void appendWideColumn(SourceBatchPart part, int source, long[] potentials) {
     long offset = sourceOffsets[source];
     if (savings.length != potentials.length) {
       savings = new long[potentials.length];

@@ -68,7 +68,8 @@ public final class SweepTotals {
   }
 
   /**
-   * Returns the outcome of a batch from the totals of all its parts. The nodes count its relaxations.
+   * Returns the outcome of a batch from the totals of all its parts. The nodes count its
+   * relaxations.
    *
    * @throws io.deltaspan.common.DeltaspanException with {@code DISTANCE_OVERFLOW}
    */
