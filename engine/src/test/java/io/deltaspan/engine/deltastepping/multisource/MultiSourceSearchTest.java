@@ -124,8 +124,8 @@ class MultiSourceSearchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"random, 64, 8", "transport, 16, 8"})
-  void scansAnArcFarLessOftenThanOncePerLane(String model, int laneCount, int maxScansPerArc) {
+  @CsvSource({"random, 64, 7, 60", "transport, 16, 8, 130"})
+  void scansAnArcFarLessOftenThanOncePerLane(String model, int laneCount, int maxScansPerArc, int maxSuperstepCount) {
     GraphGenerator generator = GraphGenerator.create(model, 14, 3);
     TestGraph graph = TestJobs.generateGraph(generator);
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 1100));
@@ -134,6 +134,7 @@ class MultiSourceSearchTest {
         verifySearch(graph, snapshot, generator.drawDepots(128), 4, Long.MAX_VALUE, laneCount)
             .orElseThrow();
 
+    assertThat(counters.superstepCount()).isLessThan(maxSuperstepCount);
     assertThat(counters.relaxationCount()).isLessThan(maxScansPerArc * counters.reachedArcCount());
     assertThat(counters.busiestWork()).isLessThan(1.5 * counters.meanWork());
   }
@@ -252,8 +253,10 @@ class MultiSourceSearchTest {
                   search.setLaneCount(laneCount);
                   CellTable.ResultConsumer consumer =
                       (source, cell, words) -> distances[source][cell.cellIndex()] = words.clone();
-                  return search.streamBlocks(
-                      memoryBytes, block -> block.visitColumns(consumer, exchange), _ -> {});
+                  return search
+                      .streamBlocks(
+                          memoryBytes, block -> block.visitColumns(consumer, exchange), _ -> {})
+                      .map(work -> work.add(WorkCounters.collectTraffic(exchange)));
                 })
             .getFirst();
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
