@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * weight w has the weight w + D(u) - D(v), which is never negative. An arc with w >= A(u) + D(v) is
  * no shorter than the detour over the landmark and is left out.
  *
+ * <p>A row's priority is its lane plus D + A, which makes the search an A* search toward the
+ * landmark. That is as monotone as with D alone, but the lanes of a row are due closer together.
+ *
  * @param cells by cell index
  * @param detachedPotential that of all vertices that the landmark does not reach, and of no others
  * @param detachedOffset that of all vertices that do not reach the landmark, and of no others
@@ -62,15 +65,16 @@ record LandmarkGraph(
       ArcColumns arcs = reduceArcs(input);
       CellLayout keptLayout = arcs.dropUnusedCopies(layout);
       graphs.add(arcs.buildGraph(keptLayout));
-      long[] kept = Arrays.copyOf(input.potentials(), keptLayout.getFirstGhost());
-      for (int vertex = layout.ownedCount(), old = vertex; vertex < kept.length; old++) {
-        if (layout.hubIndexes()[old - layout.firstHub()]
-            == keptLayout.hubIndexes()[vertex - layout.firstHub()]) {
-          kept[vertex++] = input.potentials()[old];
+      long[] roundTrips = new long[keptLayout.getFirstGhost()];
+      for (int vertex = 0, old = 0; vertex < roundTrips.length; old++) {
+        if (vertex < layout.ownedCount()
+            || layout.hubIndexes()[old - layout.firstHub()]
+                == keptLayout.hubIndexes()[vertex - layout.firstHub()]) {
+          roundTrips[vertex++] = input.potentials()[old] + input.offsets()[old];
         }
       }
-      potentialsOfCell.put(layout.cellIndex(), kept);
-      long[] potentials = Arrays.copyOf(kept, layout.ownedCount());
+      potentialsOfCell.put(layout.cellIndex(), roundTrips);
+      long[] potentials = Arrays.copyOf(input.potentials(), layout.ownedCount());
       cells.put(
           layout.cellIndex(),
           new OwnedCell(

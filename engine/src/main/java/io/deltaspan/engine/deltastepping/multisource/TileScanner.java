@@ -155,6 +155,10 @@ final class TileScanner {
               + graph.cutArcs.starts[rows[index]]
               + store.prefetchRow(rows[index]);
     }
+    for (int index = from; index < to && graph.hasPotentials(); index++) {
+      sum +=
+          graph.potentials[2 * rows[index]] + graph.cutArcs.arcs[graph.cutArcs.starts[rows[index]]];
+    }
     prefetchSink += sum;
   }
 
