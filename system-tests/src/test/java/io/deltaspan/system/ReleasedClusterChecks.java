@@ -214,10 +214,15 @@ abstract class ReleasedClusterChecks {
         released.withObject("").remove(List.of("index_state", "index_job_id", "index_size_bytes"));
         // The method of a future job is a prediction of this release, and is not stored.
         if (released.get("search") instanceof ObjectNode search) {
-          search.put("method", "source_lanes").remove("expected_seconds");
+          search.put("method", "source_lanes");
         }
       } else if (convertedSnapshots.contains(name)) {
         released.withObject("").remove(List.of("index_job_id", "index_size_bytes"));
+      }
+      // The lanes have a new cost model, and their predicted time is not stored either.
+      if (released.get("search") instanceof ObjectNode search
+          && search.path("method").asText().equals("source_lanes")) {
+        search.remove("expected_seconds");
       }
       assertFields(runJson("snapshot", "show", name), released, name);
     }

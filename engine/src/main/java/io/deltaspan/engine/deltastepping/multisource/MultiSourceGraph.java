@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * All cells of one worker as one graph of rows ({@link RowNumbering}), for a {@link
  * MultiSourceSearch}. Any number of searches may share it.
  *
- * <p>A graph may have a <em>potential</em> D per vertex. A row's priority then includes it, and its lanes start at a finite ceiling. The search is fast if w + D(v) >= D(u) for each arc (u, v) of weight w.
+ * <p>A graph may have a <em>potential</em> D per vertex. A row's priority then includes it, and its
+ * lanes start at a finite ceiling. The search is fast if w + D(v) >= D(u) for each arc (u, v) of
+ * weight w.
  */
 public final class MultiSourceGraph {
   private interface ArcConsumer {

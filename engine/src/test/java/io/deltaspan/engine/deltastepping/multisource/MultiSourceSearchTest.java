@@ -125,7 +125,8 @@ class MultiSourceSearchTest {
 
   @ParameterizedTest
   @CsvSource({"random, 64, 7, 60", "transport, 16, 8, 130"})
-  void scansAnArcFarLessOftenThanOncePerLane(String model, int laneCount, int maxScansPerArc, int maxSuperstepCount) {
+  void scansAnArcFarLessOftenThanOncePerLane(
+      String model, int laneCount, int maxScansPerArc, int maxSuperstepCount) {
     GraphGenerator generator = GraphGenerator.create(model, 14, 3);
     TestGraph graph = TestJobs.generateGraph(generator);
     TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(0, 1100));
