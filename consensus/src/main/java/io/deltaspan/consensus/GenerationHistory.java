@@ -46,6 +46,12 @@ record GenerationHistory(String clusterId, List<Fork> forks) {
         && streamForksAfter(committed.generation()).noneMatch(Fork::rebuilt);
   }
 
+  /** Returns whether {@code log} has a commit of a lower generation that is no ancestor. */
+  boolean divergesFrom(LogSummary log) {
+    return lacksCommit(log)
+        && forks.stream().noneMatch(fork -> fork.generation == log.committed().generation());
+  }
+
   long computeGeneration() {
     return forks.getLast().generation();
   }

@@ -120,6 +120,20 @@ final class RecoveryRules {
           "recovery needs the logs of %d of the voters %s, and found those of %s%s"
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
+    // A detached log, or one whose history lacks a commit of the best log, is of a second cluster.
+    List<String> laterHolders =
+        listLogsWithLaterCommits(
+            best,
+            streamAttachedLogs(reports)
+                .filter(log -> !log.history().lacksCommit(best))
+                .filter(log -> log.history().clusterId().equals(best.history().clusterId())));
+    if (!laterHolders.isEmpty()) {
+      return new Refuse(
+          ("the logs of %s are damaged or from other addresses, and record commits that"
+                  + " no usable log has; start the other voters, undo the move, or run 'deltaspan cluster rebuild'")
+              .formatted(laterHolders));
+    }
+    List<VoterReport> diverged = listDivergedVoters(reports, best);
     Stream<VoterReport> coveredUnsealed =
         unsealed.stream()
             .filter(report -> report.server() == null && !report.replaying())
@@ -133,7 +147,7 @@ final class RecoveryRules {
     List<String> memberAddresses = configuration.streamAllMembers().map(Member::address).toList();
     List<VoterReport> responses =
         Stream.concat(reports.stream(), coveredUnsealed)
-            .filter(report -> !report.logUnreadable())
+            .filter(report -> !report.logUnreadable() && !diverged.contains(report))
             .filter(report -> memberAddresses.contains(report.address()))
             .toList();
     List<VoterReport> formerVoters = listFormerVoters(responses, best);
@@ -156,6 +170,20 @@ final class RecoveryRules {
         listAbsentAddresses(responses, possibleVoters),
         configuration.hasQuorum(running),
         needsConfirmation);
+  }
+
+  /**
+   * Returns the nodes with a commit of a generation from which {@code best} does not descend,
+   * unless a majority has the generation of {@code best}. Each confirmation skips a random number
+   * of generations, so the higher one may be the earlier one, and only an operator can choose.
+   */
+  private static List<VoterReport> listDivergedVoters(
+      Collection<VoterReport> reports, LogSummary best) {
+    return hasQuorumInGeneration(best, reports)
+        ? List.of()
+        : reports.stream()
+            .filter(report -> report.logs().stream().anyMatch(best.history()::divergesFrom))
+            .toList();
   }
 
   /**
@@ -208,12 +236,16 @@ final class RecoveryRules {
 
   /** Returns whether {@code log} is overruled, and too few voters respond to continue it. */
   static boolean isAbandoned(LogSummary log, Collection<VoterReport> reports) {
+    return isOverruled(log.history(), reports) && !hasQuorumInGeneration(log, reports);
+  }
+
+  private static boolean hasQuorumInGeneration(LogSummary log, Collection<VoterReport> reports) {
     List<Member> members =
         streamLogs(reports)
             .filter(other -> other.history().equals(log.history()))
             .map(LogSummary::member)
             .toList();
-    return isOverruled(log.history(), reports) && !log.configuration().hasQuorum(members);
+    return log.configuration().hasQuorum(members);
   }
 
   /**

@@ -129,26 +129,42 @@ final class AbsentVoterTest extends FormedClusterTest {
 
   @Test
   void voterOfAForgottenHigherGenerationReportsItsCommitAndRejoins() throws IOException {
-    cluster.killNodes(VOTERS);
-    Path backup = cluster.backUpDisk(2);
-    // The random jump of the first confirmation exceeds that of the second in half of the cases.
-    new VoterStore(cluster.getDirectory(0), RaftCluster.getAddress(0))
-        .promiseGeneration(RecoveryRules.MAX_GENERATION_JUMP);
-    cluster.startNodes(0, 1, 2);
-    cluster.acceptAbsentVoters(0);
-    cluster.commitCommands(20);
-    cluster.awaitEqualStates(0);
-    cluster.killNodes(0, 1, 2);
-    cluster.restoreDisk(2, backup);
-    cluster.startNodes(2, 3, 4);
-    cluster.acceptAbsentVoters(2);
-    cluster.commitCommands(1);
+    confirmLowerGenerationAfterHigher();
     List<Long> expected = cluster.awaitLeader().state().getCommandIds();
 
     cluster.startNodes(0, 1);
     assertThat(collectLostCommits(0)).singleElement().asString().contains("/retained-");
     cluster.awaitVoters(VOTERS);
     assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
+  }
+
+  @Test
+  void logsOfAnotherConfirmationDoNotCompleteARecovery() throws IOException {
+    confirmLowerGenerationAfterHigher();
+    cluster.commitCommands(20);
+    cluster.awaitEqualStates(2, 3, 4);
+    List<Long> expected = cluster.awaitLeader().state().getCommandIds();
+    cluster.killNodes(2, 3, 4);
+
+    cluster.startNodes(0, 1, 2, 3);
+    cluster.assertRefusal(0, "host4:7000, which may have commits");
+    cluster.startNodes(4);
+    cluster.awaitRefusal(2, "waits for the voters host0:7000, host1:7000");
+    cluster.acceptAbsentVoters(2);
+    cluster.awaitVoters(VOTERS);
+    assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
+  }
+
+  @Test
+  void oldDiskDoesNotRecoverBesideMovedLogsThatHaveItsCommits() throws IOException {
+    rollBackThirdVoter();
+    swapDisks(3, 4);
+    cluster.startNodes(VOTERS);
+    cluster.assertRefusal(0, "record commits that no usable log has");
+    cluster.killNodes(3, 4);
+    swapDisks(3, 4);
+    cluster.startNodes(3, 4);
+    cluster.assertNoCommandLost();
   }
 
   @Test
@@ -227,12 +243,36 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.assertNoCommandLost();
   }
 
+  private void swapDisks(int firstIndex, int secondIndex) throws IOException {
+    Path firstDisk = cluster.backUpDisk(firstIndex);
+    cluster.restoreDisk(firstIndex, cluster.backUpDisk(secondIndex));
+    cluster.restoreDisk(secondIndex, firstDisk);
+  }
+
   private List<Path> backUpVoters() throws IOException {
     List<Path> backups = new ArrayList<>();
     for (int index : VOTERS) {
       backups.add(cluster.backUpDisk(index));
     }
     return backups;
+  }
+
+  /** Nodes 2 to 4 run, and lack the commits of the stopped nodes 0 and 1. */
+  private void confirmLowerGenerationAfterHigher() throws IOException {
+    cluster.killNodes(VOTERS);
+    Path backup = cluster.backUpDisk(2);
+    // The random jump of the first confirmation exceeds that of the second in half of the cases.
+    new VoterStore(cluster.getDirectory(0), RaftCluster.getAddress(0))
+        .promiseGeneration(RecoveryRules.MAX_GENERATION_JUMP);
+    cluster.startNodes(0, 1, 2);
+    cluster.acceptAbsentVoters(0);
+    cluster.commitCommands(20);
+    cluster.awaitEqualStates(0);
+    cluster.killNodes(0, 1, 2);
+    cluster.restoreDisk(2, backup);
+    cluster.startNodes(2, 3, 4);
+    cluster.acceptAbsentVoters(2);
+    cluster.commitCommands(1);
   }
 
   /** Stops all voters, with commits that only nodes 3 and 4 still have. */

@@ -70,14 +70,7 @@ class OldDiskTest {
   @Test
   void waitsForTheAbsentVotersAndLosesNothing() throws Exception {
     assertThat(launcher.getNodes().get(3).getLogFile()).content().contains(describeAbsentNodes());
-    String address = launcher.getNodes().get(3).getHttpAddress();
-    assertThat(
-            cluster
-                .sendAsRoot(
-                    ProcessCluster.createRequest(address, "POST", "/v1/cluster/recover", ""),
-                    HttpResponse.BodyHandlers.ofString())
-                .body())
-        .contains("INVALID_INPUT", "recovery_id");
+    assertThat(postRequest("/v1/cluster/recover")).contains("INVALID_INPUT", "recovery_id");
 
     cluster.startNodes();
     assertThat(cluster.exportLines(lateJob)).isEqualTo(expectedLines);
@@ -86,7 +79,32 @@ class OldDiskTest {
   }
 
   @Test
-  void reportsTheCommitsOfVotersThatReturnAfterAConfirmation() throws IOException {
+  void losesNothingIfTheAbsentVotersSwapTheirAddresses() throws IOException {
+    Path first = absentNodes.getFirst().getDataDirectory();
+    Path second = absentNodes.getLast().getDataDirectory();
+    Path temporary = Files.move(first, launcher.getDirectory().resolve("swapped-volume"));
+    Files.move(second, first);
+    Files.move(temporary, second);
+    for (int index = 0; index < 2; index++) {
+      launcher.startNode(
+          absentNodes.get(index), List.of("--moved-from", absentNodes.get(1 - index).getAddress()));
+    }
+    waitUntil(
+        "both moved logs are found",
+        () -> {
+          CommandResult plan = cluster.run("cluster", "rebuild", "--dry-run");
+          return absentNodes.stream().allMatch(node -> plan.output().contains(node.getAddress()));
+        });
+
+    cluster.run("cluster", "rebuild").requireSuccess();
+    waitUntil("a leader is elected", () -> runStatus().error().isEmpty());
+    cluster.run("cluster", "resume").requireSuccess();
+    cluster.startNodes();
+    assertThat(cluster.exportLines(lateJob)).isEqualTo(expectedLines);
+  }
+
+  @Test
+  void reportsTheCommitsOfVotersThatReturnAfterAConfirmation() throws Exception {
     ClusterRecovery recovery =
         cluster
             .run("cluster", "recover", "--accept-absent-voters", "--json")
@@ -104,10 +122,22 @@ class OldDiskTest {
     assertThat(runStatus().output()).contains("a commit that the cluster lacks", "cluster resume");
     cluster.runJob("mst", earlySnapshot);
     assertThat(listAbsentBlobs()).containsAll(expectedBlobs);
+    assertThat(postRequest("/v1/cluster/resume")).contains("INVALID_INPUT", "suspension_id");
+    assertThat(postRequest("/v1/cluster/resume?suspension_id=earlier")).contains("CONFLICT");
+    assertThat(cluster.getStatus().collectionSuspension()).isNotNull();
 
     cluster.run("cluster", "resume").requireSuccess();
     assertThat(cluster.getStatus().collectionSuspension()).isNull();
     waitUntil("garbage is collected", () -> !expectedBlobs.stream().allMatch(Files::exists));
+  }
+
+  private String postRequest(String path) throws Exception {
+    String address = launcher.getNodes().get(3).getHttpAddress();
+    return cluster
+        .sendAsRoot(
+            ProcessCluster.createRequest(address, "POST", path, ""),
+            HttpResponse.BodyHandlers.ofString())
+        .body();
   }
 
   private CommandResult runStatus() {
