@@ -28,7 +28,5 @@ so some show the cause instead of the symptom. The linked entry says what was tr
 
 | Bug | Why |
 |---|---|
-| Nested exports that commit together | Seen in 3 of 6 runs. `ExportDirectory.commitDraft` looks for a manifest and then renames, without a lock |
-| A delayed `cluster resume` | Found by reading |
 | [Running voters of a forgotten confirmation are named as absent](bugs/forgotten-higher-generation.md) | It is a limit of that fix |
 | [A connection that closed](bugs/rare-consensus-failures.md) | It was seen once, with no known trigger, and not reproduced |

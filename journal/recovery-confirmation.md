@@ -47,6 +47,18 @@ At first an online detachment only cleared the cluster id. In a test, the source
 The detachment now carries the new id. The credentials stay, so calls to the leader carry the cluster's id: a node that was cut off during a rebuild would otherwise read the new catalog, and delete by its tombstones.
 `LeaderVerifier`, which surveyed the voters before a node accepted a lower term, became one call: a leader whose quorum confirms a lower term must have another history.
 
+## An independent attempt to break it
+
+On real processes, once each. It lost acknowledged jobs through [swapped addresses](bugs/moved-logs-beside-old-disk.md) and through [a second confirmation](bugs/restart-undoes-second-confirmation.md), each beside one old disk.
+Two known issues remain. Four voters that missed a rebuild continued the old cluster. And after a false confirmation of three former voters beside a paused majority, two of its voters followed the
+minority's leader, since no probe had reached them; they then remembered a later leader, whose overruled voters count as absent, so a restart elected none. These held:
+
+- One old disk beside two absent voters, also with the logs of 13cda3d7; the report and the kept files after a confirmation; the manual's steps back to the retained logs.
+- Six concurrent confirmations with one id, and that id during the next outage; a missing, empty or earlier `suspension_id`.
+- Three former voters beside a paused majority, its return, and a full restart.
+- Two voters that swap addresses and swap back; five refused copies that are detached and rebuilt; two and three old voters beside a rebuilt cluster.
+- 80 races of nested exports, eight of them with a paused leader: exactly one completed each time.
+
 ## Model check
 
 The model now allows one rolled-back and one wiped disk beside any number of absent voters, and an operator who confirms only within two failures. It also requires a recovery without an operator
