@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.ServerExport;
+import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.LoopbackPorts;
@@ -210,7 +211,7 @@ final class ProcessCluster implements AutoCloseable {
         Json.encode(
             settings.put(
                 "base_port", LoopbackPorts.findFreeRange(2 * getLauncher().getNodes().size()))));
-    LocalCluster launcher = getLauncher();
+    LocalCluster launcher = LocalCluster.configure(directory, new ClusterOptions());
     List<String> addresses = launcher.getNodes().stream().map(LocalNode::getHttpAddress).toList();
     new ClientConfig(addresses, getClientConfig().token(), null)
         .write(launcher.getClientConfigFile());
