@@ -63,6 +63,8 @@ class UploadLeaseTest {
     Upload abandoned = storeUpload(0);
     Upload named = storeUpload(0);
     JobRecord load = submitLoad(named);
+    // A lease starts when the chunk's size is committed, which happens in the background.
+    advanceClock(Duration.ZERO);
     advanceClock(Duration.ofHours(4));
     Upload recent = storeUpload(0);
 
