@@ -100,6 +100,19 @@ class CopiedDisksTest {
   }
 
   @Test
+  void copyExitsIfItAdvertisesTheAddressOfTheLeader() throws IOException {
+    LocalNode leader =
+        originals.findNode(
+            cluster.getStatus().nodes().stream()
+                .filter(ClusterStatus.Node::leader)
+                .findAny()
+                .orElseThrow());
+    LocalNode copy = copies.getNodes().get(leader.getIndex());
+    copies.startNode(copy, List.of("--advertise=" + leader.getAddress()));
+    assertExitsAsCopy(copy);
+  }
+
+  @Test
   void restoredClusterRepeatsNoForgottenId() throws IOException {
     String name = cluster.loadText(EDGES, "--undirected", "--wait-for-index");
     long forgottenSnapshotId = getSnapshotId(name);

@@ -214,8 +214,38 @@ public final class LeaderClient {
       }
       // The leader may be that of another cluster.
       startDiscovery();
-      throw failure;
+      throw findCopyRefusal(request).orElse(failure);
     }
+  }
+
+  /**
+   * A call to the node's own address stays in its process, so a copy that advertises the leader's
+   * address reaches that leader only through another node.
+   */
+  private Optional<DeltaspanException> findCopyRefusal(LeaderProtocol.RegistrationRequest request) {
+    List<String> addresses = new ArrayList<>(getSeedAddresses());
+    addresses.remove(endpoint.getAddress());
+    if (!endpoint.getAddress().equals(leaderAddress) || addresses.isEmpty()) {
+      return Optional.empty();
+    }
+    Collections.shuffle(addresses);
+    try {
+      var _ =
+          Futures.awaitResult(
+              endpoint.call(
+                  addresses.getFirst(),
+                  LeaderProtocol.FORWARD_REGISTRATION,
+                  request,
+                  timings.probeTimeout().multipliedBy(3)));
+      return Optional.empty();
+    } catch (DeltaspanException failure) {
+      return Optional.of(failure)
+          .filter(refusal -> refusal.getMessage().startsWith(LeaderProtocol.COPY_REASON));
+    }
+  }
+
+  LeaderProtocol.Enrollment forwardRegistration(LeaderProtocol.RegistrationRequest request) {
+    return retryCall(LeaderProtocol.REGISTER_NODE, request);
   }
 
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */

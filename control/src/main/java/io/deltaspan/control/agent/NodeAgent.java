@@ -118,6 +118,7 @@ public final class NodeAgent {
           leader.acceptHint(hint);
           return true;
         });
+    endpoint.register(LeaderProtocol.FORWARD_REGISTRATION, leader::forwardRegistration);
     endpoint.register(NodeProtocol.RUN_STEP, steps::runStep);
     endpoint.register(
         NodeProtocol.UPDATE_FENCE,

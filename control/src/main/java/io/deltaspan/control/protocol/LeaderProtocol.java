@@ -86,6 +86,12 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<RegistrationRequest, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", RegistrationRequest.class, Enrollment.class);
+
+  /** Any node passes this on to its leader as {@link #REGISTER_NODE}. */
+  public static final RpcMethod<RegistrationRequest, Enrollment> FORWARD_REGISTRATION =
+      RpcMethod.forJson(
+          "control.forward_registration", RegistrationRequest.class, Enrollment.class);
+
   public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
       RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);
   public static final RpcMethod<TimedRequest, Submission> SUBMIT_JOB =
