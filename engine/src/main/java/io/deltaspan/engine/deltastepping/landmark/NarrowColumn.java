@@ -156,7 +156,7 @@ final class NarrowColumn {
     }
     int[] table = new int[INTS.length()];
     for (int symbol = 0; symbol <= ESCAPE; symbol++) {
-      table[symbol / Integer.BYTES] |= lengthOfSymbol[symbol] << symbol % Integer.BYTES * Byte.SIZE;
+      table[symbol / Integer.BYTES] |= lengthOfSymbol[symbol] << (symbol % Integer.BYTES * Byte.SIZE);
     }
     int start = output.getSize();
     int escapeCount = 0;
@@ -230,7 +230,7 @@ final class NarrowColumn {
     int size = 0;
     for (int index = 0; index < length; ) {
       int addedCount =
-          1 + (int) (((long) LONG.get(codeLengths, index & -Long.BYTES) - 1) * BYTE_ONES >>> 56);
+          1 + (int) ((((long) LONG.get(codeLengths, index & -Long.BYTES) - 1) * BYTE_ONES) >>> 56);
       if (addedCount <= MAX_GROUP_BITS && (index & 7) == 0 && index + Long.BYTES <= length) {
         code |= groupCodes[index >>> 3] << bitCount;
         index += Long.BYTES;
