@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Accumulates one worker's share of each source's {@link SourceTotals}, and reduces the shares. */
 public final class SourceBatchTotals {
@@ -65,17 +66,20 @@ public final class SourceBatchTotals {
   public List<SourceTotals> collectTotals(Exchange exchange) {
     long[] largestDistances = exchange.allReduce(maxDistances, Exchange.Reducer.MAX);
     checkOverflow(largestDistances);
-    long[] counts = exchange.allReduce(reachedCounts, Exchange.Reducer.SUM);
-    List<BigDecimal> distanceSums =
+    List<BigDecimal> sumsAndCounts =
         DecimalSums.sumAcrossWorkers(
-            exchange, Arrays.stream(sums).map(ExactSum::toDecimal).toList());
+            exchange,
+            Stream.concat(
+                    Arrays.stream(sums).map(ExactSum::toDecimal),
+                    Arrays.stream(reachedCounts).mapToObj(BigDecimal::valueOf))
+                .toList());
     return IntStream.range(0, sums.length)
         .mapToObj(
             source ->
                 new SourceTotals(
-                    counts[source],
+                    sumsAndCounts.get(sums.length + source).longValueExact(),
                     largestDistances[source],
-                    distanceSums.get(source).stripTrailingZeros()))
+                    sumsAndCounts.get(source).stripTrailingZeros()))
         .toList();
   }
 

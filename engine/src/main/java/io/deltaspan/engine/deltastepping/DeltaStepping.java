@@ -2,7 +2,6 @@ package io.deltaspan.engine.deltastepping;
 
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
@@ -59,10 +58,12 @@ public final class DeltaStepping {
     BucketSchedule[] schedules = new BucketSchedule[windowSize];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, table.getBucketLimits()));
     Exchange.Reducer reducer = SuperstepReport.createReducer(windowSize, table::mergeHubUpdates);
-    long arcCount = Reductions.sumValue(exchange, table.getArcCount());
-    WorkBudget budget =
-        new WorkBudget(
-            options, windowSize, arcCount, Reductions.maxValue(exchange, table.getArcCount()));
+    long[] arcCounts =
+        exchange.allReduce(
+            new long[] {table.getArcCount(), table.getArcCount()},
+            (left, right) -> new long[] {left[0] + right[0], Math.max(left[1], right[1])});
+    long arcCount = arcCounts[0];
+    WorkBudget budget = new WorkBudget(options, windowSize, arcCount, arcCounts[1]);
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;

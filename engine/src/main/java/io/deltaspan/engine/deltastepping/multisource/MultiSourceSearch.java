@@ -4,7 +4,6 @@ import io.deltaspan.engine.deltastepping.DeltaStepping;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.SourceBatchSearch;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
@@ -199,7 +198,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
               graph.hasPotentials() ? ceiling : format.getSaturation() + 1,
               (int) windowSize,
               maxScanCount);
-      work = work.add(runTable(table, format, consumer, progressListener));
+      work = work.add(runTable(table, format, retainsBlocks, consumer, progressListener));
       if (isSaturated) {
         laneBits = 2 * format.laneBits();
         graph.minLaneBits = laneBits;
@@ -235,6 +234,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   private WorkCounters runTable(
       MultiSourceTable table,
       RowFormat format,
+      boolean retainsBlocks,
       Consumer<SourceBlock> consumer,
       DoubleConsumer progressListener) {
     int firstIndex = finishedCount;
@@ -252,17 +252,25 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     }
     isSaturated = false;
     IntConsumer finishListener =
-        block -> {
-          int position = block % windowSize;
-          RowStore store = table.blocks[position].store;
-          if (!table.isCancelled && !graph.hasPotentials() && format.laneBits() < Long.SIZE) {
-            isSaturated =
-                Reductions.maxValue(exchange, store.hasSaturatedLane(graph.rowCount) ? 1 : 0) > 0;
+        lastBlock -> {
+          // If no block waits for a position, one barrier checks all of them.
+          if (table.isCancelled || (retainsBlocks && lastBlock < blockCount - 1)) {
+            table.oldestPosition = (lastBlock + 1) % windowSize;
+            return;
+          }
+          int firstBlock = retainsBlocks ? 0 : lastBlock;
+          if (!graph.hasPotentials() && format.laneBits() < Long.SIZE) {
+            boolean hasSaturatedLane =
+                IntStream.rangeClosed(firstBlock, lastBlock)
+                    .mapToObj(block -> table.blocks[block % windowSize].store)
+                    .anyMatch(store -> store.hasSaturatedLane(graph.rowCount));
+            isSaturated = Reductions.maxValue(exchange, hasSaturatedLane ? 1 : 0) > 0;
             table.isCancelled = isSaturated;
           }
-          if (!table.isCancelled) {
+          for (int block = firstBlock; block <= lastBlock && !table.isCancelled; block++) {
+            int position = block % windowSize;
             int[] sources = listSources.apply(block);
-            consumer.accept(new SourceBlock(graph, store, sources));
+            consumer.accept(new SourceBlock(graph, table.blocks[position].store, sources));
             finishedCount += sources.length;
             table.oldestPosition = (position + 1) % windowSize;
             if (block + windowSize < blockCount) {
@@ -288,7 +296,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     long reachedArcCount =
         graph.hasPotentials()
             ? blockCount * graph.totals.arcCount()
-            : Reductions.sumValue(exchange, table.reachedArcCount);
+            : table.reachedArcCount;
     return work.withRelaxations(0, (isSaturated ? 0 : reachedArcCount) - work.reachedArcCount());
   }
 

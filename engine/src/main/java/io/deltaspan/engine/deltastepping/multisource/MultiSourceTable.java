@@ -40,8 +40,10 @@ final class MultiSourceTable implements DistanceTable {
   /** Set on all workers between two supersteps, to end all searches. */
   boolean isCancelled;
 
-  /** The arcs that this worker's scans have reached for the first time. */
+  /** The arcs that all workers' scans have reached for the first time. */
   long reachedArcCount;
+
+  private long ownReachedArcCount;
 
   private final Exchange exchange;
   private final MultiSourceGraph graph;
@@ -149,7 +151,9 @@ final class MultiSourceTable implements DistanceTable {
       report.addPendingDistance(position, Math.min(block.sentMinimum, block.queue.findMinimum()));
       report.ignorePendingFrom(position, capacity);
     }
-    return Arrays.stream(blocks).mapToLong(block -> block.superstepArcCount).toArray();
+    long[] arcCounts = new long[blocks.length + 1];
+    Arrays.setAll(arcCounts, index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
+    return arcCounts;
   }
 
   /**
@@ -172,7 +176,7 @@ final class MultiSourceTable implements DistanceTable {
     report.addVisit(
         position, largestPriority, arcCount, queue.lateArcCount, arcCount - queue.lateArcCount);
     exchange.recordWork(arcCount, arcCount - queue.reachedArcCount);
-    reachedArcCount += queue.reachedArcCount;
+    ownReachedArcCount += queue.reachedArcCount;
     queue.lateArcCount = 0;
     queue.reachedArcCount = 0;
   }
@@ -182,7 +186,7 @@ final class MultiSourceTable implements DistanceTable {
     updates.receiveRows(blocks, records);
   }
 
-  /** Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs. */
+  /** Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs, and then the reached ones. */
   @Override
   public long[] mergeHubUpdates(long[] left, long[] right) {
     return Exchange.Reducer.SUM.merge(left, right);
@@ -190,6 +194,7 @@ final class MultiSourceTable implements DistanceTable {
 
   @Override
   public void applyHubUpdates(long[] arcCounts) {
+    reachedArcCount = arcCounts[blocks.length];
     for (int position = 0; position < blocks.length; position++) {
       scannedArcCounts[position] += arcCounts[position];
       isCancelled |= scannedArcCounts[position] > maxScannedArcCount;
