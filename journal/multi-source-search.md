@@ -56,14 +56,37 @@ when the misses overlapped, and equal runs differed by a fifth. Summaries equall
 
 ## Power-law graphs
 
-They miss their target fourfold, and `kronecker` is slower on real nodes than before, although it is faster in one JVM. The cause is not known.
-In one JVM a third of the time is encoding: the unary codes 10%, the transposition 11%, widening and conversion 9%, and the summary 3%. The search is
-spread over cache misses, with no method above 8%. Bit planes would encode whole rows, but store 0.35 and 0.97 B instead of 0.26 and 0.54; they are not built.
+`kronecker` was slower on real nodes than before, although it was faster in one JVM. The first guess, `InlineSmallCode=700`, was wrong: without it a job
+took 10.5 s instead of 10.1. A profile of real nodes showed 32-bit lanes. One of 500 depots lay on an isolated edge, so the ceiling was twice the
+detached potential, which added up the weights of all such edges. A path has at most two leaves, and the bound now says so. It still grows with
+the detached components of three or more vertices, and on a directed graph with all of them.
+
+Process CPU time of four one-worker nodes in ns per distance, 500 sources, seed 4711, on the Xeon with a load of about 70. Steps are single warm runs; the last
+two rows are three alternating runs. All summaries were equal.
+
+| Step | `kronecker-21` | `attachment-20` | Scans per arc | Sent, B |
+|---|---|---|---|---|
+| a2c617ab | 79 | 65 | 2.6, 0.86 | 1.06, 0.41 |
+| Summaries and codes in vectors of ints (`NarrowColumn`), a transposition by interleaving, and the leaves' bound, which only `kronecker` has | 51 | 47 | 2.4, 0.85 | 0.62, 0.41 |
+| The priority lane + D + A instead of lane + D, and loading a row's potential first | 34.8, 36.4, 36.1 | 29.8, 32.5, 30.3 | 1.5, 0.54 | 0.48, 0.29 |
+| 13cda3d7 | 73.3, 64.6, 72.9 | 61.0, 66.1, 63.6 | | 0.07, 0.35 |
+
+The vector encoder writes the same bytes as the scalar one. On `attachment` the share of encoding fell from 44% to 28% of a shorter job. With D + A the search is
+an A* search toward the landmark. It is still monotone, and a row's lanes are due half as far apart. Larger multiples are not monotone: D + 2A took 3.8 scans on `kronecker`, and D + 3A
+1.03 on `attachment`. No lookahead, and a window of one block, saved at most 5% of the scans and no time.
+
+The target of 12 is missed. The search is 60% of the time, mostly cache misses, and the transposition 15%, mostly the gathering and storing of rows. Blocks of sources that reach the
+same hubs might share more scans, but need a permutation in the stored result.
 
 Cells from the landmark's tree are not built either. Sending and receiving take 4% of the time, and `kronecker` cuts only 6% of its edges. Its
 bytes are hub rows in 16-bit lanes, which the old engine packed to the width of their savings.
 
 `DetourFilter` gained by reading cells that were stored in weight order. They no longer are, so the landmark's search now runs on the whole graph.
+
+## Barriers
+
+The core of `transport-17` on eight workers took 59 supersteps, of which 32 searched. One check of the saturation for all retained blocks, and three merged
+reductions, leave 49. A Δ that grows fourfold while a bucket costs less than its barrier leaves 43 to 45, for 4% more scans; eightfold 46, and sixteenfold about 51.
 
 ## At scale
 
