@@ -10,36 +10,30 @@ package io.deltaspan.engine.deltastepping;
  *     tighten
  * @param visitShare the share of the graph's arcs that a visit may always scan
  * @param minArcLimit an upper bound on those arcs
- * @param barrierArcCount a bucket of fewer arcs costs less than its share of a barrier
  */
 public record BucketLimits(
     double graphShare,
     double repeatShare,
     double targetWaste,
     double visitShare,
-    long minArcLimit,
-    double barrierArcCount) {
+    long minArcLimit) {
   /** For one source, whose every repeated arc is lost time. */
   public static final BucketLimits SINGLE_SOURCE =
-      new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096, 0);
+      new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096);
 
   /**
    * For lanes. Larger buckets let a tile's repeated scans hit the cache, and make larger frames.
    */
   public static final BucketLimits LANES =
-      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 0);
+      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000);
 
-  /**
-   * Returns these limits with every share of the graph's arcs at least {@code share}, and with
-   * {@code newBarrierArcCount}.
-   */
-  public BucketLimits raiseShares(double share, double newBarrierArcCount) {
+  /** Returns these limits with every share of the graph's arcs at least {@code share}. */
+  public BucketLimits raiseShares(double share) {
     return new BucketLimits(
         Math.max(graphShare, share),
         Math.max(repeatShare, share),
         targetWaste,
         Math.max(visitShare, share),
-        minArcLimit,
-        newBarrierArcCount);
+        minArcLimit);
   }
 }

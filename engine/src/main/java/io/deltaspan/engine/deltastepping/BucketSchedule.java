@@ -41,9 +41,6 @@ public final class BucketSchedule {
   /** With too many repeated arcs, Δ is at most this multiple of the minimum's recent advance. */
   private static final double MAX_ADVANCE_MULTIPLE = 4;
 
-  /** The factor on Δ after a bucket that cost less than its barrier. */
-  private static final double SMALL_BUCKET_GROWTH = 4;
-
   private static final long FIRST_ARC_LIMIT = 128;
 
   private final DistanceLayout arithmetic;
@@ -179,10 +176,7 @@ public final class BucketSchedule {
     previousAdvance = advance;
 
     // StrictMath: all workers must compute the same threshold.
-    double factor =
-        smoothedScannedCount / 2 < limits.barrierArcCount()
-            ? SMALL_BUCKET_GROWTH
-            : Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
+    double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
     double smallestDelta =
         arithmetic.isAssociative() ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
     delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);

@@ -120,8 +120,7 @@ final class MultiSourceTable implements DistanceTable {
   public BucketLimits getBucketLimits() {
     double barrierArcCount = BARRIER_SCAN_COUNT * (exchange.getWorkerCount() - 1);
     return BucketLimits.LANES.raiseShares(
-        Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())),
-        barrierArcCount / blocks.length);
+        Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())));
   }
 
   @Override
@@ -153,9 +152,7 @@ final class MultiSourceTable implements DistanceTable {
       report.ignorePendingFrom(position, capacity);
     }
     long[] arcCounts = new long[blocks.length + 1];
-    Arrays.setAll(
-        arcCounts,
-        index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
+    Arrays.setAll(arcCounts, index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
     return arcCounts;
   }
 
@@ -189,10 +186,7 @@ final class MultiSourceTable implements DistanceTable {
     updates.receiveRows(blocks, records);
   }
 
-  /**
-   * Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs, and then the
-   * reached ones.
-   */
+  /** Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs, and then the reached ones. */
   @Override
   public long[] mergeHubUpdates(long[] left, long[] right) {
     return Exchange.Reducer.SUM.merge(left, right);
