@@ -85,8 +85,9 @@ bytes are hub rows in 16-bit lanes, which the old engine packed to the width of 
 
 ## Barriers
 
-The core of `transport-17` on eight workers took 59 supersteps, of which 32 searched. One check of the saturation for all retained blocks, and three merged
-reductions, leave 49. A Δ that grows fourfold while a bucket costs less than its barrier leaves 43 to 45, for 4% more scans; eightfold 46, and sixteenfold about 51.
+The core of `transport-17` on eight workers took 59 supersteps, of which 32 searched. One check of the saturation for all retained blocks, and five merged
+or removed reductions, leave 47. A Δ that grows fourfold while a bucket costs less than its barrier saved five more, but took 22% more scans among medium hubs. It was removed
+in the commit after "Grow Δ faster while a block's bucket costs less than its barrier".
 
 ## At scale
 

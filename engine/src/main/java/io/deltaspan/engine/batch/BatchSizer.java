@@ -38,11 +38,12 @@ public record BatchSizer(
   /** Bounds the barrier's operand, which has six words per source. */
   public static final int MAX_WIDTH = 1024;
 
-  /** Collective: returns whether one source fits the memory budget of every worker. */
-  public boolean fitsMemory(Worker worker) {
-    long bytes =
-        fixedBytes + bytesPerSource + SourceBatchPart.getMaxColumnBytes(largestColumnLength);
-    return Reductions.minValue(worker.getExchange(), worker.getMemoryBudgetBytes() - bytes) >= 0;
+  private record Limit(long width, long neededBytes, long budgetBytes) {}
+
+  /** Like {@link #chooseWidth}, but returns 0 if one source exceeds any worker's memory budget. */
+  public int findWidth(Worker worker, SourceBatchRequest request) {
+    Limit narrowest = findNarrowestLimit(worker, request);
+    return narrowest.width() < 1 ? 0 : divideSources(worker, request, narrowest);
   }
 
   /**
@@ -52,6 +53,17 @@ public record BatchSizer(
    *     exceeds the memory budget of any worker
    */
   public int chooseWidth(Worker worker, SourceBatchRequest request) {
+    Limit narrowest = findNarrowestLimit(worker, request);
+    if (narrowest.width() < 1) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "a search from one source needs %d bytes on a worker whose memory budget is %d bytes"
+              .formatted(narrowest.neededBytes(), narrowest.budgetBytes()));
+    }
+    return divideSources(worker, request, narrowest);
+  }
+
+  private Limit findNarrowestLimit(Worker worker, SourceBatchRequest request) {
     long columnBytes = SourceBatchPart.getMaxColumnBytes(largestColumnLength);
     long budgetBytes = worker.getMemoryBudgetBytes();
     long memoryWidth = (budgetBytes - fixedBytes) / (bytesPerSource + columnBytes);
@@ -65,18 +77,13 @@ public record BatchSizer(
         Math.min(
             Math.min(Math.min(memoryWidth, partWidth), recoveryWidth),
             roundUpToStep((int) Math.min(timeWidth, MAX_WIDTH)));
-    record Limit(long width, long neededBytes, long budgetBytes) {}
-    Limit narrowest =
-        Reductions.reduceRecord(
-            worker.getExchange(),
-            new Limit(width, fixedBytes + bytesPerSource + columnBytes, budgetBytes),
-            (left, right) -> Arrays.compare(left, right) <= 0 ? left : right);
-    if (narrowest.width() < 1) {
-      throw new DeltaspanException(
-          ErrorCode.INSUFFICIENT_CAPACITY,
-          "a search from one source needs %d bytes on a worker whose memory budget is %d bytes"
-              .formatted(narrowest.neededBytes(), narrowest.budgetBytes()));
-    }
+    return Reductions.reduceRecord(
+        worker.getExchange(),
+        new Limit(width, fixedBytes + bytesPerSource + columnBytes, budgetBytes),
+        (left, right) -> Arrays.compare(left, right) <= 0 ? left : right);
+  }
+
+  private int divideSources(Worker worker, SourceBatchRequest request, Limit narrowest) {
     // Equal batches, so that the last one is not narrow.
     int remainingCount = request.sourceAddresses().length;
     int maxWidth = request.backoff().limitWidth((int) narrowest.width());

@@ -58,10 +58,7 @@ public final class DeltaStepping {
     BucketSchedule[] schedules = new BucketSchedule[windowSize];
     Arrays.setAll(schedules, _ -> new BucketSchedule(format, options, table.getBucketLimits()));
     Exchange.Reducer reducer = SuperstepReport.createReducer(windowSize, table::mergeHubUpdates);
-    long[] arcCounts =
-        exchange.allReduce(
-            new long[] {table.getArcCount(), table.getArcCount()},
-            (left, right) -> new long[] {left[0] + right[0], Math.max(left[1], right[1])});
+    long[] arcCounts = table.reduceArcCounts(exchange);
     long arcCount = arcCounts[0];
     WorkBudget budget = new WorkBudget(options, windowSize, arcCount, arcCounts[1]);
     long busiestWork = 0;

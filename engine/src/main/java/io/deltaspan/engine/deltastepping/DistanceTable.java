@@ -16,6 +16,13 @@ public interface DistanceTable {
   /** Returns the arcs of this worker that one search scans if it reaches all of them once. */
   long getArcCount();
 
+  /** Collective: returns the sum and the maximum of all workers' {@link #getArcCount}. */
+  default long[] reduceArcCounts(Exchange exchange) {
+    return exchange.allReduce(
+        new long[] {getArcCount(), getArcCount()},
+        (left, right) -> new long[] {left[0] + right[0], Math.max(left[1], right[1])});
+  }
+
   BucketLimits getBucketLimits();
 
   /**

@@ -156,7 +156,8 @@ final class NarrowColumn {
     }
     int[] table = new int[INTS.length()];
     for (int symbol = 0; symbol <= ESCAPE; symbol++) {
-      table[symbol / Integer.BYTES] |= lengthOfSymbol[symbol] << (symbol % Integer.BYTES * Byte.SIZE);
+      table[symbol / Integer.BYTES] |=
+          lengthOfSymbol[symbol] << (symbol % Integer.BYTES * Byte.SIZE);
     }
     int start = output.getSize();
     int escapeCount = 0;

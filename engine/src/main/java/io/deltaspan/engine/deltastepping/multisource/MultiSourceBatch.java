@@ -56,7 +56,6 @@ public record MultiSourceBatch(int width, long windowBytes) {
             Math.max(1, minWidth >> Math.min(request.halvingCount(), 16)),
             MultiSourceSearch.getPreferredLaneCount(graph));
     return new MultiSourceBatch(
-        sizer.fitsMemory(worker) ? sizer.chooseWidth(worker, request) : 0,
-        windowBytes >> request.backoff().halvingCount());
+        sizer.findWidth(worker, request), windowBytes >> request.backoff().halvingCount());
   }
 }

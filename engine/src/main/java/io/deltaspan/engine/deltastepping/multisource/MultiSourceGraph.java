@@ -34,7 +34,8 @@ public final class MultiSourceGraph {
    *
    * @param crossingCount the arcs that leave their tile
    */
-  record Totals(long maxRowCount, long arcCount, long crossingCount, long maxCellSize) {}
+  record Totals(
+      long maxRowCount, long arcCount, long crossingCount, long maxCellSize, long maxArcCount) {}
 
   final int rowCount;
   final RowArcs localArcs;
@@ -104,13 +105,15 @@ public final class MultiSourceGraph {
                 rowCount,
                 countArcs(0, rowCount),
                 Arrays.stream(crossingCounts).asLongStream().sum(),
-                findLargestCell()),
+                findLargestCell(),
+                countArcs(0, rowCount)),
             (left, right) ->
                 new long[] {
                   Math.max(left[0], right[0]),
                   left[1] + right[1],
                   left[2] + right[2],
-                  Math.max(left[3], right[3])
+                  Math.max(left[3], right[3]),
+                  Math.max(left[4], right[4])
                 });
   }
 

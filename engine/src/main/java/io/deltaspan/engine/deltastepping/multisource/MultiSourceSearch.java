@@ -294,9 +294,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             });
     // With potentials most rows are reached over the landmark, and never scanned.
     long reachedArcCount =
-        graph.hasPotentials()
-            ? blockCount * graph.totals.arcCount()
-            : table.reachedArcCount;
+        graph.hasPotentials() ? blockCount * graph.totals.arcCount() : table.reachedArcCount;
     return work.withRelaxations(0, (isSaturated ? 0 : reachedArcCount) - work.reachedArcCount());
   }
 

@@ -116,6 +116,15 @@ final class MultiSourceTable implements DistanceTable {
     return (long) (scansPerArc * (double) graph.countArcs(0, graph.rowCount));
   }
 
+  /** The graph has these totals, so they need no barrier. */
+  @Override
+  public long[] reduceArcCounts(Exchange unused) {
+    return new long[] {
+      (long) (scansPerArc * (double) graph.totals.arcCount()),
+      (long) (scansPerArc * (double) graph.totals.maxArcCount())
+    };
+  }
+
   @Override
   public BucketLimits getBucketLimits() {
     double barrierArcCount = BARRIER_SCAN_COUNT * (exchange.getWorkerCount() - 1);
@@ -152,7 +161,9 @@ final class MultiSourceTable implements DistanceTable {
       report.ignorePendingFrom(position, capacity);
     }
     long[] arcCounts = new long[blocks.length + 1];
-    Arrays.setAll(arcCounts, index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
+    Arrays.setAll(
+        arcCounts,
+        index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
     return arcCounts;
   }
 
@@ -186,7 +197,10 @@ final class MultiSourceTable implements DistanceTable {
     updates.receiveRows(blocks, records);
   }
 
-  /** Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs, and then the reached ones. */
+  /**
+   * Hubs are ordinary rows, so the barrier only adds up each block's scanned arcs, and then the
+   * reached ones.
+   */
   @Override
   public long[] mergeHubUpdates(long[] left, long[] right) {
     return Exchange.Reducer.SUM.merge(left, right);

@@ -102,10 +102,8 @@ public final class CoreBatch {
 
   /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */
   public Optional<SourceBatchOutput> runBatch(SourceBatchRequest request) {
-    BatchSizer sizer = createBatchSizer();
-    return sizer.fitsMemory(worker)
-        ? Optional.of(searchSources(request, sizer.chooseWidth(worker, request)))
-        : Optional.empty();
+    int width = createBatchSizer().findWidth(worker, request);
+    return width > 0 ? Optional.of(searchSources(request, width)) : Optional.empty();
   }
 
   private SourceBatchOutput searchSources(SourceBatchRequest request, int width) {
