@@ -10,6 +10,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.LayerPlan;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.hierarchy.build.IndexOutput;
 import io.deltaspan.engine.hierarchy.stage.PlanningTasks;
@@ -118,7 +119,13 @@ public final class PlanJob implements JobType<JobSubmission> {
       return new PlanningTasks(
           LoadDetail.decodeLayout(context.getSnapshot()),
           SnapshotReader.open(context.getReader().openArtifact(inputs.getFirst().artifactId())),
-          context.getReader().openArtifact(inputs.get(1).artifactId()));
+          context.getReader().openArtifact(inputs.get(1).artifactId()),
+          // Plans are optional, so one takes at most half of the smallest node's budget.
+          context.getAssignment().participants().stream()
+                  .mapToLong(NodeRecord::memoryBytes)
+                  .min()
+                  .orElseThrow()
+              / 2);
     }
 
     @Override

@@ -13,10 +13,16 @@ import io.deltaspan.runtime.TaskSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Writes each cell's {@link CustomizationPlan}: a new one if {@code index} asks for it. */
-public record PlanningTasks(SnapshotLayout layout, SnapshotReader snapshot, PartSource index)
+/**
+ * Writes each cell's {@link CustomizationPlan}: a new one if {@code index} asks for it.
+ *
+ * @param maxTaskBytes a cell whose planning needs more memory gets no new plan; equal on all nodes
+ */
+public record PlanningTasks(
+    SnapshotLayout layout, SnapshotReader snapshot, PartSource index, long maxTaskBytes)
     implements TaskSet {
   private static final long BYTES_PER_VERTEX = 700;
+  private static final long STORED_BYTES_PER_VERTEX = 20;
 
   @Override
   public List<Task> listTasks() {
@@ -28,6 +34,16 @@ public record PlanningTasks(SnapshotLayout layout, SnapshotReader snapshot, Part
 
   @Override
   public long estimateMemoryBytes(int cell) {
+    return fitsMemory(cell)
+        ? estimatePlanningBytes(cell)
+        : STORED_BYTES_PER_VERTEX * layout.cellVertexCounts()[cell];
+  }
+
+  private boolean fitsMemory(int cell) {
+    return estimatePlanningBytes(cell) <= maxTaskBytes;
+  }
+
+  private long estimatePlanningBytes(int cell) {
     return Math.max(
         BYTES_PER_VERTEX * layout.cellVertexCounts()[cell],
         BuildTasks.estimateCellBytes(layout, layout.countDecodedEdges(cell)));
@@ -39,7 +55,7 @@ public record PlanningTasks(SnapshotLayout layout, SnapshotReader snapshot, Part
   }
 
   private byte[] planCell(int cell, TaskContext context) {
-    if (!BuiltPart.readSize(index, cell).needsPlan()) {
+    if (!fitsMemory(cell) || !BuiltPart.readSize(index, cell).needsPlan()) {
       return index.hasLayer(CustomizationPlan.LAYER)
           ? index.readPart(getPartId(cell))
           : new Part.Writer().encode();
