@@ -25,3 +25,17 @@ of a night's file to show that both kinds of check fail, and changes one weight 
 
 The first run against the older build ended in a `NoSuchMethodError`, since the report printed the status's `version`. Nothing but
 such a run shows that the two commands call only methods that both builds have.
+
+## The first working day at scale 26
+
+Eight nodes of 8 GiB on an idle 32-core EPYC, seed 9041, one run each. The runs of one what-if at a time reached their timeout in the checks, so their answers are unchecked.
+
+| Seconds, to the table | 13cda3d7 | Layers, customization and reuse |
+|---|---|---|
+| Five local what-ifs, one at a time | 12.7, 11.6, 10.5, 13.2, 9.7 | 2.7, 2.7, 2.1, 2.3, 2.2 |
+| 400 scattered edges, alone | 24.3 | 10.1 |
+| Local ones at 20 a minute, with 10 reads a second: p50, p95 | Not run | 34, 41 |
+
+Alone, the mix takes about 3.1 s per what-if, and one arrives every 3 s, so the host has no slack unless they overlap well. Under load, the first local what-if already took 9.5 s, before any scattered one had arrived.
+The medians were 7.5 s until the index, 8.1 s for the table, and 2.4 s for a `path`. Nothing is profiled yet. The suspects are the reads, which now sweep down from a higher stored level on results that
+no cache holds, and the part cache, which eight kept what-ifs share.
