@@ -31,6 +31,8 @@ public record SnapshotLayers(
     @Nullable SortedMap<Integer, Long> weightSpan) {
   public static final int WEIGHTS = 0;
   public static final int TOPOLOGY = 1;
+  public static final int ATTRIBUTES = 2;
+  public static final int COORDINATES = 3;
   public static final int LAYER_COUNT = 2;
 
   /** Returns the {@link PartId} of the part of layer 1 at {@code index}. */

@@ -1,6 +1,7 @@
 package io.deltaspan.query.result;
 
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
@@ -30,7 +31,8 @@ public record LoadDetail(
     @Nullable LoadFingerprint fingerprint,
     @Nullable Map<ColumnRole, String> columnNames,
     @Nullable Derivation derivation,
-    @Nullable InputSchema schema) {
+    @Nullable InputSchema schema,
+    SnapshotColumns columns) {
 
   /**
    * What a derived snapshot keeps of its history.
@@ -41,7 +43,20 @@ public record LoadDetail(
    */
   public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
 
+  public LoadDetail(
+      SnapshotLayout layout,
+      @Nullable TextIds textIds,
+      List<String> notes,
+      @Nullable LoadFingerprint fingerprint,
+      @Nullable Map<ColumnRole, String> columnNames,
+      @Nullable Derivation derivation,
+      @Nullable InputSchema schema) {
+    this(
+        layout, textIds, notes, fingerprint, columnNames, derivation, schema, SnapshotColumns.NONE);
+  }
+
   public LoadDetail {
+    columns = Objects.requireNonNullElse(columns, SnapshotColumns.NONE);
     if (layout.directed()
         && columnNames != null
         && (columnNames.containsKey(ColumnRole.REVERSE_WEIGHT)
