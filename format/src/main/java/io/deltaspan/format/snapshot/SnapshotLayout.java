@@ -165,4 +165,17 @@ public record SnapshotLayout(
   public int findFirstHub(int cellIndex) {
     return cellVertexCounts[cellIndex] - Math.ceilDiv(hubCount - cellIndex, countCells());
   }
+
+  /** Returns the {@link VertexAddress} of a hub. */
+  public long getHubAddress(int hubIndex) {
+    int cellIndex = hubIndex % countCells();
+    return VertexAddress.pack(cellIndex, findFirstHub(cellIndex) + hubIndex / countCells());
+  }
+
+  /** Returns the hub index of the vertex at {@code address}, or -1 if it is no hub. */
+  public int findHubIndex(long address) {
+    int cellIndex = VertexAddress.getCellIndex(address);
+    int rank = VertexAddress.getLocalIndex(address) - findFirstHub(cellIndex);
+    return rank < 0 ? -1 : rank * countCells() + cellIndex;
+  }
 }

@@ -1,0 +1,110 @@
+package io.deltaspan.engine.route;
+
+import io.deltaspan.engine.graph.CellArcs;
+import io.deltaspan.engine.graph.Direction;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * The arcs of a cell that enter its owned vertices and its mirrors, by head and then by edge id.
+ *
+ * @param starts the first arc of each head, then the number of arcs
+ * @param weightWords the weights as distances
+ * @param positions the position of each arc's row
+ * @param exposedVertices ascending; the owned vertices that are hubs, or next to a hub or a ghost
+ */
+public record IncomingArcs(
+    CellLayout layout,
+    int[] starts,
+    int[] tails,
+    int[] heads,
+    long[] weights,
+    long[] weightWords,
+    long[] edgeIds,
+    int[] positions,
+    int[] exposedVertices) {
+  private record CacheKey(boolean directed, DistanceLayout arithmetic)
+      implements PartSource.DerivedKey<IncomingArcs> {}
+
+  /** Returns a cell's arcs, from the node's cache when they are there. */
+  public static IncomingArcs load(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
+    SnapshotReader reader = SnapshotReader.open(cells);
+    CacheKey key = new CacheKey(snapshot.directed(), snapshot.weightFormat().toDistanceLayout());
+    return reader.loadView(
+        cellIndex,
+        key,
+        () -> sortArcs(CellArcs.read(reader, cellIndex, Direction.FORWARD), key),
+        arcs ->
+            4L * arcs.starts.length
+                + 28L * arcs.tails.length
+                + (key.arithmetic().getWordCount() > 1 ? 8L * arcs.weightWords.length : 0));
+  }
+
+  private static IncomingArcs sortArcs(CellArcs cell, CacheKey key) {
+    CellLayout layout = cell.layout();
+    int headCount = layout.getFirstGhost();
+    int sideCount = key.directed() ? 1 : 2;
+    int[][] ends = {cell.sources(), cell.targets()};
+    int[] starts = new int[headCount + 1];
+    BitSet exposed = new BitSet();
+    exposed.set(layout.firstHub(), layout.ownedCount());
+    for (int arc = 0; arc < cell.getArcCount(); arc++) {
+      if (Math.max(ends[0][arc], ends[1][arc]) >= layout.firstHub()) {
+        exposed.set(Math.min(ends[0][arc], ends[1][arc]));
+      }
+      for (int side = 0; side < sideCount && ends[0][arc] != ends[1][arc]; side++) {
+        if (ends[1 - side][arc] < headCount) {
+          starts[ends[1 - side][arc] + 1]++;
+        }
+      }
+    }
+    for (int head = 0; head < headCount; head++) {
+      starts[head + 1] += starts[head];
+    }
+    int[] nextIndexes = starts.clone();
+    int[] tails = new int[starts[headCount]];
+    int[] heads = new int[tails.length];
+    long[] weights = new long[tails.length];
+    long[] edgeIds = new long[tails.length];
+    int[] positions = new int[tails.length];
+    for (int arc = 0; arc < cell.getArcCount(); arc++) {
+      for (int side = 0; side < sideCount && ends[0][arc] != ends[1][arc]; side++) {
+        int head = ends[1 - side][arc];
+        if (head < headCount) {
+          int index = nextIndexes[head]++;
+          tails[index] = ends[side][arc];
+          heads[index] = head;
+          weights[index] = cell.weights()[arc];
+          edgeIds[index] = cell.edgeIds()[arc];
+          positions[index] = cell.arcIndexes()[arc] >>> 1;
+        }
+      }
+    }
+    return new IncomingArcs(
+        layout,
+        starts,
+        tails,
+        heads,
+        weights,
+        key.arithmetic().convertWeights(weights),
+        edgeIds,
+        positions,
+        exposed.get(0, layout.ownedCount()).stream().toArray());
+  }
+
+  /** Returns the local index of a hub, or -1 if the cell has none of its edges. */
+  int findHub(int hubIndex, boolean isOwned) {
+    int[] hubs = layout.hubIndexes();
+    int ownedHubCount = layout.ownedCount() - layout.firstHub();
+    int position =
+        isOwned
+            ? Arrays.binarySearch(hubs, 0, ownedHubCount, hubIndex)
+            : Arrays.binarySearch(hubs, ownedHubCount, hubs.length, hubIndex);
+    return position < 0 ? -1 : layout.firstHub() + position;
+  }
+}

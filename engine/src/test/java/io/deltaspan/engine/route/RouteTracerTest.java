@@ -1,0 +1,297 @@
+package io.deltaspan.engine.route;
+
+import static io.deltaspan.engine.TestSnapshots.NO_HUBS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.deltaspan.engine.TestSnapshots;
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.route.RouteOptions.Detail;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.WeightSpan;
+import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.CellAttributes;
+import io.deltaspan.format.snapshot.EdgeAttribute;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.testing.RandomGraphs;
+import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialPaths;
+import io.deltaspan.testing.SequentialPaths.Step;
+import io.deltaspan.testing.TestGraph;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RouteTracerTest {
+  /** Serves the oracle's distances, and counts what the tracer asks for. */
+  private static final class OracleCells implements RouteCells {
+    final TestGraph graph;
+    final TestSnapshot snapshot;
+    final long[] sourceIds;
+    final DistanceLayout arithmetic;
+    final EdgeAttribute toll;
+    final Map<Long, Long> idOfAddress = new HashMap<>();
+
+    /** By source and cell. */
+    final long[][][] distances;
+
+    final Set<Integer> decodedCells = new TreeSet<>();
+    int roundCount;
+    int arcCount;
+
+    OracleCells(TestGraph graph, int cellCount, int hubDegree, long seed, long... sourceIds) {
+      this.graph = graph;
+      this.sourceIds = sourceIds;
+      snapshot = TestSnapshots.createSnapshot(graph, cellCount, hubDegree, seed);
+      snapshot.addresses().forEach((id, address) -> idOfAddress.put(address, id));
+      arithmetic = graph.weightFormat().toDistanceLayout();
+      distances = Arrays.stream(sourceIds).mapToObj(this::computeCells).toArray(long[][][]::new);
+      WeightSpan span = new WeightSpan();
+      Arrays.stream(graph.edges().edgeIds()).forEach(id -> span.addWeight(encodeToll(id)));
+      toll = new EdgeAttribute("toll", WeightFormat.ofExactSums(span), 0, null);
+      for (int cell = 0; cell < cellCount; cell++) {
+        long[] edgeIds = SnapshotReader.open(snapshot.parts()).readEdgeIds(cell);
+        long[][] columns = {Arrays.stream(edgeIds).map(RouteTracerTest::encodeToll).toArray()};
+        snapshot
+            .parts()
+            .writePart(
+                CellAttributes.getPartId(cell), CellAttributes.encode(List.of(toll), columns));
+      }
+    }
+
+    private long[][] computeCells(long sourceId) {
+      long[][] cells =
+          Arrays.stream(snapshot.layout().cellVertexCounts())
+              .mapToObj(arithmetic::createDistances)
+              .toArray(long[][]::new);
+      SequentialDijkstra oracle = new SequentialDijkstra(graph);
+      long[] words = oracle.computeWords(sourceId);
+      for (int vertex = 0; vertex < oracle.getVertexIds().length; vertex++) {
+        long address = snapshot.addresses().get(oracle.getVertexIds()[vertex]);
+        arithmetic.copyDistance(
+            words,
+            vertex,
+            cells[VertexAddress.getCellIndex(address)],
+            VertexAddress.getLocalIndex(address));
+      }
+      return cells;
+    }
+
+    private CellWalker.Distances openCell(int cell) {
+      return new CellWalker.Distances() {
+        @Override
+        public long getSourceAddress(int source) {
+          return snapshot.addresses().get(sourceIds[source]);
+        }
+
+        @Override
+        public long getMinimum(int source) {
+          int count = snapshot.layout().cellVertexCounts()[cell];
+          return SourceBatchPart.findMinimum(
+              arithmetic.roundDistances(distances[source][cell], count), count);
+        }
+
+        @Override
+        public Int2ObjectMap<TightArcs> loadTightArcs(IncomingArcs arcs, int[] sources) {
+          Int2ObjectMap<TightArcs> tightArcs = new Int2ObjectOpenHashMap<>();
+          for (int source : sources) {
+            decodedCells.add(cell);
+            tightArcs.put(source, TightArcs.compute(arcs, arithmetic, distances[source][cell]));
+          }
+          return tightArcs;
+        }
+      };
+    }
+
+    @Override
+    public List<long[]> readDistances(List<Query> queries) {
+      return queries.stream()
+          .map(
+              query ->
+                  CellWalker.readDistances(
+                      snapshot.layout(), snapshot.parts(), openCell(query.cellIndex()), query))
+          .toList();
+    }
+
+    @Override
+    public List<ArcList> walkBack(List<Query> queries, RouteOptions options, int prefetchCount) {
+      roundCount++;
+      List<ArcList> responses = new ArrayList<>();
+      for (Query query : queries) {
+        CellWalker.Distances cell = openCell(query.cellIndex());
+        ArcList arcs =
+            CellWalker.walkBack(
+                snapshot.layout(), snapshot.parts(), cell, query, options, prefetchCount);
+        arcCount += arcs.getArcCount();
+        responses.add(ArcList.fromColumns(arcs.toColumns()));
+      }
+      return responses;
+    }
+
+    /** Compares the routes to the reachable vertices that match {@code isTarget}. */
+    void assertRoutes(Detail detail, long maxArcCount, LongPredicate isTarget) {
+      IntArrayList sources = new IntArrayList();
+      LongArrayList targets = new LongArrayList();
+      List<List<Step>> expected = new ArrayList<>();
+      for (int source = 0; source < sourceIds.length; source++) {
+        SequentialPaths oracle = new SequentialPaths(graph, sourceIds[source]);
+        for (long id : Arrays.stream(graph.listVertexIds()).filter(isTarget).toArray()) {
+          List<Step> steps = oracle.listSteps(id);
+          if (!steps.isEmpty() || id == sourceIds[source]) {
+            sources.add(source);
+            targets.add((long) snapshot.addresses().get(id));
+            expected.add(steps);
+          }
+        }
+      }
+      boolean hasSums = detail != Detail.LAST_ARC;
+      RouteOptions options = new RouteOptions(detail, hasSums ? List.of(toll) : List.of(), hasSums);
+      long[] sourceAddresses = Arrays.stream(sourceIds).map(snapshot.addresses()::get).toArray();
+      int[] nextPair = {0};
+      new RouteTracer(snapshot.layout(), this, options, sourceAddresses, 2, maxArcCount)
+          .traceRoutes(
+              sources.toIntArray(),
+              targets.toLongArray(),
+              (tree, start, end) -> {
+                assertThat(start).isEqualTo(nextPair[0]);
+                nextPair[0] = end;
+                for (int pair = start; pair < end; pair++) {
+                  assertRoute(detail, tree, tree.getTargetNode(pair - start), expected.get(pair));
+                }
+              });
+      assertThat(nextPair[0]).isEqualTo(sources.size());
+    }
+
+    private void assertRoute(Detail detail, RouteTree tree, int target, List<Step> expected) {
+      assertThat(target == RouteTree.ROOT).isEqualTo(expected.isEmpty());
+      if (detail != Detail.LAST_ARC) {
+        BigDecimal total =
+            expected.stream()
+                .map(step -> WeightFormat.FLOAT64.toExactDecimal(encodeToll(step.edgeId())))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        assertThat(Double.longBitsToDouble(tree.getSum(0, target))).isEqualTo(total.doubleValue());
+        assertThat(tree.getSum(1, target)).isEqualTo(expected.size());
+      }
+      if (detail == Detail.ALL_ARCS) {
+        long[] words = tree.computeDistances(arithmetic);
+        List<Step> steps = new ArrayList<>();
+        for (int node = target; node != RouteTree.ROOT; node = tree.getParent(node)) {
+          steps.add(createStep(tree, node, arithmetic.roundDistance(words, node)));
+        }
+        assertThat(steps.reversed()).isEqualTo(expected);
+      } else if (detail == Detail.LAST_ARC && !expected.isEmpty()) {
+        assertThat(createStep(tree, target, expected.getLast().distance()))
+            .isEqualTo(expected.getLast());
+      }
+    }
+
+    private Step createStep(RouteTree tree, int node, long distance) {
+      return new Step(
+          tree.getEdgeId(node),
+          idOfAddress.get(tree.getAddress(tree.getParent(node))),
+          idOfAddress.get(tree.getAddress(node)),
+          tree.getWeight(node),
+          distance);
+    }
+  }
+
+  private static long encodeToll(long edgeId) {
+    return Double.doubleToLongBits(Math.floorMod(edgeId, 1009) * 0.1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void matchesOracleForAnyCellsHubsAndLimits(Detail detail) {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGraph graph = RandomGraphs.createMixedGraph(seed, 200);
+      // Half of the graphs get regions of zero weight; in float64, of weights that sums absorb.
+      long[] weights = graph.edges().weights();
+      boolean changesWeights = seed % 4 < 2 && graph.weightFormat().exactSums() == null;
+      for (int edge = 0; changesWeights && edge < weights.length; edge++) {
+        long negligible = graph.weightFormat().float64() ? Double.doubleToLongBits(1e-30) : 0;
+        weights[edge] = random.nextInt(3) == 0 ? weights[edge] : negligible;
+      }
+      long[] ids = graph.listVertexIds();
+      long[] sourceIds = random.ints(3, 0, ids.length).mapToLong(index -> ids[index]).toArray();
+      int hubDegree = new int[] {2, 6, 12, NO_HUBS}[random.nextInt(4)];
+      OracleCells cells =
+          new OracleCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceIds);
+      // Any single route fits twice the number of edges.
+      long maxArcCount = random.nextBoolean() ? 2L * weights.length : Integer.MAX_VALUE;
+      int targetStride = new int[] {1, 4, 30}[random.nextInt(3)];
+      try {
+        cells.assertRoutes(detail, maxArcCount, _ -> random.nextInt(targetStride) == 0);
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed " + seed, failure);
+      }
+    }
+  }
+
+  @Test
+  void makesOneRoundPerCellAndReturnsEachSharedArcOnce() {
+    OracleCells cells = new OracleCells(createChain(2000, 1), 10, NO_HUBS, 0, 0);
+    cells.assertRoutes(Detail.ALL_ARCS, 100_000, id -> id > 850 && id < 900);
+    assertThat(cells.roundCount).isEqualTo(5);
+    assertThat(cells.arcCount).isBetween(899, 920);
+    assertThat(cells.decodedCells).hasSizeLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void mergesRunsOfArcsForSums() {
+    OracleCells cells = new OracleCells(createChain(2000, 1), 10, NO_HUBS, 0, 0);
+    cells.assertRoutes(Detail.SUMS, 100_000, id -> id == 1999);
+    assertThat(cells.arcCount).isLessThan(50);
+  }
+
+  @Test
+  void decodesOnlyCellsThatCanPrecedeHub() {
+    // Hub 5000 is next to every tenth vertex of a chain, and its nearest neighbor is the source.
+    LongStream spokes =
+        LongStream.range(0, 100).flatMap(index -> LongStream.of(10 * index, 5000, 5000));
+    LongStream chain =
+        LongStream.range(0, 999).flatMap(vertex -> LongStream.of(vertex, vertex + 1, 1));
+    TestGraph graph = TestGraph.fromTriples(false, LongStream.concat(spokes, chain).toArray());
+    OracleCells cells = new OracleCells(graph, 10, 50, 0, 0);
+    cells.assertRoutes(Detail.ALL_ARCS, 1000, id -> id == 5000);
+    assertThat(cells.decodedCells).containsExactly(0);
+  }
+
+  @Test
+  void dividesPairsBeyondArcLimitAndRefusesLongerRoute() {
+    // Twenty chains of 100 edges leave the source.
+    LongStream rays =
+        LongStream.rangeClosed(1, 2000)
+            .flatMap(vertex -> LongStream.of(vertex % 100 == 1 ? 0 : vertex - 1, vertex, 1));
+    TestGraph graph = TestGraph.fromTriples(true, rays.toArray());
+    new OracleCells(graph, 7, NO_HUBS, 0, 0).assertRoutes(Detail.ALL_ARCS, 250, id -> id % 50 == 0);
+    OracleCells chain = new OracleCells(createChain(500, 0), 3, NO_HUBS, 0, 0);
+    assertThatThrownBy(() -> chain.assertRoutes(Detail.ALL_ARCS, 99, id -> id == 499))
+        .hasMessageContaining("more than 99 edges");
+  }
+
+  private static TestGraph createChain(int vertexCount, long weight) {
+    return TestGraph.fromTriples(
+        false,
+        LongStream.range(1, vertexCount)
+            .flatMap(vertex -> LongStream.of(vertex - 1, vertex, weight))
+            .toArray());
+  }
+}
