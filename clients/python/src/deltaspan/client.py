@@ -107,6 +107,9 @@ class Client(ExportMethods, TokenMethods):
         *,
         directed: bool | None = None,
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        attributes: Sequence[str] | None = None,
+        vertices: Input | Iterable[Input] | None = None,
+        vertex_columns: Mapping[str, str] | None = None,
         skip_lines: int = 0,
         keep_totals: bool = False,
         id_type: Literal["auto", "integer", "text"] = "auto",
@@ -138,6 +141,9 @@ class Client(ExportMethods, TokenMethods):
             columns: Column names by role, such as ``{"weight": "minutes"}``, or names or roles
                 in order, as for ``--columns``. Common names are recognized without it; a role
                 with the name ``None`` gets no column.
+            attributes: Further columns of non-negative numbers, such as km, to sum along routes.
+            vertices: A table with ``vertex``, ``longitude`` and ``latitude`` in WGS 84.
+            vertex_columns: Its column names by role, such as ``{"vertex": "id"}``.
             skip_lines: Skip this many lines at the start of each text file.
             keep_totals: Read a row that looks like a total of others as data.
             id_type: ``auto`` gives integer ids if all ids are plain digits, even in strings.
@@ -168,6 +174,8 @@ class Client(ExportMethods, TokenMethods):
             "name": name,
             "directed": directed,
             "columns": format_columns(columns),
+            "attributes": format_columns(attributes),
+            "vertex_columns": format_columns(vertex_columns),
             "skip_lines": skip_lines or None,
             "keep_totals": keep_totals or None,
             "id_type": id_type,
@@ -187,8 +195,11 @@ class Client(ExportMethods, TokenMethods):
         }
         items = list_inputs(data)
         body = add_graph_options(items, body)
+        items_by_change: dict[str | None, Sequence[Any]] = {None: items}
+        if vertices is not None:
+            items_by_change["set_vertices"] = list_inputs(vertices)
         return self._run_load(
-            {None: items}, body, server_side, if_absent, allow_missing_fingerprint, wait_for_index
+            items_by_change, body, server_side, if_absent, allow_missing_fingerprint, wait_for_index
         )
 
     def preview_load(
@@ -197,6 +208,7 @@ class Client(ExportMethods, TokenMethods):
         *,
         directed: bool | None = None,
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
+        attributes: Sequence[str] | None = None,
         skip_lines: int = 0,
         keep_totals: bool = False,
         id_type: Literal["auto", "integer", "text"] = "auto",
@@ -217,6 +229,7 @@ class Client(ExportMethods, TokenMethods):
             "name": "",
             "directed": directed,
             "columns": format_columns(columns),
+            "attributes": format_columns(attributes),
             "skip_lines": skip_lines or None,
             "keep_totals": keep_totals or None,
             "id_type": id_type,
@@ -243,6 +256,9 @@ class Client(ExportMethods, TokenMethods):
         update_weights: Input | Iterable[Input] | None = None,
         remove_edges: Input | Iterable[Input] | Iterable[int] | None = None,
         add_edges: Input | Iterable[Input] | None = None,
+        update_attributes: Input | Iterable[Input] | None = None,
+        vertices: Input | Iterable[Input] | None = None,
+        vertex_columns: Mapping[str, str] | None = None,
         columns: Mapping[str, str | None] | Sequence[str] | None = None,
         update_columns: Mapping[str, str | None] | Sequence[str] | None = None,
         remove_columns: Mapping[str, str | None] | Sequence[str] | None = None,
@@ -271,6 +287,8 @@ class Client(ExportMethods, TokenMethods):
             update_weights: A table with ``edge_id`` and any of the base's weight columns.
             remove_edges: A table with ``edge_id``, or the ids themselves.
             add_edges: An edge list. Rows without ids continue from the largest id ever used.
+                It needs all of the base's attributes.
+            update_attributes: A table with ``edge_id`` and any of the base's attributes.
             columns: The columns of ``add_edges`` or, without it, of the one other table.
             update_columns: The columns of ``update_weights``.
             remove_columns: The columns of ``remove_edges``.
@@ -282,8 +300,14 @@ class Client(ExportMethods, TokenMethods):
             items_by_change["remove_edges"] = list_removals(remove_edges, skip_lines)
         if add_edges is not None:
             items_by_change["add_edges"] = list_inputs(add_edges)
+        if update_attributes is not None:
+            items_by_change["update_attributes"] = list_inputs(update_attributes)
+        if vertices is not None:
+            items_by_change["set_vertices"] = list_inputs(vertices)
         if not items_by_change:
-            raise InvalidInputError("pass update_weights, remove_edges or add_edges")
+            raise InvalidInputError(
+                "pass update_weights, remove_edges, add_edges, update_attributes or vertices"
+            )
         body = {
             "name": name,
             "base": _get_name(base),
@@ -291,6 +315,7 @@ class Client(ExportMethods, TokenMethods):
             "columns": format_columns(columns),
             "update_columns": format_columns(update_columns),
             "remove_columns": format_columns(remove_columns),
+            "vertex_columns": format_columns(vertex_columns),
             "skip_lines": skip_lines or None,
             "keep_totals": keep_totals or None,
             "id_type": id_type,

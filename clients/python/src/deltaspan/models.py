@@ -45,6 +45,8 @@ class Snapshot(Model):
     id_type: IdType
     weight_type: WeightType
     exact_sums: bool = False
+    attributes: list[str] = []
+    has_coordinates: bool = False
     cell_count: int
     size_bytes: int
     index_state: str

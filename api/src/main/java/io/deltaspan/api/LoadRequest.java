@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param updateColumns {@code columns} of the new weights, if edges are added too
  * @param removeColumns {@code columns} of the removed edges, if there is another change too
  * @param skipLines the lines to skip at the start of each text file
+ * @param attributes further columns of non-negative numbers to store for each edge
+ * @param vertexColumns ROLE=NAME entries for the files whose change is set_vertices
  * @param keepTotals whether a row that looks like a summary of others is data
  */
 public record LoadRequest(
@@ -60,7 +62,9 @@ public record LoadRequest(
     @Nullable List<String> removeColumns,
     @Nullable Priority priority,
     @Nullable Integer skipLines,
-    @Nullable Boolean keepTotals)
+    @Nullable Boolean keepTotals,
+    @Nullable List<String> attributes,
+    @Nullable List<String> vertexColumns)
     implements JobSubmission {
 
   /** Returns a request without files, whose other options have their defaults. */
@@ -69,24 +73,30 @@ public record LoadRequest(
   }
 
   /**
-   * Returns the request for the files of one change. {@code columns} belongs to the added edges or,
-   * without any, to the new weights, or else to the removed edges.
+   * Returns the request for the files of one change, or of none. {@code columns} belongs to the
+   * added edges or, without any, to the new weights, or else to the removed edges.
    */
-  public LoadRequest selectChange(Change change) {
+  public LoadRequest selectChange(@Nullable Change change) {
     List<String> ownColumns =
         switch (change) {
-          case UPDATE_WEIGHTS -> updateColumns;
-          case REMOVE_EDGES -> removeColumns;
-          case ADD_EDGES -> null;
+          case null -> columns;
+          case ADD_EDGES -> columns;
+          case UPDATE_WEIGHTS, UPDATE_ATTRIBUTES ->
+              updateColumns != null || hasChange(Change.ADD_EDGES) ? updateColumns : columns;
+          case REMOVE_EDGES ->
+              removeColumns != null
+                      || hasChange(Change.ADD_EDGES)
+                      || hasChange(Change.UPDATE_WEIGHTS)
+                  ? removeColumns
+                  : columns;
+          case SET_VERTICES -> vertexColumns;
         };
-    boolean takesColumns =
-        files.stream()
-            .noneMatch(
-                file ->
-                    file.change() != change
-                        && (change == Change.REMOVE_EDGES || file.change() == Change.ADD_EDGES));
     return withField("files", files.stream().filter(file -> file.change() == change).toList())
-        .withField("columns", ownColumns == null && takesColumns ? columns : ownColumns);
+        .withField("columns", ownColumns);
+  }
+
+  public boolean hasChange(Change change) {
+    return files.stream().anyMatch(file -> file.change() == change);
   }
 
   /** Returns a copy in which the JSON field {@code fieldName} has {@code value}. */
@@ -109,7 +119,7 @@ public record LoadRequest(
    * @param name the name for error messages or, without {@code chunks}, the path to import
    * @param chunks the file's uploaded pieces in order, cut at any offsets
    * @param piped whether the chunks came from a pipe, whose text must end with a newline
-   * @param change present exactly if the request has a base
+   * @param change required if the request has a base, and else absent for the edge lists
    */
   public record InputFile(
       String name,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param idType integer or text
  * @param weightType integer, decimal or float64
  * @param exactSums true if float64 weights are added exactly and rounded once; else absent
+ * @param attributes the names of the edges' attributes
  * @param indexState none, building, ready, failed, or unused if a plain search is as fast
  * @param sizeBytes size of one replica, without the index and without the parts that it shares with
  *     its base
@@ -27,6 +28,8 @@ public record Snapshot(
     String idType,
     String weightType,
     @Nullable Boolean exactSums,
+    List<String> attributes,
+    boolean hasCoordinates,
     int cellCount,
     int hubCount,
     long boundaryVertexCount,

@@ -39,6 +39,8 @@ record WhatIf(Kind kind, String user, String depot, List<Edge> oldEdges, List<Ed
         };
     Stream<String> lines =
         switch (change) {
+          case UPDATE_ATTRIBUTES, SET_VERTICES ->
+              throw new IllegalStateException("no kind is " + change);
           case REMOVE_EDGES ->
               Stream.concat(
                   Stream.of("edge_id"), oldEdges.stream().map(edge -> "" + edge.edgeId()));

@@ -42,6 +42,12 @@ final class DeriveCommand extends BaseCommand implements Runnable {
       description = "An edge list. Rows without ids continue from the largest id ever used.")
   List<Path> additions = new ArrayList<>();
 
+  @Option(
+      names = "--update-attributes",
+      paramLabel = "FILE",
+      description = "A table with edge_id and any of the base's attributes.")
+  List<Path> attributeUpdates = new ArrayList<>();
+
   @Mixin InputOptions input;
 
   @Option(
@@ -60,20 +66,26 @@ final class DeriveCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
+    Map<Change, List<Path>> changes =
+        Map.of(
+            Change.UPDATE_WEIGHTS,
+            updates,
+            Change.REMOVE_EDGES,
+            removals,
+            Change.ADD_EDGES,
+            additions,
+            Change.UPDATE_ATTRIBUTES,
+            attributeUpdates,
+            Change.SET_VERTICES,
+            input.vertices);
     requireUsage(
-        !(updates.isEmpty() && removals.isEmpty() && additions.isEmpty()),
-        "pass --update-weights, --remove-edges or --add-edges");
+        !changes.values().stream().allMatch(List::isEmpty),
+        "pass --update-weights, --remove-edges, --add-edges, --update-attributes or --vertices");
     DeltaspanClient client = createClient();
     SnapshotLoad load =
         client.prepareDerivation(
             base,
-            Map.of(
-                Change.UPDATE_WEIGHTS,
-                updates,
-                Change.REMOVE_EDGES,
-                removals,
-                Change.ADD_EDGES,
-                additions),
+            changes,
             input.serverSide,
             input
                 .createOptions(null)

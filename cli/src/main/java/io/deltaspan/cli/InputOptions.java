@@ -3,6 +3,8 @@ package io.deltaspan.cli;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.SnapshotLoad;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,19 @@ final class InputOptions {
       description =
           "The columns, in order (edge_id,source,target,weight) or as ROLE=NAME. Further roles are reverse_weight and direction; ROLE=- uses no column.")
   @Nullable List<String> columns;
+
+  @Option(
+      names = "--vertices",
+      paramLabel = "FILE",
+      description = "A table of vertex,longitude,latitude in WGS 84, for snap and --geometry.")
+  List<Path> vertices = new ArrayList<>();
+
+  @Option(
+      names = "--vertex-columns",
+      split = ",",
+      paramLabel = "ROLE=NAME",
+      description = "The columns of --vertices, as in vertex=id,longitude=x,latitude=y.")
+  @Nullable List<String> vertexColumns;
 
   @Option(
       names = "--skip-lines",
@@ -111,6 +126,7 @@ final class InputOptions {
   LoadOptions createOptions(@Nullable Boolean directed) {
     return new LoadOptions(Objects.requireNonNullElse(name, ""), directed)
         .withColumns(columns)
+        .withVertexColumns(vertexColumns)
         .withSkipLines(skipLineCount)
         .withKeepTotals(keepTotals)
         .withWeightDecimals(weightDecimals)

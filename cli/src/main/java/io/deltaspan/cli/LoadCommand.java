@@ -34,6 +34,13 @@ final class LoadCommand extends BaseCommand implements Runnable {
   @Mixin InputOptions input;
 
   @Option(
+      names = "--attributes",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Further columns of non-negative numbers, such as km, to sum along routes.")
+  @Nullable List<String> attributes;
+
+  @Option(
       names = "--directed",
       description =
           "Each row is one-way, unless a reverse_weight or direction column says otherwise.")
@@ -76,13 +83,18 @@ final class LoadCommand extends BaseCommand implements Runnable {
     LoadOptions options =
         input
             .createOptions((directed || undirected) ? directed : null)
+            .withAttributes(attributes)
             .withWeightType(weightType)
             .withIgnoreFirstThruNode(ignoreFirstThruNode)
             .withExpectedEdgeCount(expectedEdgeCount);
     DeltaspanClient client = createClient();
     SnapshotLoad load =
         client.prepareLoad(
-            files, input.serverSide, options, getConsole().createProgressListener("load"));
+            files,
+            input.vertices,
+            input.serverSide,
+            options,
+            getConsole().createProgressListener("load"));
     if (!dryRun) {
       input.runLoad(this, client, load, allowMissingFingerprint);
       return;

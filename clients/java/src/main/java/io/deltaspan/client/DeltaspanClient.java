@@ -162,10 +162,22 @@ public final class DeltaspanClient {
   /** If {@code isServerSide}, the nodes read {@code paths} from their import directories. */
   public SnapshotLoad prepareLoad(
       List<Path> paths, boolean isServerSide, LoadOptions options, ProgressListener listener) {
+    return prepareLoad(paths, List.of(), isServerSide, options, listener);
+  }
+
+  /** Also reads the coordinates in the tables {@code vertexPaths}. */
+  public SnapshotLoad prepareLoad(
+      List<Path> paths,
+      List<Path> vertexPaths,
+      boolean isServerSide,
+      LoadOptions options,
+      ProgressListener listener) {
     return new SnapshotLoad(
         this,
         transport,
-        List.of(new SnapshotLoad.InputPaths(null, paths)),
+        List.of(
+            new SnapshotLoad.InputPaths(null, paths),
+            new SnapshotLoad.InputPaths(Change.SET_VERTICES, vertexPaths)),
         isServerSide,
         options,
         listener);

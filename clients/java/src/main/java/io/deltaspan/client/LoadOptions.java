@@ -97,6 +97,14 @@ public record LoadOptions(LoadRequest request) {
     return withField("remove_columns", columns);
   }
 
+  public LoadOptions withAttributes(@Nullable List<String> names) {
+    return withField("attributes", names);
+  }
+
+  public LoadOptions withVertexColumns(@Nullable List<String> entries) {
+    return withField("vertex_columns", entries);
+  }
+
   LoadOptions withBase(String base) {
     return withField("base", base);
   }

@@ -17,6 +17,7 @@ import io.deltaspan.tables.FileVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -130,6 +131,7 @@ public final class SnapshotLoad implements AutoCloseable {
     }
     List<Excerpt> excerpts =
         openInputs().stream()
+            .limit(Collections.frequency(changes, null))
             .map(input -> new Excerpt(input.getName(), input.getSizeBytes(), new ArrayList<>()))
             .toList();
     while (true) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the shards of the edge directory
  * </pre>
  *
+ * <p>The layers of the {@link SnapshotColumns} may be absent.
+ *
  * @param shardTablePart the {@link PartId} of the table of the edge directory's shards
  * @param closedEdgeCount the removed edges that cells still store
  * @param weightSpan with exact sums, the non-zero {@link WeightSpan#counts} of the open edges
@@ -33,7 +35,7 @@ public record SnapshotLayers(
   public static final int TOPOLOGY = 1;
   public static final int ATTRIBUTES = 2;
   public static final int COORDINATES = 3;
-  public static final int LAYER_COUNT = 2;
+  public static final int LAYER_COUNT = 4;
 
   /** Returns the {@link PartId} of the part of layer 1 at {@code index}. */
   public static int getTopologyPart(int index) {

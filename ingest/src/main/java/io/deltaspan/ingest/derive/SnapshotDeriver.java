@@ -9,12 +9,14 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellRows;
 import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.SnapshotWriter;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.ingest.columns.ColumnWriter;
 import io.deltaspan.ingest.directory.EdgeDirectoryBuilder;
 import io.deltaspan.ingest.directory.LayoutBuilder;
 import io.deltaspan.ingest.input.BaseSnapshot;
@@ -22,6 +24,7 @@ import io.deltaspan.ingest.input.ChangeReader;
 import io.deltaspan.ingest.input.ChangeTable;
 import io.deltaspan.ingest.input.InputReader;
 import io.deltaspan.ingest.input.InputSchema;
+import io.deltaspan.ingest.input.ValueTable;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.ingest.records.RowPartitions;
 import io.deltaspan.runtime.Exchange;
@@ -63,6 +66,7 @@ public final class SnapshotDeriver {
       InputSchema schema,
       Map<ColumnRole, String> columnNames,
       long maxEdgeId,
+      SnapshotColumns columns,
       List<String> notes) {}
 
   /** A large derivation drops the closed rows once there is more than one per this many edges. */
@@ -81,6 +85,7 @@ public final class SnapshotDeriver {
   private final DirectoryEditor vertexDirectory;
   private final EdgeRouter edgeRouter;
   private final SnapshotWriter writer;
+  private final ColumnWriter columns;
   private int writtenCellCount;
 
   private SnapshotDeriver(
@@ -89,12 +94,14 @@ public final class SnapshotDeriver {
       BaseSnapshot base,
       List<ChangeTable> tables,
       RowViolations violations,
+      ColumnWriter columns,
       List<String> notes) {
     this.worker = worker;
     this.memory = memory;
     this.base = base;
     this.tables = tables;
     this.notes = notes;
+    this.columns = columns;
     exchange = worker.getExchange();
     layers = Objects.requireNonNull(base.layout().layers(), "the base must be stored in layers");
     this.violations = violations;
@@ -118,7 +125,10 @@ public final class SnapshotDeriver {
     List<ChangeTable> tables =
         new ChangeReader(worker, context, memory, base, router, notes).readTables(request);
     router.findRepeatedIds(tables);
-    return new SnapshotDeriver(worker, memory, base, tables, violations, notes)
+    ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
+    ColumnWriter columns =
+        ColumnWriter.forDerivation(worker, memory, request, context, base, addedEdges);
+    return new SnapshotDeriver(worker, memory, base, tables, violations, columns, notes)
         .applyTables(
             router.listRoutedTables(),
             context.nodeIdOfRank(),
@@ -173,6 +183,7 @@ public final class SnapshotDeriver {
         schema.withMaxEdgeId(maxEdgeId),
         columnNames,
         maxEdgeId,
+        columns.writeLayers(layout, notes),
         List.copyOf(notes));
   }
 
@@ -193,6 +204,9 @@ public final class SnapshotDeriver {
     }
     for (EdgeBatch batch : additions.addedEdges) {
       Arrays.setAll(batch.edgeIds(), row -> maxEdgeId + 1 + batch.edgeIds()[row]);
+    }
+    if (additions.attributes != null) {
+      additions.attributes.setFirstEdgeId(maxEdgeId + 1);
     }
     notes.add(
         "the added rows have the edge ids %d to %d"
@@ -262,6 +276,7 @@ public final class SnapshotDeriver {
   private void writeTopology(CellTopology old, CellRows rows, CellEditor editor) {
     CellTopology topology = rows.topology();
     writer.writeCell(rows);
+    columns.addCell(topology);
     vertexDirectory.addCell(old, topology);
     if (editor.hasAdditions()) {
       edgeEntries.addRows(topology, editor.selectMovedRows(topology).stream().toArray());

@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.EdgeDirectory;
+import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -25,6 +26,7 @@ public record BaseSnapshot(
     SnapshotLayout layout,
     @Nullable TextIds textIds,
     InputSchema schema,
+    SnapshotColumns columns,
     PartSource parts,
     int[] rankOfCell,
     int[] rankOfEdgeShard) {

@@ -14,6 +14,7 @@ import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.ParsedRows;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.BaseColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
@@ -53,7 +54,7 @@ public record ChangeReader(
     InputScanner.requireFinalNewlines(worker.getExchange(), request, context);
     List<ChangeTable> tables = new ArrayList<>();
     InputSchema schema = base.schema();
-    for (Change change : Change.values()) {
+    for (Change change : Change.OF_EDGES) {
       LoadRequest selected =
           request.selectChange(change).withField("directed", base.layout().directed());
       if (!selected.files().isEmpty()) {
@@ -80,7 +81,7 @@ public record ChangeReader(
         switch (change) {
           case ADD_EDGES -> TableKind.EDGES;
           case UPDATE_WEIGHTS -> TableKind.WEIGHT_UPDATES;
-          case REMOVE_EDGES -> TableKind.EDGE_IDS;
+          default -> TableKind.EDGE_IDS;
         };
     return new ColumnResolver(
         kind,
@@ -141,12 +142,16 @@ public record ChangeReader(
       collectRows(request, input, table);
     }
     table.maxWeight = Reductions.maxValue(exchange, table.maxWeight);
-    notes.add(change + " " + input.getColumns().describeColumns());
+    notes.add(change + " " + input.getColumns().describeColumns(options.attributes()));
     return Optional.of(table);
   }
 
   private ValueOptions parseOptions(Change change, LoadRequest request) {
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
+    if (change == Change.ADD_EDGES) {
+      return options.withAttributes(
+          new AttributeColumns(base.columns().listAttributeNames(), false));
+    }
     return change == Change.UPDATE_WEIGHTS
             && base.schema().hasWeightPerArc(base.layout().directed())
         ? options.allowAbsentArcs()
@@ -243,6 +248,9 @@ public record ChangeReader(
         .convertLikeBase(base, Boolean.TRUE.equals(request.normalizeIds()), memory.store(), table);
 
     addDeclaredVertices(input, table);
+    table.attributes =
+        ValueTable.fromEdges(
+            worker.getExchange(), input, parseOptions(table.change, request), memory.store());
     if (input.getColumns().hasEdgeIds()) {
       router.routeRows(
           table,

@@ -68,6 +68,9 @@ public final class ChangeTable {
   /** The text id of each endpoint of the added rows, by key. */
   public final Long2ObjectMap<String> vertexNames = new Long2ObjectOpenHashMap<>();
 
+  /** The attributes of the added edges, if the base has any. */
+  public @Nullable ValueTable attributes;
+
   /** The largest id of any worker's added rows, with or without an arc. */
   public long maxEdgeId = -1;
 

@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.BaseColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
@@ -176,8 +177,9 @@ final class InputColumns {
   }
 
   /** Returns a note on the column of each role and on the ignored ones. */
-  String describeColumns() {
-    Map<ColumnRole, Set<String>> namesByRole = groupNames(InputColumns::describeColumn);
+  String describeColumns(AttributeColumns attributes) {
+    Map<ColumnRole, Set<String>> namesByRole =
+        groupNames((layout, index) -> describeColumn(layout, index, attributes));
     Set<String> ignored = namesByRole.remove(ColumnRole.IGNORED);
     String used =
         namesByRole.entrySet().stream()
@@ -185,11 +187,19 @@ final class InputColumns {
             .collect(Collectors.joining(", "));
     return "columns: "
         + used
+        + (attributes.names().isEmpty()
+            ? ""
+            : "; attributes: " + String.join(", ", attributes.names()))
         + (ignored == null || ignored.isEmpty() ? "" : "; ignored: " + joinNames(ignored, ", "));
   }
 
   /** The last column of an export may state the weights' format, and is not ignored. */
-  private static String describeColumn(FileLayout layout, int index) {
+  private static String describeColumn(FileLayout layout, int index, AttributeColumns attributes) {
+    if (layout.roles().get(index) == ColumnRole.IGNORED
+        && !layout.header().isEmpty()
+        && attributes.hasName(layout.header().get(index))) {
+      return "";
+    }
     if (index == layout.roles().size() - 1
         && layout.roles().getLast() == ColumnRole.IGNORED
         && (ExportHeader.marksDoubles(layout) || ExportHeader.marksFixedPoint(layout))) {

@@ -61,6 +61,7 @@ public final class InputGenerator {
         null,
         notes,
         Map.of(),
-        InputSchema.GENERATED);
+        InputSchema.GENERATED,
+        null);
   }
 }

@@ -71,10 +71,11 @@ public final class InputReader {
 
   private InputReader() {}
 
-  /** Parses the files of a validated {@code request}. A collective call. */
+  /** Parses the edge lists of a validated request. A collective call. */
   public static LoadedEdges readEdges(
-      Worker worker, LoadRequest request, NodeContext context, LoadMemory memory) {
+      Worker worker, LoadRequest wholeRequest, NodeContext context, LoadMemory memory) {
     Exchange exchange = worker.getExchange();
+    LoadRequest request = wholeRequest.selectChange(null);
     ValueOptions options = LoadRequestValidator.parseValueOptions(request);
     InputScanner.requireFinalNewlines(exchange, request, context);
     ColumnResolver resolver = new ColumnResolver(request.columns(), options);
@@ -113,6 +114,7 @@ public final class InputReader {
     boolean marksOnlyVertices = marksOnlyVertices(exchange, input);
     BaseColumns baseColumns =
         columns.describeBase(Objects.requireNonNullElse(request.columns(), List.of()));
+    ValueTable attributes = ValueTable.fromEdges(exchange, input, options, memory.store());
     WeightSpan span = new WeightSpan();
     ArcCollector.Result rows =
         new ArcCollector(exchange, input, request, directed, null)
@@ -121,7 +123,7 @@ public final class InputReader {
       format = WeightFormatSelector.selectExactSums(exchange, span, notes);
     }
     EdgeBalancer.balanceEdges(exchange, rows.chunks(), memory.store());
-    notes.add(columns.describeColumns());
+    notes.add(columns.describeColumns(options.attributes()));
     InputSchema schema =
         new InputSchema(
             marksOnlyVertices ? baseColumns.removeRole(ColumnRole.REVERSE_WEIGHT) : baseColumns,
@@ -138,7 +140,8 @@ public final class InputReader {
         names,
         List.copyOf(notes),
         columns.listNames(),
-        schema);
+        schema,
+        attributes);
   }
 
   /**

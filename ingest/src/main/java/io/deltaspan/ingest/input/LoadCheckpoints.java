@@ -150,7 +150,8 @@ public final class LoadCheckpoints {
         names,
         stored.notes(),
         stored.columnNames(),
-        stored.schema());
+        stored.schema(),
+        null);
   }
 
   /** Returns the number of parts. */

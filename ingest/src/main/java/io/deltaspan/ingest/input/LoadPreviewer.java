@@ -16,6 +16,7 @@ import io.deltaspan.tables.rows.ParsedRows;
 import io.deltaspan.tables.rows.WeightRange;
 import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
 import io.deltaspan.tables.schema.HeadLine;
@@ -135,6 +136,7 @@ public final class LoadPreviewer {
       throw ParsedInput.createEmptyError(files.size() == 1 ? files.getFirst().getName() : null);
     }
     InputColumns columns = new InputColumns(parts);
+    columns.validateLayouts(layout -> options.attributes().validateHeader(layout.header(), true));
     columns.validateAgreement(resolver.columns());
     columns.validatePartitions(
         request, resolver.columns(), !Boolean.FALSE.equals(request.directed()));
@@ -170,7 +172,7 @@ public final class LoadPreviewer {
     LoadRequestValidator.requireInput(
         load.files().stream().allMatch(file -> file.chunks() == null),
         "a preview takes excerpts instead of uploaded chunks");
-    return SourceFile.listFiles(load, imports).stream()
+    return SourceFile.listFiles(load.selectChange(null), imports).stream()
         .map(file -> new ImportedFile(file, imports))
         .toList();
   }
@@ -222,7 +224,7 @@ public final class LoadPreviewer {
     }
   }
 
-  private static LoadPreview.File describeFile(
+  private LoadPreview.File describeFile(
       FileContent file,
       FileLayout layout,
       List<LoadPreview.SkippedLine> skippedLines,
@@ -238,7 +240,11 @@ public final class LoadPreviewer {
                 index ->
                     new LoadPreview.Column(
                         layout.header().isEmpty() ? null : layout.header().get(index),
-                        layout.roles().get(index).getName()))
+                        layout.roles().get(index) == ColumnRole.IGNORED
+                                && !layout.header().isEmpty()
+                                && options.attributes().hasName(layout.header().get(index))
+                            ? "attribute"
+                            : layout.roles().get(index).getName()))
             .toList(),
         skippedLines,
         edges,

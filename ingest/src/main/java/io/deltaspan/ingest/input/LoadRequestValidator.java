@@ -2,9 +2,12 @@ package io.deltaspan.ingest.input;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.UploadedChunk;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.PointColumnResolver;
 import io.deltaspan.tables.schema.SchemaResolver;
 import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.IdType;
@@ -41,8 +44,14 @@ public final class LoadRequestValidator {
     }
     requireInput(
         request.files().stream()
-            .allMatch(file -> (file.change() == null) == (request.base() == null)),
-        "each file needs a change if the request has a base, and else must have none");
+            .allMatch(
+                file ->
+                    file.change() == Change.SET_VERTICES
+                        || (file.change() == null) == (request.base() == null)),
+        "each file needs a change if the request has a base, and else must have none but set_vertices");
+    requireInput(
+        request.base() != null || request.files().stream().anyMatch(file -> file.change() == null),
+        "files must list at least one edge list");
     validateOptions(request);
     return measureInputBytes(request, importDirectories);
   }
@@ -72,6 +81,10 @@ public final class LoadRequestValidator {
         "--expected-edge-count must not be negative");
     var _ = createSchemaResolver(request, new ColumnResolver(null, ValueOptions.DEFAULT));
     var _ = IdType.parse(request.idType());
+    var _ = PointColumnResolver.forVertices(request.vertexColumns());
+    requireInput(
+        request.base() == null || request.attributes() == null,
+        "a derived snapshot has the attributes of its base, and takes no attributes");
   }
 
   /** Returns the size of the files of a validated {@code request}. */
@@ -88,12 +101,13 @@ public final class LoadRequestValidator {
 
   static ValueOptions parseValueOptions(LoadRequest request) {
     return ValueOptions.parse(
-        WeightOptions.parse(request.weightType(), request.weightDecimals()),
-        request.decimalSeparator(),
-        request.defaultWeight(),
-        Boolean.TRUE.equals(request.skipMissingWeights()),
-        request.directionValues(),
-        Boolean.TRUE.equals(request.keepTotals()));
+            WeightOptions.parse(request.weightType(), request.weightDecimals()),
+            request.decimalSeparator(),
+            request.defaultWeight(),
+            Boolean.TRUE.equals(request.skipMissingWeights()),
+            request.directionValues(),
+            Boolean.TRUE.equals(request.keepTotals()))
+        .withAttributes(AttributeColumns.parse(request.attributes()));
   }
 
   static SchemaResolver createSchemaResolver(LoadRequest request, ColumnResolver columns) {

@@ -29,4 +29,5 @@ public record LoadedEdges(
     @Nullable NameDictionary names,
     List<String> notes,
     Map<ColumnRole, String> columnNames,
-    @Nullable InputSchema schema) {}
+    @Nullable InputSchema schema,
+    @Nullable ValueTable attributes) {}

@@ -122,7 +122,7 @@ public final class NameDictionary {
     return dictionary;
   }
 
-  int getSeed() {
+  public int getSeed() {
     return seed;
   }
 

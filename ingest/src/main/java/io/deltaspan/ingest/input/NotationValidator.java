@@ -3,6 +3,7 @@ package io.deltaspan.ingest.input;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.rows.WeightReader.Notation;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.ValueOptions;
@@ -11,10 +12,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Refuses weights whose notation, over the whole input, leaves their values open. */
-record NotationValidator(ParsedInput input, ValueOptions options) {
+/**
+ * Refuses numbers whose notation, over the whole input, leaves their values open.
+ *
+ * @param label what messages call the numbers of {@code readers}
+ */
+record NotationValidator(
+    ParsedInput input,
+    ValueOptions options,
+    String label,
+    Function<ParsedChunk, List<WeightReader>> readers) {
+  NotationValidator(ParsedInput input, ValueOptions options) {
+    this(input, options, "weight", ParsedChunk::getWeightReaders);
+  }
+
   /**
    * A point may separate thousands in the files that {@code files} selects if no weight in them
    * proves it a decimal mark, and they have one notation of each set in {@code evidence}.
@@ -61,7 +75,7 @@ record NotationValidator(ParsedInput input, ValueOptions options) {
         input.locateFirstRow(
             (_, parsed) ->
                 parsed.getRowCount() > 0
-                        && parsed.getWeightReaders().stream()
+                        && readers.apply(parsed).stream()
                             .anyMatch(reader -> reader.findFirstRow(Notation.DURATION).isEmpty())
                     ? OptionalInt.of(0)
                     : OptionalInt.empty());
@@ -70,7 +84,9 @@ record NotationValidator(ParsedInput input, ValueOptions options) {
           "%s has a weight of the type duration, but %s has one without a unit; write all weight columns as durations, or all as numbers"
               .formatted(duration.get(), number.get()));
     }
-    notes.add("the weights are durations, and were converted to seconds");
+    notes.add(
+        (label.equals("weight") ? "the weights" : "the values of the " + label)
+            + " are durations, and were converted to seconds");
   }
 
   private void refuseThousandsPoints(ThousandsRule rule) {
@@ -82,7 +98,8 @@ record NotationValidator(ParsedInput input, ValueOptions options) {
             .allMatch(notations -> locateNotation(rule.files(), notations).isPresent())) {
       throw createError(
           row.get()
-              + ": the weight is ambiguous, because three digits follow every point in the weights; pass"
+              + ": the %s is ambiguous, because three digits follow every point in the %s; pass"
+                  .formatted(label, label.equals("weight") ? "weights" : "column")
               + " --decimal-separator ',' if 1.250 means 1250, or --decimal-separator '.' if it means 1.25");
     }
   }
@@ -112,8 +129,8 @@ record NotationValidator(ParsedInput input, ValueOptions options) {
                 : OptionalInt.empty());
   }
 
-  private static OptionalInt findFirstRow(ParsedChunk parsed, Set<Notation> notations) {
-    return parsed.getWeightReaders().stream()
+  private OptionalInt findFirstRow(ParsedChunk parsed, Set<Notation> notations) {
+    return readers.apply(parsed).stream()
         .flatMap(reader -> notations.stream().map(reader::findFirstRow))
         .flatMapToInt(OptionalInt::stream)
         .min();

@@ -237,9 +237,7 @@ final class ParsedInput {
     long[] flags =
         findMaxByFile(
             parsed ->
-                parsed.getWeightReaders().stream().anyMatch(WeightReader::needsDecimalComma)
-                    ? 1
-                    : 0);
+                parsed.streamNumberReaders().anyMatch(WeightReader::needsDecimalComma) ? 1 : 0);
     return IntStream.range(0, flags.length)
         .filter(index -> flags[index] > 0 && plan.getLayout(index).dialect() == Dialect.EDGE_LIST)
         .boxed()

@@ -20,7 +20,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The distributed load: from each worker's share of the input edges to stored cells.
@@ -54,7 +53,8 @@ public final class SnapshotBuilder {
   private final VertexRange declaredVertices;
   private final boolean directed;
   private final WeightFormat weightFormat;
-  private final @Nullable Consumer<CellTopology> nameListener;
+  private final boolean hasTextIds;
+  private final Consumer<CellTopology> cellListener;
   private final boolean hasArcCodes;
 
   /**
@@ -62,8 +62,8 @@ public final class SnapshotBuilder {
    * memory}. It also creates the endpoints of {@code skippedRows} and {@code declaredVertices},
    * which need no edge.
    *
-   * @param nameListener null for integer ids. It receives each cell that this worker writes, whose
-   *     names the caller must write
+   * @param cellListener receives each cell that this worker writes. The caller writes its names and
+   *     columns
    */
   public SnapshotBuilder(
       Worker worker,
@@ -73,7 +73,8 @@ public final class SnapshotBuilder {
       VertexRange declaredVertices,
       boolean directed,
       WeightFormat weightFormat,
-      @Nullable Consumer<CellTopology> nameListener) {
+      boolean hasTextIds,
+      Consumer<CellTopology> cellListener) {
     this.worker = worker;
     this.memory = memory;
     this.chunks = chunks;
@@ -81,7 +82,8 @@ public final class SnapshotBuilder {
     this.declaredVertices = declaredVertices;
     this.directed = directed;
     this.weightFormat = weightFormat;
-    this.nameListener = nameListener;
+    this.hasTextIds = hasTextIds;
+    this.cellListener = cellListener;
     exchange = worker.getExchange();
     hasArcCodes =
         Reductions.matchAny(
@@ -107,7 +109,15 @@ public final class SnapshotBuilder {
       batches.forEach(batch -> chunks.add(EdgeChunk.storeBatch(store, batch)));
       batches.clear();
       return new SnapshotBuilder(
-              worker, memory, chunks, List.of(), VertexRange.EMPTY, directed, weightFormat, null)
+              worker,
+              memory,
+              chunks,
+              List.of(),
+              VertexRange.EMPTY,
+              directed,
+              weightFormat,
+              false,
+              _ -> {})
           .partitionAndWrite(options, _ -> {});
     }
   }
@@ -191,7 +201,7 @@ public final class SnapshotBuilder {
             weightFormat,
             graph.cellCount(),
             directory.getShardCount(),
-            nameListener != null);
+            hasTextIds);
     InteriorOrder interiorOrder = new InteriorOrder();
     for (int position = 0, count = graph.builders().size(); position < count; position++) {
       exchange.checkAborted();
@@ -200,9 +210,7 @@ public final class SnapshotBuilder {
           graph.builders().removeFirst().buildCell(graph.hubs(), hasArcCodes, interiorOrder);
       assembler.writeCell(cell);
       directory.addCell(cell.topology());
-      if (nameListener != null) {
-        nameListener.accept(cell.topology());
-      }
+      cellListener.accept(cell.topology());
     }
     worker.reportProgress("writing the directories", 0.93);
     SnapshotLayout layout = assembler.finishSnapshot();

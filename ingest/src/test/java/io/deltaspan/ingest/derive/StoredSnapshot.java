@@ -16,12 +16,14 @@ import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.DirectoryShard;
 import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.EdgeEntries;
+import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.TextIds;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.ingest.columns.ColumnWriter;
 import io.deltaspan.ingest.input.BaseSnapshot;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.InputReader;
@@ -42,6 +44,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +55,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +66,7 @@ record StoredSnapshot(
     SnapshotLayout layout,
     @Nullable TextIds textIds,
     InputSchema schema,
+    SnapshotColumns columns,
     MemoryArtifact parts,
     Set<Integer> writtenParts) {
   private static final int WORKER_COUNT = 3;
@@ -74,44 +79,66 @@ record StoredSnapshot(
 
   static StoredSnapshot loadText(
       Path directory, String text, int cellSize, int hubDegree, Map<String, Object> options) {
-    LoadRequest request = createRequest(List.of(writeFile(directory, "edges.csv", text)), options);
-    MemoryArtifact parts = new MemoryArtifact();
     StoredSnapshot loaded =
-        runWorkers(
+        loadFiles(
             directory,
-            parts,
-            1 << 30,
-            (worker, memory) -> {
-              LoadedEdges edges =
-                  InputReader.readEdges(
-                      worker, request, createContext(directory, WORKER_COUNT), memory);
-              NameDictionary names = edges.names();
-              SnapshotLayout layout =
-                  new SnapshotBuilder(
-                          worker,
-                          memory,
-                          edges.chunks(),
-                          edges.skippedRows(),
-                          edges.declaredVertices(),
-                          edges.directed(),
-                          edges.weightFormat(),
-                          names == null ? null : names::addCell)
-                      .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
-              TextIds textIds =
-                  names == null
-                      ? null
-                      : names.writeNames(
-                          worker, layout.getDirectoryShardPart(layout.directoryShardCount()));
-              return new StoredSnapshot(
-                  directory,
-                  layout,
-                  textIds,
-                  Objects.requireNonNull(edges.schema()),
-                  parts,
-                  Set.of());
-            });
+            List.of(writeFile(directory, "edges.csv", text)),
+            cellSize,
+            hubDegree,
+            options);
     // Half of the bases come from an earlier release.
     return text.length() % 2 == 0 ? loaded : loaded.convertReleasedCopy();
+  }
+
+  static StoredSnapshot loadFiles(
+      Path directory,
+      List<LoadRequest.InputFile> files,
+      int cellSize,
+      int hubDegree,
+      Map<String, Object> options) {
+    LoadRequest request = createRequest(files, options);
+    LoadRequestValidator.validateRequest(request, new ImportDirectories(List.of(directory)));
+    MemoryArtifact parts = new MemoryArtifact();
+    return runWorkers(
+        directory,
+        parts,
+        1 << 30,
+        (worker, memory) -> {
+          LoadedEdges edges =
+              InputReader.readEdges(
+                  worker, request, createContext(directory, WORKER_COUNT), memory);
+          NameDictionary names = edges.names();
+          ColumnWriter columns =
+              ColumnWriter.forLoad(
+                  worker, memory, request, createContext(directory, WORKER_COUNT), edges);
+          SnapshotLayout layout =
+              new SnapshotBuilder(
+                      worker,
+                      memory,
+                      edges.chunks(),
+                      edges.skippedRows(),
+                      edges.declaredVertices(),
+                      edges.directed(),
+                      edges.weightFormat(),
+                      names != null,
+                      names == null
+                          ? columns::addCell
+                          : ((Consumer<CellTopology>) names::addCell).andThen(columns::addCell))
+                  .partitionAndWrite(new PartitionOptions(hubDegree, cellSize), _ -> {});
+          TextIds textIds =
+              names == null
+                  ? null
+                  : names.writeNames(
+                      worker, layout.getDirectoryShardPart(layout.directoryShardCount()));
+          return new StoredSnapshot(
+              directory,
+              layout,
+              textIds,
+              Objects.requireNonNull(edges.schema()),
+              columns.writeLayers(layout, new ArrayList<>()),
+              parts,
+              Set.of());
+        });
   }
 
   /** Stores this snapshot as release 0.2.0 did, and returns the conversion of that copy. */
@@ -145,11 +172,11 @@ record StoredSnapshot(
                         .filter(cell -> cell % WORKER_COUNT == worker.getExchange().getRank())
                         .toArray()));
     assertThat(Json.toTree(converted)).isEqualTo(Json.toTree(layout));
-    return new StoredSnapshot(directory, converted, textIds, schema, output, Set.of());
+    return new StoredSnapshot(directory, converted, textIds, schema, columns, output, Set.of());
   }
 
   StoredSnapshot withSchema(InputSchema newSchema) {
-    return new StoredSnapshot(directory, layout, textIds, newSchema, parts, writtenParts);
+    return new StoredSnapshot(directory, layout, textIds, newSchema, columns, parts, writtenParts);
   }
 
   StoredSnapshot deriveText(
@@ -185,6 +212,7 @@ record StoredSnapshot(
         result.layout(),
         result.textIds(),
         result.schema(),
+        result.columns(),
         output.inheritParts(parts),
         written);
   }
@@ -218,12 +246,13 @@ record StoredSnapshot(
         layout,
         textIds,
         Json.decode(Json.encode(schema), InputSchema.class),
+        columns,
         parts,
         assigner.apply(layout.countCells()),
         assigner.apply(Objects.requireNonNull(layout.layers()).edgeShardCount()));
   }
 
-  private List<CellRows> readCells() {
+  List<CellRows> readCells() {
     return IntStream.range(0, layout.countCells())
         .mapToObj(SnapshotReader.open(parts)::readRows)
         .toList();
@@ -363,7 +392,7 @@ record StoredSnapshot(
     }
   }
 
-  private List<String> listNames(CellTopology cell) {
+  List<String> listNames(CellTopology cell) {
     if (textIds == null) {
       return Arrays.stream(cell.vertexIds()).mapToObj(Long::toString).toList();
     }
@@ -379,7 +408,7 @@ record StoredSnapshot(
     return weight == EdgeBatch.NO_ARC ? "-1" : layout.weightFormat().format(weight);
   }
 
-  private static LoadRequest.InputFile writeFile(Path directory, String name, String text) {
+  static LoadRequest.InputFile writeFile(Path directory, String name, String text) {
     try {
       return new LoadRequest.InputFile(
           Files.writeString(directory.resolve(name), text).toString(), null);

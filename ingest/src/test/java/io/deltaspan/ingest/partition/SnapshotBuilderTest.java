@@ -154,7 +154,8 @@ class SnapshotBuilderTest {
                         VertexRange.EMPTY,
                         graph.directed(),
                         graph.weightFormat(),
-                        null),
+                        false,
+                        _ -> {}),
                     rank);
               }
             });

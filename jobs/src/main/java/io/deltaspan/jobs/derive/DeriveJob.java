@@ -3,6 +3,8 @@ package io.deltaspan.jobs.derive;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CommittedStage;
@@ -84,9 +86,19 @@ public final class DeriveJob extends LoadJob {
     long inputBytes = LoadRequestValidator.validateRequest(request, services.imports());
     SnapshotRecord base = control.getSnapshot(baseName).requireId(request.baseId());
     SnapshotLayout layout = LoadDetail.decodeLayout(base);
+    if (request.hasChange(Change.UPDATE_ATTRIBUTES)
+        && LoadDetail.decode(base).columns().attributes().isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "snapshot '" + baseName + "' has no attributes to update; load it with --attributes");
+    }
     CommittedStage layered = findLayeredBase(base);
     ChangeSurvey survey =
-        layered == null || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
+        layered == null
+                || inputBytes > ChangeSurveyor.MAX_INPUT_BYTES
+                || !request.files().stream()
+                    .map(LoadRequest.InputFile::change)
+                    .allMatch(Change.OF_EDGES::contains)
             ? null
             : surveyChange(services, layered, request);
     long addedBytes =
@@ -175,6 +187,7 @@ public final class DeriveJob extends LoadJob {
         detail.layout(),
         detail.textIds(),
         detail.recoverSchema(),
+        detail.columns(),
         parts,
         rankOfCell,
         rankOfEdgeShard);
@@ -250,6 +263,7 @@ public final class DeriveJob extends LoadJob {
         columnNames,
         new LoadDetail.Derivation(
             context.getSnapshot().name(), result.maxEdgeId(), detail.normalizesIds()),
-        result.schema());
+        result.schema(),
+        result.columns());
   }
 }

@@ -6,9 +6,11 @@ import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayers;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.ingest.columns.ColumnWriter;
 import io.deltaspan.ingest.input.InputDigester;
 import io.deltaspan.ingest.input.InputGenerator;
 import io.deltaspan.ingest.input.InputReader;
@@ -25,7 +27,9 @@ import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +98,7 @@ public final class ResumableLoad {
     Input input = obtainEdges(worker, memory);
     LoadedEdges edges = input.edges();
     NameDictionary names = edges.names();
+    ColumnWriter columns = ColumnWriter.forLoad(worker, memory, spec.files(), nodeContext, edges);
     SnapshotLayout layout =
         writeCells(
             worker,
@@ -106,21 +111,30 @@ public final class ResumableLoad {
                 edges.declaredVertices(),
                 edges.directed(),
                 edges.weightFormat(),
-                names == null ? null : names::addCell));
+                names != null,
+                cell -> {
+                  columns.addCell(cell);
+                  if (names != null) {
+                    names.addCell(cell);
+                  }
+                }));
     TextIds textIds =
         names == null
             ? null
             : names.writeNames(
                 worker,
                 SnapshotLayers.getTopologyPart(layout.countCells() + layout.directoryShardCount()));
+    List<String> notes = new ArrayList<>(edges.notes());
+    SnapshotColumns storedColumns = columns.writeLayers(layout, notes);
     return new LoadDetail(
         layout,
         textIds,
-        edges.notes(),
+        notes,
         input.fingerprint(),
         edges.columnNames(),
         null,
-        edges.schema());
+        edges.schema(),
+        storedColumns);
   }
 
   private Input obtainEdges(Worker worker, LoadMemory memory) {
@@ -135,7 +149,9 @@ public final class ResumableLoad {
     }
     long startNanos = System.nanoTime();
     Input input = readInput(worker, memory);
+    // The checkpoint has no attributes, and no lines for their errors.
     if (writesCheckpoints
+        && input.edges().attributes() == null
         && isWorthStoring(worker, input.edges(), System.nanoTime() - startNanos)) {
       worker.finishCheckpoint(
           new Checkpoint(

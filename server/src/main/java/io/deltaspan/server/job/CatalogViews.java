@@ -47,6 +47,8 @@ public final class CatalogViews {
         detail.textIds() == null ? "integer" : "text",
         format.float64() ? "float64" : format.decimalCount() > 0 ? "decimal" : "integer",
         format.exactSums() == null ? null : true,
+        detail.columns().listAttributeNames(),
+        detail.columns().hasCoordinates(),
         layout.countCells(),
         layout.hubCount(),
         layout.boundaryVertexCount(),

@@ -60,12 +60,17 @@ final class ParquetColumnReader {
   private final LongArrayList idOfEntry = new LongArrayList();
 
   ParquetColumnReader(ColumnRole role, ParsedChunk output) {
+    this(role, output, output.getWeightReader(role));
+  }
+
+  /** An attribute is read like a weight, with its own {@code weightReader}. */
+  ParquetColumnReader(ColumnRole role, ParsedChunk output, WeightReader weightReader) {
     this.role = role;
     this.output = output;
     isWeight = role == ColumnRole.WEIGHT || role == ColumnRole.REVERSE_WEIGHT;
     isDirection = role == ColumnRole.DIRECTION;
     ids = role == ColumnRole.EDGE_ID ? output.getEdgeIds() : output.getEndpoints().getColumn(role);
-    weightReader = output.getWeightReader(role);
+    this.weightReader = weightReader;
     weights = weightReader.getColumn();
   }
 

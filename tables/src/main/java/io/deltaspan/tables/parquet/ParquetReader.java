@@ -17,6 +17,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.rows.EndpointColumns;
 import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.DeclinedColumn;
@@ -135,6 +136,11 @@ public final class ParquetReader implements AutoCloseable {
               validateColumn(column, roles.get(column));
             }
           }
+          for (int column : columns.getValues().attributes().findColumns(header)) {
+            if (column >= 0 && column < schemas.size() && reader.getFileMetaData().numRows() > 0) {
+              validateColumn(column, ColumnRole.WEIGHT);
+            }
+          }
           return new FileLayout(
               FileLayout.Dialect.PARQUET,
               Separator.COMMA,
@@ -212,6 +218,19 @@ public final class ParquetReader implements AutoCloseable {
                         }));
       }
     }
+    int[] attributeColumns = output.getAttributeColumns();
+    for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+      int column = attributeColumns[attribute];
+      if (column != AttributeColumns.NO_COLUMN) {
+        ParquetColumnReader values =
+            new ParquetColumnReader(
+                ColumnRole.WEIGHT, output, output.getAttributeReaders().get(attribute));
+        requireRowCount(
+            translateFailures(() -> readColumn(slice, column, ColumnRole.WEIGHT, values)),
+            slice,
+            output);
+      }
+    }
     if (ExportHeader.isUpdate(layout) && !output.getMissingRows().isEmpty()) {
       markVertexRows(slice, output);
     }
@@ -274,6 +293,11 @@ public final class ParquetReader implements AutoCloseable {
 
   private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output)
       throws IOException {
+    return readColumn(slice, columnIndex, role, new ParquetColumnReader(role, output));
+  }
+
+  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column)
+      throws IOException {
     List<RowGroup> groups = reader.getFileMetaData().rowGroups();
     if (columnIndex == reader.getFileSchema().getColumns().size()) {
       ParquetMetadata.RangeIndex index = findRangeIndex().orElseThrow();
@@ -292,7 +316,7 @@ public final class ParquetReader implements AutoCloseable {
       long firstRow =
           slice.firstRow()
               + groups.stream().limit(slice.groupIndex()).mapToLong(RowGroup::numRows).sum();
-      return new ParquetColumnReader(role, output).readRange(index, firstRow, slice.rowCount());
+      return column.readRange(index, firstRow, slice.rowCount());
     }
     if (getChunk(slice, columnIndex).metaData().numValues()
         != groups.get(slice.groupIndex()).numRows()) {
@@ -302,9 +326,8 @@ public final class ParquetReader implements AutoCloseable {
         slice,
         columnIndex,
         values ->
-            new ParquetColumnReader(role, output)
-                .readValues(
-                    getSchema(columnIndex), values, metadata, slice.firstRow(), slice.rowCount()));
+            column.readValues(
+                getSchema(columnIndex), values, metadata, slice.firstRow(), slice.rowCount()));
   }
 
   private ColumnSchema getSchema(int columnIndex) {

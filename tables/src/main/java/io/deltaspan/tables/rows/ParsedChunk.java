@@ -16,6 +16,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one chunk. Row and line indexes are zero-based and relative to the chunk. */
@@ -28,6 +30,8 @@ public final class ParsedChunk {
   private final LongColumn edgeIds;
   private final WeightReader weights;
   private final WeightReader reverseWeights;
+  private final int[] attributeColumns;
+  private final List<WeightReader> attributes;
   private final DirectionReader directionReader;
 
   /** The {@link Direction#mask} of each row. */
@@ -77,6 +81,11 @@ public final class ParsedChunk {
     reverseWeights =
         new WeightReader(
             ColumnRole.REVERSE_WEIGHT, layout, options, hasReverseWeights ? capacity : 0);
+    attributeColumns = options.attributes().findColumns(layout.header());
+    attributes =
+        IntStream.range(0, attributeColumns.length)
+            .mapToObj(attribute -> new WeightReader(attribute, layout, options, capacity))
+            .toList();
     directionReader = new DirectionReader(layout, options);
     directions = new LongColumn(hasDirections ? capacity : 0);
   }
@@ -138,6 +147,21 @@ public final class ParsedChunk {
   public WeightRange getWeightRange() {
     return new WeightRange(getWeights().getMaxMantissas())
         .mergeRange(new WeightRange(reverseWeights.getColumn().getMaxMantissas()));
+  }
+
+  /** Returns the column index of each attribute, or {@link AttributeColumns#NO_COLUMN}. */
+  public int[] getAttributeColumns() {
+    return attributeColumns;
+  }
+
+  /** Returns a reader per attribute, which stays empty if the file lacks its column. */
+  public List<WeightReader> getAttributeReaders() {
+    return attributes;
+  }
+
+  /** Streams the readers of the weights and of the attributes. */
+  public Stream<WeightReader> streamNumberReaders() {
+    return Stream.concat(getWeightReaders().stream(), attributes.stream());
   }
 
   /** Returns the readers of the chunk's weight columns. */
@@ -211,7 +235,7 @@ public final class ParsedChunk {
   public void moveToStore(SpillStore store) {
     storedRowCount = getRowCount();
     endpoints.moveToStore(store);
-    getWeightReaders().forEach(reader -> reader.getColumn().moveToStore(store));
+    streamNumberReaders().forEach(reader -> reader.getColumn().moveToStore(store));
     edgeIds.moveToStore(store);
     directions.moveToStore(store);
   }
@@ -219,7 +243,7 @@ public final class ParsedChunk {
   /** Releases the columns in the store. */
   public void discardRows() {
     endpoints.discardRows();
-    getWeightReaders().forEach(reader -> reader.getColumn().discardRows());
+    streamNumberReaders().forEach(reader -> reader.getColumn().discardRows());
     var _ = edgeIds.takeValues();
     var _ = directions.takeValues();
   }
@@ -293,9 +317,9 @@ public final class ParsedChunk {
 
   /** Completes the columns after the last row, and returns this chunk. */
   public ParsedChunk finishRows() {
-    // The Parquet reader adds no endpoints for a table of changes.
-    if (sources.isEmpty() && targets.isEmpty()) {
-      sources.size(edgeIds.getValues().size());
+    // The Parquet reader adds no endpoints for a table of changes, and no targets for vertices.
+    if (targets.isEmpty()) {
+      sources.size(Math.max(sources.size(), edgeIds.getValues().size()));
       targets.size(sources.size());
     }
     endpoints.summarizeRows();

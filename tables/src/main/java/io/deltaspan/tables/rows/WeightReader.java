@@ -1,5 +1,6 @@
 package io.deltaspan.tables.rows;
 
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.ExportHeader;
 import io.deltaspan.tables.schema.FileLayout;
@@ -7,13 +8,17 @@ import io.deltaspan.tables.schema.ValueOptions;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.NullMarkers;
 import io.deltaspan.tables.values.NumberParser;
+import io.deltaspan.tables.values.WeightOptions;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
 
-/** Applies the rules for missing, negative and ambiguous values to one weight column of a chunk. */
+/**
+ * Applies the rules for missing, negative and ambiguous values to a chunk's weight or attribute.
+ */
 public final class WeightReader {
   /** The forms in which weights were written. The forms of a whole load decide on its errors. */
   public enum Notation {
@@ -32,7 +37,10 @@ public final class WeightReader {
   private static final String MISSING_WEIGHT_HINT =
       "; pass --skip-missing-weights to skip the rows without a weight, or --default-weight W to give them one";
 
-  private final ColumnRole role;
+  private final String label;
+  private final boolean isAttribute;
+  private final boolean isSigned;
+  private final BitSet negativeRows = new BitSet();
   private final ValueOptions options;
   private final boolean decimalComma;
   private final boolean hasReverseWeights;
@@ -45,7 +53,9 @@ public final class WeightReader {
   private boolean needsDecimalComma;
 
   WeightReader(ColumnRole role, FileLayout layout, ValueOptions options, int capacity) {
-    this.role = role;
+    label = role.getName();
+    isAttribute = false;
+    isSigned = false;
     this.options = options;
     decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
     hasReverseWeights = layout.hasColumn(ColumnRole.REVERSE_WEIGHT) || options.allowsAbsentArcs();
@@ -56,6 +66,37 @@ public final class WeightReader {
             && (defersMissing || layout.hasColumn(ColumnRole.REVERSE_WEIGHT))
             && (role == ColumnRole.WEIGHT || !layout.hasColumn(ColumnRole.WEIGHT));
     column = new WeightColumn(options.weights(), capacity);
+  }
+
+  /** Creates the reader of an attribute, which keeps a missing value as {@code NO_ARC}. */
+  WeightReader(int attribute, FileLayout layout, ValueOptions tableOptions, int capacity) {
+    label = tableOptions.attributes().getLabel(attribute);
+    isAttribute = true;
+    isSigned = tableOptions.attributes().areCoordinates();
+    options =
+        new ValueOptions(
+            new WeightOptions(isSigned, null),
+            tableOptions.decimalComma(),
+            null,
+            true,
+            Map.of(),
+            false,
+            false,
+            AttributeColumns.NONE);
+    decimalComma = Objects.requireNonNullElse(options.decimalComma(), layout.decimalComma());
+    hasReverseWeights = false;
+    defersMissing = false;
+    recordsMissingRows = false;
+    column = new WeightColumn(options.weights(), capacity);
+  }
+
+  /** Returns whether {@link #getColumn} has magnitudes, and {@link #getNegativeRows} the signs. */
+  public boolean isSigned() {
+    return isSigned;
+  }
+
+  public BitSet getNegativeRows() {
+    return negativeRows;
   }
 
   public WeightColumn getColumn() {
@@ -124,17 +165,20 @@ public final class WeightReader {
     BigDecimal weight;
     try {
       weight =
-          NumberParser.parseNumber(
-              field, decimalComma && !isPrintedNumber, options.decimalComma() != null);
+          // No coordinate has a thousands separator.
+          isSigned
+              ? NumberParser.parseNumber(field.replace(',', '.'), false, true)
+              : NumberParser.parseNumber(
+                  field, decimalComma && !isPrintedNumber, options.decimalComma() != null);
     } catch (InvalidRowException e) {
       needsDecimalComma =
           !decimalComma
               && options.decimalComma() == null
               && NumberParser.requiresDecimalComma(field);
-      throw new InvalidRowException(role.getName() + " " + e.getMessage());
+      throw new InvalidRowException(label + " " + e.getMessage());
     }
     if (weight.signum() < 0) {
-      addNegative(field);
+      addNegative(isSigned ? weight : field);
       return;
     }
     if (decimalComma || isPrintedNumber || field.indexOf('.') < 0) {
@@ -148,6 +192,14 @@ public final class WeightReader {
   }
 
   public void addNegative(Object value) {
+    if (isSigned) {
+      negativeRows.set(column.getCount());
+      column.addWeight(new BigDecimal(value.toString()).negate());
+      return;
+    }
+    if (isAttribute) {
+      throw new InvalidRowException("%s '%s' is negative".formatted(label, value));
+    }
     if (!allowsNegative()) {
       throw new InvalidRowException(
           "weight '%s' is negative; if that means that the arc does not exist, as in pgRouting, name the cost of the other direction with --columns weight=NAME,reverse_weight=NAME"
@@ -162,7 +214,7 @@ public final class WeightReader {
     missingRows.set(column.getCount(), recordsMissingRows);
     if (hasReverseWeights && options.defaultWeight() != null) {
       throw new InvalidRowException(
-          role.getName()
+          label
               + " "
               + cause
               + ", and a default weight does not apply to edges with a reverse_weight column; omit --default-weight");
@@ -171,7 +223,7 @@ public final class WeightReader {
     } else if (options.defaultWeight() != null) {
       column.addWeight(options.defaultWeight());
     } else {
-      throw new InvalidRowException(role.getName() + " " + cause + MISSING_WEIGHT_HINT);
+      throw new InvalidRowException(label + " " + cause + MISSING_WEIGHT_HINT);
     }
   }
 

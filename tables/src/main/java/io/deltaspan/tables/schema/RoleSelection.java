@@ -286,7 +286,12 @@ final class RoleSelection {
 
   private List<Integer> findSynonyms(ColumnRole role) {
     boolean hasTextIds = role == EDGE_ID && ColumnNames.isSumoHeader(header);
-    return findUsableColumns(role, name -> ColumnNames.findRole(name) == role && !hasTextIds);
+    return findUsableColumns(
+        role,
+        name ->
+            ColumnNames.findRole(name) == role
+                && !hasTextIds
+                && !(role == WEIGHT && resolver.getValues().attributes().hasName(name)));
   }
 
   private List<Integer> findUsableColumns(ColumnRole role, Predicate<String> condition) {

@@ -33,7 +33,8 @@ public record ValueOptions(
     boolean skipsMissingWeights,
     Map<String, Direction> directionValues,
     boolean allowsAbsentArcs,
-    boolean keepsTotals) {
+    boolean keepsTotals,
+    AttributeColumns attributes) {
   private static final Pattern DIRECTION_ENTRY =
       Pattern.compile("(?i)(.*)=\\s*(forward|backward|both|none)\\s*");
 
@@ -62,7 +63,8 @@ public record ValueOptions(
         skipMissingWeights,
         directionValues == null ? Map.of() : parseDirectionValues(directionValues),
         false,
-        keepTotals);
+        keepTotals,
+        AttributeColumns.NONE);
   }
 
   public ValueOptions allowAbsentArcs() {
@@ -73,7 +75,20 @@ public record ValueOptions(
         skipsMissingWeights,
         directionValues,
         true,
-        keepsTotals);
+        keepsTotals,
+        attributes);
+  }
+
+  public ValueOptions withAttributes(AttributeColumns newAttributes) {
+    return new ValueOptions(
+        weights,
+        decimalComma,
+        defaultWeight,
+        skipsMissingWeights,
+        directionValues,
+        allowsAbsentArcs,
+        keepsTotals,
+        newAttributes);
   }
 
   private static Map<String, Direction> parseDirectionValues(List<String> entries) {

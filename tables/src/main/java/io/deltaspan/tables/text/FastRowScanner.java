@@ -11,6 +11,7 @@ import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.WeightColumn;
 import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.rows.WeightReader.Notation;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.DeclinedColumn;
 import io.deltaspan.tables.schema.FileLayout;
@@ -57,6 +58,10 @@ final class FastRowScanner {
   private long edgeId;
   private final ScannedWeight weight;
   private final ScannedWeight reverseWeight;
+
+  /** By column index; empty if the table has no attributes. */
+  private final @Nullable ScannedWeight[] attributes;
+
   private Direction direction = Direction.FORWARD;
 
   /** The names of the columns. A line that repeats one, in any letter case, may be a header. */
@@ -67,6 +72,7 @@ final class FastRowScanner {
     private final WeightReader reader;
     private long mantissa;
     private int decimalCount;
+    private boolean negative;
     private Notation notation = Notation.INTEGER;
     private @Nullable Notation markedNotation;
 
@@ -81,6 +87,9 @@ final class FastRowScanner {
         if (notation != markedNotation) {
           reader.markNotation(notation);
           markedNotation = notation;
+        }
+        if (negative) {
+          reader.getNegativeRows().set(reader.getColumn().getCount());
         }
         reader.getColumn().addWeight(mantissa, decimalCount);
       }
@@ -101,6 +110,14 @@ final class FastRowScanner {
     hasDirections = layout.hasColumn(ColumnRole.DIRECTION);
     weight = new ScannedWeight(output.getWeightReader(ColumnRole.WEIGHT));
     reverseWeight = new ScannedWeight(output.getWeightReader(ColumnRole.REVERSE_WEIGHT));
+    int[] attributeColumns = output.getAttributeColumns();
+    attributes = new ScannedWeight[attributeColumns.length == 0 ? 0 : roles.length];
+    for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+      if (attributeColumns[attribute] != AttributeColumns.NO_COLUMN) {
+        attributes[attributeColumns[attribute]] =
+            new ScannedWeight(output.getAttributeReaders().get(attribute));
+      }
+    }
     decimalMark = (byte) (weight.reader.hasDecimalComma() ? ',' : '.');
     header =
         layout.header().stream()
@@ -137,6 +154,11 @@ final class FastRowScanner {
         }
         if (hasDirections) {
           output.addDirection(direction);
+        }
+        for (ScannedWeight attribute : attributes) {
+          if (attribute != null) {
+            attribute.addToColumn();
+          }
         }
         offset = next;
       }
@@ -189,6 +211,10 @@ final class FastRowScanner {
       offset = scanIgnored(offset, column, quoted);
     } else {
       offset = scanId(offset, column, quoted);
+    }
+    ScannedWeight attribute = column < attributes.length ? attributes[column] : null;
+    if (attribute != null && scanWeight(quoted ? start + 1 : start, quoted, attribute) != offset) {
+      return DECLINED;
     }
     if (quoted && offset != DECLINED) {
       boolean closed = getByte(offset) == '"' && getByte(offset + 1) != ' ';
@@ -300,6 +326,10 @@ final class FastRowScanner {
     result.mantissa = value;
     result.decimalCount = decimalCount;
     end = isExponent(end) ? scanExponent(end + 1, result) : end;
+    if (result.reader.isSigned()) {
+      result.negative = negative;
+      return end;
+    }
     if (negative && result.mantissa > 0) {
       result.mantissa = EdgeBatch.NO_ARC;
       result.reader.markNegative();

@@ -44,7 +44,9 @@ final class IntegerRowScanner {
     roles = layout.roles();
     separator = (byte) layout.separator().getCharacter();
     boolean isSupported =
-        layout.dialect() != FileLayout.Dialect.DIMACS && INTEGER_ROLES.containsAll(roles);
+        layout.dialect() != FileLayout.Dialect.DIMACS
+            && INTEGER_ROLES.containsAll(roles)
+            && output.getAttributeColumns().length == 0;
     values = new long[isSupported ? roles.size() * BATCH_LENGTH : 0];
   }
 

@@ -1,6 +1,7 @@
 package io.deltaspan.tables.text;
 
 import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.DeclinedColumn;
@@ -147,6 +148,16 @@ final class RecordParser {
       } else if (declined != null && column < fields.size()) {
         byte[] value = fields.get(column).getBytes(StandardCharsets.UTF_8);
         declined.validateValue(value, 0, value.length);
+      }
+    }
+    int[] attributeColumns = output.getAttributeColumns();
+    for (int attribute = 0; attribute < attributeColumns.length; attribute++) {
+      int column = attributeColumns[attribute];
+      if (column != AttributeColumns.NO_COLUMN) {
+        output
+            .getAttributeReaders()
+            .get(attribute)
+            .addText(column < fields.size() ? fields.get(column) : "");
       }
     }
     if (marksVertexRows

@@ -1,0 +1,73 @@
+package io.deltaspan.ingest.columns;
+
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.SnapshotColumns;
+import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.ingest.input.BaseSnapshot;
+import io.deltaspan.ingest.input.InputReader;
+import io.deltaspan.ingest.input.LoadedEdges;
+import io.deltaspan.ingest.input.ValueTable;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Worker;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's part in writing both optional layers. Without them it does nothing. */
+public record ColumnWriter(AttributeWriter attributes, CoordinateWriter coordinates) {
+  /** Collective: reads the vertices of a load whose {@code edges} are read. */
+  public static ColumnWriter forLoad(
+      Worker worker,
+      LoadMemory memory,
+      @Nullable LoadRequest request,
+      InputReader.NodeContext context,
+      LoadedEdges edges) {
+    Integer textSeed = edges.names() == null ? null : edges.names().getSeed();
+    return new ColumnWriter(
+        new AttributeWriter(worker, memory, null, edges.attributes(), null),
+        new CoordinateWriter(
+            worker,
+            memory,
+            null,
+            request == null
+                ? null
+                : ValueTable.readVertices(worker, request, textSeed, context, memory)));
+  }
+
+  /** Collective: reads the new attributes and coordinates of a derivation. */
+  public static ColumnWriter forDerivation(
+      Worker worker,
+      LoadMemory memory,
+      LoadRequest request,
+      InputReader.NodeContext context,
+      BaseSnapshot base,
+      @Nullable ValueTable addedEdges) {
+    Integer textSeed = base.textIds() == null ? null : base.textIds().seed();
+    return new ColumnWriter(
+        new AttributeWriter(
+            worker,
+            memory,
+            base,
+            addedEdges,
+            ValueTable.readUpdates(worker, request, base, context, memory)),
+        new CoordinateWriter(
+            worker,
+            memory,
+            base,
+            ValueTable.readVertices(worker, request, textSeed, context, memory)));
+  }
+
+  /** Registers a topology that this worker has written. */
+  public void addCell(CellTopology topology) {
+    attributes.addCell(topology);
+    coordinates.addCell(topology);
+  }
+
+  /** Collective: writes the layers of the snapshot that has {@code layout}. */
+  public SnapshotColumns writeLayers(SnapshotLayout layout, List<String> notes) {
+    SnapshotColumns columns =
+        new SnapshotColumns(attributes.writeLayer(layout, notes), coordinates.hasLayer());
+    coordinates.writeLayer(layout, notes);
+    return columns;
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes the optional layers of a snapshot: edge attributes and vertex coordinates. */
+package io.deltaspan.ingest.columns;

@@ -1,0 +1,267 @@
+package io.deltaspan.ingest.input;
+
+import io.deltaspan.api.Change;
+import io.deltaspan.api.LoadRequest;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.SpillStore;
+import io.deltaspan.format.EdgeBatch;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.partition.LoadMemory;
+import io.deltaspan.runtime.Collectives;
+import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.rows.EndpointColumns;
+import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.tables.rows.WeightReader;
+import io.deltaspan.tables.schema.AttributeColumns;
+import io.deltaspan.tables.schema.ColumnResolver;
+import io.deltaspan.tables.schema.ColumnRole;
+import io.deltaspan.tables.schema.PointColumnResolver;
+import io.deltaspan.tables.schema.TableKind;
+import io.deltaspan.tables.schema.ValueOptions;
+import io.deltaspan.tables.values.IdType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's rows of a key and numbers: the attributes of edges, or the coordinates of vertices.
+ */
+public final class ValueTable {
+  /** The value of an empty field. */
+  public static final long EMPTY = EdgeBatch.NO_ARC;
+
+  /** The value of a column that the row's file lacks. */
+  public static final long ABSENT = -2;
+
+  /** Receives the rows of one chunk, and the index of its first row in the whole table. */
+  public interface ChunkHandler {
+    void handleChunk(long firstRowIndex, long[] keys, long[][] values);
+  }
+
+  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> keys) {}
+
+  private final Exchange exchange;
+  private final ParsedInput input;
+  private final AttributeColumns attributes;
+  private final List<Source> sources = new ArrayList<>();
+  private long firstEdgeId;
+
+  private ValueTable(Exchange exchange, ParsedInput input, AttributeColumns attributes) {
+    this.exchange = exchange;
+    this.input = input;
+    this.attributes = attributes;
+  }
+
+  /** Collective: returns the attributes of an edge list whose edges are not yet taken, if any. */
+  static @Nullable ValueTable fromEdges(
+      Exchange exchange, ParsedInput input, ValueOptions options, SpillStore store) {
+    return options.attributes().names().isEmpty()
+        ? null
+        : collectAttributes(exchange, input, options, store, true);
+  }
+
+  private static ValueTable collectAttributes(
+      Exchange exchange,
+      ParsedInput input,
+      ValueOptions options,
+      SpillStore store,
+      boolean needsAll) {
+    AttributeColumns attributes = options.attributes();
+    input
+        .getColumns()
+        .validateLayouts(layout -> attributes.validateHeader(layout.header(), needsAll));
+    for (int index = 0; index < attributes.names().size(); index++) {
+      int attribute = index;
+      new NotationValidator(
+              input,
+              options,
+              attributes.getLabel(attribute),
+              parsed ->
+                  parsed.getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN
+                      ? List.of()
+                      : List.of(parsed.getAttributeReaders().get(attribute)))
+          .validateNotations(new ArrayList<>());
+    }
+    ValueTable table = new ValueTable(exchange, input, attributes);
+    boolean hasIds = input.getColumns().hasEdgeIds();
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) ->
+                table.sources.add(
+                    new Source(
+                        chunk,
+                        parsed,
+                        hasIds
+                            ? store.storeLongs(parsed.getEdgeIds().toLongArray())::readLongs
+                            : () ->
+                                LongStream.range(0, parsed.getRowCount())
+                                    .map(
+                                        row ->
+                                            table.firstEdgeId + input.getFirstRowIndex(chunk) + row)
+                                    .toArray())));
+    return table;
+  }
+
+  /** Collective: reads the files of {@code --update-attributes}, if {@code request} has any. */
+  public static @Nullable ValueTable readUpdates(
+      Worker worker,
+      LoadRequest request,
+      BaseSnapshot base,
+      InputReader.NodeContext context,
+      LoadMemory memory) {
+    LoadRequest selected = request.selectChange(Change.UPDATE_ATTRIBUTES);
+    if (selected.files().isEmpty()) {
+      return null;
+    }
+    ValueOptions options =
+        LoadRequestValidator.parseValueOptions(
+                base.schema().completeRequest(selected, Change.UPDATE_ATTRIBUTES))
+            .withAttributes(new AttributeColumns(base.columns().listAttributeNames(), false));
+    List<String> idColumn =
+        Stream.ofNullable(selected.columns())
+            .flatMap(List::stream)
+            .filter(entry -> entry.matches("\\s*edge_id\\s*=.*"))
+            .toList();
+    ColumnResolver resolver =
+        new ColumnResolver(
+            TableKind.EDGE_IDS,
+            idColumn,
+            options,
+            false,
+            base.schema().columns(),
+            base.layout().directed());
+    ParsedInput input =
+        InputReader.parseFiles(worker, selected, resolver, options, context, memory);
+    validateRows(input, "; to number the edges by row.*", "");
+    return collectAttributes(worker.getExchange(), input, options, memory.store(), false);
+  }
+
+  /**
+   * Collective: reads the files of {@code --vertices}, if {@code request} has any.
+   *
+   * @param textSeed that of the snapshot's {@code TextIds}, or null for integer ids
+   */
+  public static @Nullable ValueTable readVertices(
+      Worker worker,
+      LoadRequest request,
+      @Nullable Integer textSeed,
+      InputReader.NodeContext context,
+      LoadMemory memory) {
+    // The lines above the edge lists' tables say nothing about these files.
+    LoadRequest selected = request.selectChange(Change.SET_VERTICES).withField("skip_lines", null);
+    if (selected.files().isEmpty()) {
+      return null;
+    }
+    InputScanner.requireFinalNewlines(worker.getExchange(), selected, context);
+    ColumnResolver resolver = PointColumnResolver.forVertices(selected.columns());
+    ParsedInput input =
+        InputReader.parseFiles(worker, selected, resolver, resolver.getValues(), context, memory);
+    validateRows(input, "(?<=: |the )source\\b", "vertex");
+    boolean anyNotation = IdType.parse(request.idType()) == IdType.INTEGER;
+    if (textSeed == null) {
+      input.refuseFirstRow(
+          (_, parsed) ->
+              parsed.getEndpoints().findNonInteger(anyNotation).stream()
+                  .mapToInt(EndpointColumns.Name::row)
+                  .findAny(),
+          "the vertex id is not an integer in plain digits, as those of the edges are");
+    }
+    ValueTable table =
+        new ValueTable(worker.getExchange(), input, resolver.getValues().attributes());
+    input
+        .getOwnChunks()
+        .forEach(
+            (chunk, parsed) -> {
+              EndpointColumns ids = parsed.getEndpoints();
+              if (Boolean.TRUE.equals(request.normalizeIds())) {
+                ids.normalizeNames();
+              }
+              if (textSeed == null) {
+                ids.convertToIntegers(anyNotation);
+              } else {
+                ids.convertToNames();
+                ids.convertToKeys(textSeed);
+              }
+              table.sources.add(
+                  new Source(chunk, parsed, () -> ids.getColumn(ColumnRole.SOURCE).toLongArray()));
+            });
+    return table;
+  }
+
+  /** Rewords the errors of the parsers, which assume an edge list. */
+  private static void validateRows(ParsedInput input, String pattern, String replacement) {
+    try {
+      input.validateRows(null);
+    } catch (DeltaspanException failure) {
+      throw new DeltaspanException(
+          failure.getCode(),
+          String.valueOf(failure.getMessage()).replaceFirst(pattern, replacement),
+          failure);
+    }
+  }
+
+  public List<String> getNames() {
+    return attributes.names();
+  }
+
+  /** Returns the rows of all workers. */
+  public long getRowCount() {
+    return input.getRowCount();
+  }
+
+  /** Sets the id of the first row of an edge list without an id column. */
+  public void setFirstEdgeId(long edgeId) {
+    firstEdgeId = edgeId;
+  }
+
+  /** Streams the keys of each own chunk. */
+  public Stream<long[]> streamKeys() {
+    return sources.stream().map(source -> source.keys.get());
+  }
+
+  /** Streams the extremes of {@code attribute} in each own chunk. */
+  public Stream<long[]> streamMaxMantissas(int attribute) {
+    return sources.stream()
+        .map(
+            source ->
+                source.parsed.getAttributeReaders().get(attribute).getColumn().getMaxMantissas());
+  }
+
+  /** Removes the own rows. Each column is in its one of {@code formats}, which must fit it. */
+  public void takeRows(List<WeightFormat> formats, ChunkHandler handler) {
+    for (Source source : sources) {
+      exchange.checkAborted();
+      long[][] values = new long[formats.size()][];
+      for (int attribute = 0; attribute < values.length; attribute++) {
+        WeightReader reader = source.parsed.getAttributeReaders().get(attribute);
+        long[] column = reader.getColumn().encodeWeights(formats.get(attribute));
+        reader.getNegativeRows().stream().forEach(row -> column[row] |= Long.MIN_VALUE);
+        values[attribute] = Arrays.copyOf(column, source.parsed.getRowCount());
+        if (source.parsed.getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN) {
+          Arrays.fill(values[attribute], ABSENT);
+        }
+      }
+      handler.handleChunk(input.getFirstRowIndex(source.chunk), source.keys.get(), values);
+    }
+  }
+
+  /** Collective: returns the file and line of the row at {@code rowIndex} of the whole table. */
+  public String locateRow(long rowIndex) {
+    List<Collectives.Proposal<String>> found = new ArrayList<>();
+    for (Source source : sources) {
+      long row = rowIndex - input.getFirstRowIndex(source.chunk);
+      if (row >= 0 && row < source.parsed.getRowCount()) {
+        found.add(
+            new Collectives.Proposal<>(
+                0, input.describeLine(source.chunk, source.parsed.getLineIndex((int) row))));
+      }
+    }
+    return Collectives.selectFirst(exchange, found, String.class).orElseThrow().value();
+  }
+}
