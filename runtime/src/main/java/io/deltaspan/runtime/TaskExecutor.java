@@ -7,7 +7,6 @@ import io.deltaspan.common.Priority;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the tasks of all of a node's stages and reads, on one thread per core. Each stage or read
  * has a {@link Queue}. The queues share the threads' time in proportion to their {@link Priority}
- * (stride scheduling), so none starves. A task must not wait for another task, and a long one calls
- * {@link #yieldThread}.
+ * (stride scheduling), so none starves. Within a priority, short stages go before long ones. A task
+ * must not wait for another task, and a long one calls {@link #yieldThread}.
  */
 public final class TaskExecutor implements AutoCloseable {
   private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
@@ -40,6 +39,12 @@ public final class TaskExecutor implements AutoCloseable {
 
   /** A task yields to those of its own priority only if they are this many times shorter. */
   private static final int SHORTER_FACTOR = 4;
+
+  /** A stage is long once it has used this time per thread (journal/what-if-load.md). */
+  private static final long LONG_STAGE_NANOS = 500_000_000;
+
+  /** Short stages go first for at most this multiple of the time that the long ones get. */
+  private static final int SHORT_STAGE_FACTOR = 8;
 
   private static final long FULL_HEAP_DELAY_NANOS = 10_000_000;
   private static final int MAX_REPORT_ATTEMPT_COUNT = 500;
@@ -66,6 +71,9 @@ public final class TaskExecutor implements AutoCloseable {
 
   /** The virtual time of the queue that was served last. A queue that was idle resumes here. */
   private long virtualNanos;
+
+  /** The time for which short stages may still go before long ones. */
+  private long shortStageCreditNanos;
 
   private int startedCount;
   private boolean closed;
@@ -100,19 +108,54 @@ public final class TaskExecutor implements AutoCloseable {
 
   /** A queue without tasks costs nothing, and need not be closed. */
   public Queue createQueue(Priority priority) {
-    return new Queue(priority.getWeight());
+    return new Queue(priority.getWeight(), false);
+  }
+
+  /** Like {@link #createQueue}, for one stage, which yields to short ones once it is long. */
+  public Queue createStageQueue(Priority priority) {
+    return new Queue(priority.getWeight(), true);
   }
 
   /** The tasks of one stage or read, which start in the order of their submission. */
   public final class Queue {
     private final int weight;
+    private final boolean isStage;
     private final Deque<Entry<?>> entries = new ArrayDeque<>();
     private final Deque<Entry<?>> urgentEntries = new ArrayDeque<>();
     private long usedVirtualNanos;
     private long estimateNanos = INITIAL_ESTIMATE_NANOS;
 
-    private Queue(int weight) {
+    private long usedNanos;
+
+    private Queue(int weight, boolean isStage) {
       this.weight = weight;
+      this.isStage = isStage;
+    }
+
+    private boolean isLongStage() {
+      return isStage && usedNanos > LONG_STAGE_NANOS * threadCount;
+    }
+
+    private boolean yieldsTo(Queue other) {
+      return shortStageCreditNanos > 0
+          && isLongStage()
+          && other.isStage
+          && !other.isLongStage()
+          && other.weight >= weight;
+    }
+
+    private void recordUse(long nanos) {
+      boolean wasLong = isLongStage();
+      usedNanos += nanos;
+      long maxCreditNanos = SHORT_STAGE_FACTOR * LONG_STAGE_NANOS * threadCount;
+      if (wasLong) {
+        shortStageCreditNanos =
+            Math.min(maxCreditNanos, shortStageCreditNanos + SHORT_STAGE_FACTOR * nanos);
+      } else if (isLongStage()) {
+        shortStageCreditNanos = maxCreditNanos;
+      } else if (isStage) {
+        shortStageCreditNanos = Math.max(0, shortStageCreditNanos - nanos);
+      }
     }
 
     /**
@@ -215,9 +258,11 @@ public final class TaskExecutor implements AutoCloseable {
     Queue queue =
         findNextQueue(
             other ->
-                other.usedVirtualNanos < own.usedVirtualNanos
-                    && (other.weight > own.weight
-                        || SHORTER_FACTOR * other.estimateNanos < lengthNanos));
+                own.yieldsTo(other)
+                    || (other.usedVirtualNanos < own.usedVirtualNanos
+                        && !other.yieldsTo(own)
+                        && (other.weight > own.weight
+                            || SHORTER_FACTOR * other.estimateNanos < lengthNanos)));
     if (queue == null || closed) {
       return null;
     }
@@ -243,10 +288,17 @@ public final class TaskExecutor implements AutoCloseable {
 
   private @Nullable Queue findNextQueue(Predicate<Queue> filter) {
     backloggedQueues.removeIf(queue -> queue.getEntries().isEmpty());
-    return backloggedQueues.stream()
-        .filter(filter)
-        .min(Comparator.comparingLong(queue -> queue.usedVirtualNanos))
-        .orElse(null);
+    Queue next = null;
+    for (Queue queue : backloggedQueues) {
+      if (queue.isLongStage() && backloggedQueues.stream().anyMatch(queue::yieldsTo)) {
+        // It does not claim the time afterwards.
+        queue.usedVirtualNanos = Math.max(queue.usedVirtualNanos, virtualNanos);
+      } else if (filter.test(queue)
+          && (next == null || queue.usedVirtualNanos < next.usedVirtualNanos)) {
+        next = queue;
+      }
+    }
+    return next;
   }
 
   private Run<?> startRun(Queue queue, MemoryPool.@Nullable Reservation reservation) {
@@ -306,7 +358,11 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     void stopClock() {
-      elapsedNanos += nanoClock.getAsLong() - resumedNanos;
+      long nanos = nanoClock.getAsLong() - resumedNanos;
+      elapsedNanos += nanos;
+      synchronized (TaskExecutor.this) {
+        entry.queue().recordUse(nanos);
+      }
     }
 
     /** Replaces the time that the queue has been charged for this task. */

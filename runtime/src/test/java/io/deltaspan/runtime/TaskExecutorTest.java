@@ -131,12 +131,74 @@ class TaskExecutorTest {
     assertThat(order).containsExactly("short", "short", "long", "large");
   }
 
+  @Test
+  void runsShortStageBeforeLongOne() {
+    TaskExecutor.Queue longStage = createLongStage();
+    blockThread();
+    submitTasks("long", longStage, 10, 10);
+    submitTasks("short", executor.createStageQueue(Priority.NORMAL), 40, 10);
+    runAllTasks();
+    assertThat(order.subList(0, 40)).containsOnly("short");
+  }
+
+  @Test
+  void taskOfLongStageYieldsToEquallyLongTasksOfShortStage() {
+    TaskExecutor.Queue shortStage = executor.createStageQueue(Priority.NORMAL);
+    createLongStage()
+        .submitTask(
+            0,
+            () -> {
+              submitTasks("short", shortStage, 2, 200);
+              clock.addAndGet(10_000_000);
+              executor.yieldThread();
+              return order.add("long");
+            })
+        .join();
+    assertThat(order).containsExactly("short", "short", "long");
+  }
+
+  @Test
+  void shortStagesDoNotStarveLongOne() {
+    TaskExecutor.Queue longStage = createLongStage();
+    blockThread();
+    submitTasks("long", longStage, 1000, 10);
+    for (int stage = 0; stage < 200; stage++) {
+      submitTasks("short", executor.createStageQueue(Priority.NORMAL), 40, 10);
+    }
+    runAllTasks();
+    // Its fair share of 201 queues.
+    assertThat(Collections.frequency(order.subList(0, 4000), "long")).isGreaterThan(10);
+  }
+
+  @Test
+  void longStageKeepsItsShareBesideReadsAndLowerPriorities() {
+    TaskExecutor.Queue longStage = createLongStage();
+    blockThread();
+    submitTasks("long", longStage, 100, 10);
+    submitTasks("read", Priority.NORMAL, 100, 10);
+    submitTasks("low", executor.createStageQueue(Priority.LOW), 40, 10);
+    runAllTasks();
+    assertThat(Collections.frequency(order.subList(0, 100), "long")).isGreaterThan(40);
+  }
+
+  private TaskExecutor.Queue createLongStage() {
+    TaskExecutor.Queue queue = executor.createStageQueue(Priority.NORMAL);
+    for (int index = 0; index < 60; index++) {
+      queue.submitTask(0, () -> clock.addAndGet(10_000_000)).join();
+    }
+    return queue;
+  }
+
   private void blockThread() {
     results.add(executor.createQueue(Priority.NORMAL).submitTask(0, gate::join));
   }
 
   private void submitTasks(String name, Priority priority, int taskCount, long durationMillis) {
-    TaskExecutor.Queue queue = executor.createQueue(priority);
+    submitTasks(name, executor.createQueue(priority), taskCount, durationMillis);
+  }
+
+  private void submitTasks(
+      String name, TaskExecutor.Queue queue, int taskCount, long durationMillis) {
     for (int index = 0; index < taskCount; index++) {
       results.add(
           queue.submitTask(

@@ -74,7 +74,7 @@ final class RunningTaskStage {
             artifactId,
             selfId,
             layout,
-            services.executor().createQueue(assignment.job().request().priority()));
+            services.executor().createStageQueue(assignment.job().request().priority()));
     long startNanos = System.nanoTime();
     taskSet = program.createTasks(node);
     List<TaskSet.Task> tasks = taskSet.listTasks();

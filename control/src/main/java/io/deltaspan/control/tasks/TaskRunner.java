@@ -35,6 +35,9 @@ final class TaskRunner {
   /** How many times its expected duration a run may take before another node duplicates it. */
   private static final int OVERDUE_FACTOR = 3;
 
+  /** With less work per thread, a task finishes sooner here than on a node with a cold cache. */
+  private static final long MIN_SHARED_BACKLOG_NANOS = 100_000_000;
+
   private final TaskSet taskSet;
   private final List<TaskSet.Task> tasks;
   private final StagePeers node;
@@ -45,6 +48,8 @@ final class TaskRunner {
   private final Map<Integer, Run> runs = new LinkedHashMap<>();
   private long finishedNanos;
   private long finishedCost;
+  private long computedNanos;
+  private int computedCount;
 
   /**
    * Creates a runner without tasks.
@@ -139,10 +144,13 @@ final class TaskRunner {
 
   /**
    * Gives up the last task of {@code offered} that has not started, or returns null. Unless {@code
-   * isOverdue}, it keeps a task for each thread beyond the running ones: those finish sooner here,
-   * where their inputs are cached.
+   * isOverdue}, it keeps a short backlog, and a task for each thread beyond the running ones: those
+   * finish sooner here, where their inputs are cached.
    */
   @Nullable Integer withdrawTask(IntPredicate offered, boolean isOverdue) {
+    if (!isOverdue && estimateBacklogNanos() < MIN_SHARED_BACKLOG_NANOS) {
+      return null;
+    }
     for (Integer taskIndex : queue.reversed()) {
       if (offered.test(taskIndex)) {
         queue.remove(taskIndex);
@@ -176,6 +184,20 @@ final class TaskRunner {
       }
     }
     return null;
+  }
+
+  /** Returns the time per thread of the uncomputed tasks, as far as the started ones show it. */
+  private long estimateBacklogNanos() {
+    long nowNanos = System.nanoTime();
+    long nanos = computedNanos;
+    int count = computedCount;
+    for (Run run : runs.values()) {
+      if (!run.isComputed && run.startNanos != 0) {
+        nanos += nowNanos - run.startNanos;
+        count++;
+      }
+    }
+    return nanos / Math.max(1, count) * countUncomputedTasks() / node.countThreads();
   }
 
   private long countUncomputedTasks() {
@@ -245,12 +267,14 @@ final class TaskRunner {
             "task %d wrote parts %s; expected %s".formatted(taskIndex, writes.keySet(), expected));
       }
       isComputed = true;
-      long computedNanos = System.nanoTime();
+      long endNanos = System.nanoTime();
+      computedNanos += endNanos - startNanos;
+      computedCount++;
       continueAfter(
           CompletableFuture.allOf(writes.values().toArray(CompletableFuture<?>[]::new)),
           () -> {
             runs.remove(taskIndex);
-            node.recordPhase("replicate", computedNanos);
+            node.recordPhase("replicate", endNanos);
             finishedNanos += System.nanoTime() - startNanos;
             finishedCost += tasks.get(taskIndex).cost();
             finishListener.accept(taskIndex);
