@@ -38,6 +38,12 @@ public interface PartSource {
   <T> T getComposed(
       int partId, DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes);
 
+  /** Returns what {@link #putComposed} has cached for the blob of {@code partId}, or null. */
+  <T> @Nullable T findComposed(int partId, DerivedKey<T> key);
+
+  /** Replaces the value of {@code key} for all artifacts that share the blob of {@code partId}. */
+  <T> void putComposed(int partId, DerivedKey<T> key, T value, long sizeInBytes);
+
   /**
    * Returns the value that {@link #putDerived} gave the node's cache, or null if it is not there.
    */

@@ -12,6 +12,9 @@ import java.util.function.Supplier;
 public interface StageNode {
   int getNodeId();
 
+  /** Returns a positive number that no other stage of the cluster has. */
+  long getStageId();
+
   /** Returns the nodes of the stage, the same on all of them. */
   int[] listNodeIds();
 

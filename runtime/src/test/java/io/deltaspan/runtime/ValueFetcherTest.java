@@ -50,6 +50,11 @@ class ValueFetcherTest {
     }
 
     @Override
+    public long getStageId() {
+      return 1;
+    }
+
+    @Override
     public int[] listNodeIds() {
       return new int[] {0, 1, 2, 3};
     }

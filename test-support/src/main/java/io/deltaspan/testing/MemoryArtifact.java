@@ -100,6 +100,17 @@ public final class MemoryArtifact implements PartSource, PartSink, IndexCache {
     return getCached(new CacheKey(partId, key), function);
   }
 
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T findComposed(int partId, DerivedKey<T> key) {
+    return (T) decodedParts.get(new CacheKey(partId, key));
+  }
+
+  @Override
+  public <T> void putComposed(int partId, DerivedKey<T> key, T value, long sizeInBytes) {
+    decodedParts.put(new CacheKey(partId, key), value);
+  }
+
   @SuppressWarnings("unchecked")
   private <T> T getCached(CacheKey key, Supplier<T> function) {
     decodedReadCounts.merge(key.partId(), 1L, Long::sum);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -23,10 +24,13 @@ public final class TestTasks {
   private static final int GROUP_PARTS = 2;
   private static final int DUPLICATE_PERIOD = 4;
 
+  private static final AtomicLong STAGE_COUNT = new AtomicLong();
+
   private TestTasks() {}
 
   /** One of {@code taskSets}. It has no threads: work runs in the common pool. */
-  private record LocalNode(int nodeId, int nodeCount, List<TaskSet> taskSets, ResponseDelays delays)
+  private record LocalNode(
+      long stageId, int nodeId, int nodeCount, List<TaskSet> taskSets, ResponseDelays delays)
       implements StageNode {
     @Override
     public ResponseDelays getResponseDelays() {
@@ -36,6 +40,11 @@ public final class TestTasks {
     @Override
     public int getNodeId() {
       return nodeId;
+    }
+
+    @Override
+    public long getStageId() {
+      return stageId;
     }
 
     @Override
@@ -69,8 +78,10 @@ public final class TestTasks {
   public static byte[] runTasks(
       int nodeCount, long seed, MemoryArtifact output, Function<StageNode, TaskSet> factory) {
     List<TaskSet> nodes = new ArrayList<>();
+    long stageId = STAGE_COUNT.incrementAndGet();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      nodes.add(factory.apply(new LocalNode(nodeId, nodeCount, nodes, new ResponseDelays())));
+      nodes.add(
+          factory.apply(new LocalNode(stageId, nodeId, nodeCount, nodes, new ResponseDelays())));
     }
     try {
       return runTasks(nodes, new Random(seed), output);

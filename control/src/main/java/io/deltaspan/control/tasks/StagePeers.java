@@ -80,6 +80,11 @@ final class StagePeers implements StageNode {
   }
 
   @Override
+  public long getStageId() {
+    return artifactId;
+  }
+
+  @Override
   public int[] listNodeIds() {
     return layout.listNodeIds();
   }

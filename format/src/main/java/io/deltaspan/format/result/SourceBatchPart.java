@@ -5,6 +5,7 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,9 @@ public final class SourceBatchPart {
    * vertices.
    */
   public record Column(long[] distances, int checksum) {}
+
+  /** One source's column in an encoded part. */
+  public record ColumnReference(byte[] part, int sourceIndex) {}
 
   private final int sourceCount;
   private final ByteWriter header = new ByteWriter();
@@ -157,16 +161,24 @@ public final class SourceBatchPart {
 
   /** Returns one part with the columns of all {@code parts}, which have no reference. */
   public static byte[] concatenate(List<byte[]> parts, byte[] trailer) {
-    SourceBatchPart joined =
-        new SourceBatchPart(parts.stream().mapToInt(SourceBatchPart::readSourceCount).sum());
+    List<ColumnReference> columns = new ArrayList<>();
     for (byte[] content : parts) {
-      int count = readSourceCount(content);
-      joined.minima.putBytes(content, getOffsetPosition(count + 1), count * Long.BYTES);
-      for (int source = 0; source < count; source++) {
-        int start = readOffset(content, source);
-        joined.columns.putBytes(content, start, readOffset(content, source + 1) - start);
-        joined.appendOffset();
+      for (int source = 0; source < readSourceCount(content); source++) {
+        columns.add(new ColumnReference(content, source));
       }
+    }
+    return joinColumns(columns, trailer);
+  }
+
+  /** Returns one part with {@code columns}, whose parts have no reference. */
+  public static byte[] joinColumns(List<ColumnReference> columns, byte[] trailer) {
+    SourceBatchPart joined = new SourceBatchPart(columns.size());
+    for (ColumnReference column : columns) {
+      int start = readOffset(column.part(), column.sourceIndex());
+      int end = readOffset(column.part(), column.sourceIndex() + 1);
+      joined.minima.putLong(readMinimum(column.part(), column.sourceIndex()));
+      joined.columns.putBytes(column.part(), start, end - start);
+      joined.appendOffset();
     }
     return joined.toByteArray(trailer);
   }

@@ -30,6 +30,16 @@ public record ArtifactReader(BlobClient client, PartCache cache, ReplicaLocator 
       }
 
       @Override
+      public <T> @Nullable T findComposed(int partId, DerivedKey<T> key) {
+        return cache.findComposed(resolveBlob(new BlobId(artifactId, partId)), key);
+      }
+
+      @Override
+      public <T> void putComposed(int partId, DerivedKey<T> key, T value, long sizeInBytes) {
+        cache.putComposed(resolveBlob(new BlobId(artifactId, partId)), key, value, sizeInBytes);
+      }
+
+      @Override
       public byte[] readPart(int partId) {
         return readRange(partId, 0, Integer.MAX_VALUE);
       }

@@ -109,14 +109,26 @@ public final class PartCache {
     entries.put(new Key(id.artifactId(), id.partIndex(), decoder), entry);
   }
 
-  @SuppressWarnings("unchecked")
   <T> @Nullable T findDerived(long artifactId, PartSource.DerivedKey<T> key) {
-    Entry entry = entries.getIfPresent(new Key(artifactId, NO_PART, key));
-    return entry == null ? null : (T) entry.useValue();
+    return findValue(new Key(artifactId, NO_PART, key));
   }
 
   <T> void putDerived(long artifactId, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
     entries.put(new Key(artifactId, NO_PART, key), Entry.create(value, sizeInBytes));
+  }
+
+  <T> @Nullable T findComposed(BlobId id, PartSource.DerivedKey<T> key) {
+    return findValue(new Key(id.artifactId(), id.partIndex(), key));
+  }
+
+  <T> void putComposed(BlobId id, PartSource.DerivedKey<T> key, T value, long sizeInBytes) {
+    entries.put(new Key(id.artifactId(), id.partIndex(), key), Entry.create(value, sizeInBytes));
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private <T> @Nullable T findValue(Key key) {
+    Entry entry = entries.getIfPresent(key);
+    return entry == null ? null : (T) entry.useValue();
   }
 
   /** Drops the values of deleted artifacts; one whose blobs others share is not deleted yet. */

@@ -33,7 +33,6 @@ final class BatchSweeper {
   private final DistanceLayout layout;
   private final CellSweeper sweeper;
   private final DistanceRows coreRows;
-  private final DistanceRows blockRows;
 
   private final RowCodec codec = new RowCodec();
 
@@ -44,7 +43,6 @@ final class BatchSweeper {
     this.layout = layout;
     sweeper = new CellSweeper(layout);
     coreRows = new DistanceRows(layout);
-    blockRows = new DistanceRows(layout);
   }
 
   /** Returns the calling thread's instance. */
@@ -176,7 +174,7 @@ final class BatchSweeper {
 
   /**
    * Computes every distance in a cell, and returns its part for a batch that stores the first level
-   * and no table. The parameters are those of {@link CellSweep}.
+   * and no table. {@code blocks} are those of {@link InputRows#fromEncoded}.
    */
   byte[] sweepCell(
       SweepProgram program,
@@ -184,7 +182,8 @@ final class BatchSweeper {
       List<UpwardSearch> searches,
       long memoryBudgetBytes,
       Runnable checkCancelled) {
-    CellSweep cell = CellSweep.create(blocks, searches, new int[0]);
+    CellSweep cell =
+        CellSweep.create(InputRows.fromEncoded(blocks, searches.size()), searches, new int[0]);
     sweepCell(program, cell, memoryBudgetBytes, checkCancelled);
     return cell.encodePart(layout, 0);
   }
@@ -235,7 +234,8 @@ final class BatchSweeper {
     for (int first = 0; first < sources.length; first += passWidth) {
       checkCancelled.run();
       int[] lanes = Arrays.copyOfRange(sources, first, Math.min(sources.length, first + passWidth));
-      loadCoreRows(cell, program.inputCount(), lanes);
+      coreRows.resize(program.inputCount(), lanes.length);
+      cell.rows().loadRows(lanes, coreRows);
       targetRows.resize(targets.positions().length, lanes.length);
       List<SweepSummary> summaries =
           sweeper.sweepRows(
@@ -252,37 +252,6 @@ final class BatchSweeper {
         for (int lane = 0; lane < lanes.length; lane++) {
           cell.table().rows()[target][lanes[lane]] =
               layout.roundDistance(targetRows.getArray(), start + lane);
-        }
-      }
-    }
-  }
-
-  /** Fills {@link #coreRows} with the columns of the ascending {@code sources}. */
-  private void loadCoreRows(CellSweep cell, int rowCount, int[] sources) {
-    coreRows.resize(rowCount, sources.length);
-    int sourceCount = cell.searches().size();
-    int end = sources[sources.length - 1] + 1;
-    if (sources[0] % BLOCK_WIDTH == 0
-        && end - sources[0] == sources.length
-        && (end % BLOCK_WIDTH == 0 || end == sourceCount)) {
-      RowCodec.decodeBlocks(
-          cell.blocks().subList(sources[0] / BLOCK_WIDTH, Math.ceilDiv(end, BLOCK_WIDTH)),
-          BLOCK_WIDTH,
-          coreRows);
-      return;
-    }
-    for (int lane = 0, endLane = 0; lane < sources.length; lane = endLane) {
-      int first = sources[lane] / BLOCK_WIDTH * BLOCK_WIDTH;
-      while (endLane < sources.length && sources[endLane] < first + BLOCK_WIDTH) {
-        endLane++;
-      }
-      blockRows.resize(rowCount, Math.min(BLOCK_WIDTH, sourceCount - first));
-      RowCodec.decodeBlocks(
-          List.of(cell.blocks().get(first / BLOCK_WIDTH)), BLOCK_WIDTH, blockRows);
-      for (int row = 0; row < rowCount; row++) {
-        int start = row * blockRows.getWidth() - first;
-        for (int index = lane; index < endLane; index++) {
-          coreRows.setDistance(row, index, blockRows.getArray(), start + sources[index]);
         }
       }
     }

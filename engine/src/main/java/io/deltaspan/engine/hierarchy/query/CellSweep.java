@@ -1,8 +1,10 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.result.TargetTable;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -11,18 +13,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The inputs of one cell for all sources of a batch, and the results that are known so far.
  *
- * @param blocks the cell's encoded rows, for {@link DistanceRows#BLOCK_WIDTH} sources each
  * @param summaries null for a source that is still to be swept
  */
 record CellSweep(
-    List<byte[]> blocks,
+    InputRows rows,
     List<UpwardSearch> searches,
     @Nullable SweepSummary[] summaries,
     TargetTable table) {
   /** {@code targetVertices} are the ascending local indexes of the table. */
-  static CellSweep create(List<byte[]> blocks, List<UpwardSearch> searches, int[] targetVertices) {
+  static CellSweep create(InputRows rows, List<UpwardSearch> searches, int[] targetVertices) {
     return new CellSweep(
-        blocks,
+        rows,
         searches,
         new SweepSummary[searches.size()],
         new TargetTable(targetVertices, new long[targetVertices.length][searches.size()]));
@@ -34,10 +35,16 @@ record CellSweep(
         .toArray();
   }
 
-  void copySource(CellSweep origin, int source) {
-    summaries[source] = origin.summaries[source];
+  CellResult copyResult(int source) {
+    long[] distances = new long[table.rows().length];
+    Arrays.setAll(distances, target -> table.rows()[target][source]);
+    return new CellResult(Objects.requireNonNull(summaries[source]), distances);
+  }
+
+  void setResult(int source, CellResult result) {
+    summaries[source] = result.summary();
     for (int target = 0; target < table.rows().length; target++) {
-      table.rows()[target][source] = origin.table.rows()[target][source];
+      table.rows()[target][source] = result.targetDistances()[target];
     }
   }
 

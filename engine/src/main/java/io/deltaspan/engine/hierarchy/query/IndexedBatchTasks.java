@@ -1,6 +1,9 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
+
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
@@ -10,6 +13,7 @@ import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -23,14 +27,8 @@ import java.util.concurrent.atomic.LongAdder;
  * checksums of all distances are stored; a read repeats the sweeps that it needs.
  */
 public final class IndexedBatchTasks implements TaskSet {
-  /**
-   * A narrower batch, such as an analyst's single source, must not displace a depot run's sweep.
-   */
-  private static final int MIN_MEMOIZED_SOURCE_COUNT = 32;
-
   private final SnapshotLayout snapshot;
-  private final PartSource indexParts;
-  private final IndexSummary summary;
+  private final BatchMemos memos;
 
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
@@ -41,14 +39,17 @@ public final class IndexedBatchTasks implements TaskSet {
 
   private final LongAdder sweptArcCount = new LongAdder();
 
-  /** By task: a cell's rows or a group's columns, for each block of sources. */
-  private final FutureCache<Integer, List<byte[]>> inputs = new FutureCache<>();
+  /** By cell. */
+  private final FutureCache<Integer, CellInputs> cellInputs = new FutureCache<>();
 
   /** By task: what it computes from its prepared inputs. */
   private final FutureCache<Integer, PartEncoder> encoders = new FutureCache<>();
 
   /** The columns of a group for the sources {@code from} to {@code to}, exclusive. */
   private record GroupPart(int partIndex, int level, int group, int from, int to) {}
+
+  /** {@code rows} has those of all sources that are pending in {@code memo}. */
+  private record CellInputs(InputRows rows, SweepMemo<CellResult> memo) {}
 
   private interface PartEncoder {
     byte[] encodePart(TaskContext context);
@@ -63,10 +64,10 @@ public final class IndexedBatchTasks implements TaskSet {
       long[] targetAddresses) {
     this.snapshot = snapshot;
 
-    this.indexParts = indexParts;
     this.plan = plan;
-    summary = IndexSummary.load(indexParts, snapshot.countCells());
-    dataflow = new LevelDataflow(node, snapshot, indexParts, plan);
+    IndexSummary summary = IndexSummary.load(indexParts, snapshot.countCells());
+    memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
+    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos);
     targets = new CellTargets(targetAddresses, snapshot, plan);
     StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
     int sourceCount = plan.sourceAddresses().length;
@@ -110,19 +111,21 @@ public final class IndexedBatchTasks implements TaskSet {
   @Override
   public void startStage(int[] ownTasks) {
     for (int taskIndex : ownTasks) {
-      var _ = fetchInputs(taskIndex);
+      var _ =
+          taskIndex < groupParts.size()
+              ? getEncoder(taskIndex)
+              : fetchCellInputs(taskIndex - groupParts.size());
     }
   }
 
-  private CompletableFuture<List<byte[]>> fetchInputs(int taskIndex) {
-    return inputs.getFuture(
-        taskIndex,
+  private CompletableFuture<CellInputs> fetchCellInputs(int cell) {
+    return cellInputs.getFuture(
+        cell,
         _ -> {
-          if (taskIndex >= groupParts.size()) {
-            return dataflow.fetchCellRows(taskIndex - groupParts.size());
-          }
-          GroupPart part = groupParts.get(taskIndex);
-          return dataflow.fetchColumns(part.level(), part.group(), part.from(), part.to());
+          SweepMemo<CellResult> memo = memos.loadCell(cell, targets.listVertices(cell));
+          return dataflow
+              .fetchRows(CELL_LEVEL, cell, 0, plan.sourceAddresses().length, memo)
+              .thenApply(rows -> new CellInputs(rows, memo));
         });
   }
 
@@ -137,35 +140,37 @@ public final class IndexedBatchTasks implements TaskSet {
   }
 
   private CompletableFuture<PartEncoder> prepareGroup(int taskIndex) {
-    return fetchInputs(taskIndex)
+    GroupPart part = groupParts.get(taskIndex);
+    return dataflow
+        .fetchColumns(part.level(), part.group(), part.from(), part.to())
         .thenApply(
             columns -> _ -> SourceBatchPart.concatenate(columns, new SweepTotals(0).encode()));
   }
 
   private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
     int cell = taskIndex - groupParts.size();
-    CompletableFuture<List<byte[]>> rows = fetchInputs(taskIndex);
+    CompletableFuture<CellInputs> rows = fetchCellInputs(cell);
     CompletableFuture<List<UpwardSearch>> searches =
-        dataflow.listSearches(LevelDataflow.CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
+        dataflow.listSearches(CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
     return CompletableFuture.allOf(rows, searches)
         .thenApply(_ -> context -> sweepCell(cell, rows.join(), searches.join(), context));
   }
 
   /** Holds the program only while the task runs, so an index may be larger than the caches. */
   private byte[] sweepCell(
-      int cell, List<byte[]> rows, List<UpwardSearch> searches, TaskContext context) {
+      int cell, CellInputs rows, List<UpwardSearch> searches, TaskContext context) {
     long startNanos = System.nanoTime();
     DistanceLayout layout = snapshot.weightFormat().toDistanceLayout();
-    CellSweep sweep = CellSweep.create(rows, searches, targets.listVertices(cell));
-    SweepMemo.Entry entry = new SweepMemo.Entry(summary, plan.sourceAddresses(), sweep);
-    SweepMemo memo =
-        searches.size() < MIN_MEMOIZED_SOURCE_COUNT
-            ? null
-            : SweepMemo.load(indexParts, cell, sweep);
-    if (memo != null) {
-      memo.copyResults(entry, layout.getWordCount());
+    int[] vertices = targets.listVertices(cell);
+    CellSweep sweep = CellSweep.create(rows.rows(), searches, vertices);
+    List<SweepMemo.Input> inputs = dataflow.describeInputs(CELL_LEVEL, cell, 0, rows.rows());
+    int[] pending = rows.memo().listPendingSources(inputs);
+    for (int source = 0; source < searches.size(); source++) {
+      if (Arrays.binarySearch(pending, source) < 0) {
+        sweep.setResult(source, rows.memo().getResult(source));
+      }
     }
-    int sweptCount = sweep.listPendingSources().length;
+    int sweptCount = pending.length;
     if (sweptCount > 0) {
       SweepProgram program = dataflow.loadCell(cell);
       sweptArcCount.add((long) program.inArcs().getArcCount() * sweptCount);
@@ -173,13 +178,13 @@ public final class IndexedBatchTasks implements TaskSet {
       BatchSweeper.getInstance(layout)
           .sweepCell(program, sweep, plan.workerMemoryBytes(), context::checkCancelled);
     }
-    if (memo != null) {
-      memo.offerEntry(entry, sweptCount);
+    SweepMemo<CellResult> updated =
+        memos.isEnabled() ? rows.memo().addResults(inputs, pending, sweep::copyResult) : null;
+    if (updated != null) {
+      memos.putCell(cell, vertices, updated);
     }
     byte[] part = sweep.encodePart(layout, plan.storedLevel());
-    String cause =
-        sweptCount == 0 ? "reuse" : sweptCount < searches.size() ? "partly reuse" : "sweep";
-    dataflow.recordPhase(cause, LevelDataflow.CELL_LEVEL, startNanos);
+    dataflow.recordSweep(CELL_LEVEL, sweptCount, searches.size(), startNanos);
     return part;
   }
 
@@ -194,7 +199,7 @@ public final class IndexedBatchTasks implements TaskSet {
 
   @Override
   public void releaseTask(int taskIndex) {
-    inputs.removeFuture(taskIndex);
+    cellInputs.removeFuture(taskIndex - groupParts.size());
     encoders.removeFuture(taskIndex);
   }
 
@@ -216,7 +221,7 @@ public final class IndexedBatchTasks implements TaskSet {
   @Override
   public void close() {
     dataflow.close();
-    inputs.close();
+    cellInputs.close();
     encoders.close();
   }
 

@@ -7,7 +7,6 @@ import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -20,7 +19,9 @@ import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.ValueFetcher;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,9 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>An <em>exit</em>: one source's distances to the core of its cell or group. It needs the
  *       source's exit on the level below.
- *   <li>A <em>block</em>: the final rows of a group's members for consecutive sources. It needs the
- *       group's rows from the level above, and the exits of the sources that start in the group.
+ *   <li>A <em>block</em>: the final rows of a group's members for consecutive sources, as {@link
+ *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
+ *       that start in the group.
  * </ul>
  *
  * The cells count as level -1, and the top graph as a last level of one group. A value is computed
@@ -59,21 +61,31 @@ final class LevelDataflow implements ValueFetcher.Values {
    * @param source that of an exit, or the first of a block
    * @param output {@link #EXIT}; {@link #STRIPE}, for the stripe of the group's index part that the
    *     block's node reads; or the index of a block's output: a member, or the last one
+   * @param needsBaseline whether a member's rows must include their baseline
    */
-  private record Key(int level, int group, int source, int output) {
+  private record Key(int level, int group, int source, int output, boolean needsBaseline) {
     static final int EXIT = -1;
     static final int STRIPE = -2;
+
+    Key(int level, int group, int source, int output) {
+      this(level, group, source, output, false);
+    }
 
     static Key unpack(long bits) {
       return new Key(
           (int) (bits >> 58),
           (int) (bits >>> 35) & 0x7fffff,
           (int) (bits >>> 23) & 0xfff,
-          ((int) bits & 0x7fffff) + STRIPE);
+          ((int) bits >> 1 & 0x3fffff) + STRIPE,
+          (bits & 1) != 0);
     }
 
     long pack() {
-      return (long) level << 58 | (long) group << 35 | (long) source << 23 | (output - STRIPE);
+      return (long) level << 58
+          | (long) group << 35
+          | (long) source << 23
+          | (long) (output - STRIPE) << 1
+          | (needsBaseline ? 1 : 0);
     }
   }
 
@@ -84,6 +96,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final DistanceLayout layout;
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
+  private final BatchMemos memos;
   private final int topLevel;
   private final ValueFetcher fetcher;
   private final LongAdder sweptArcCount = new LongAdder();
@@ -93,11 +106,18 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final FutureCache<Integer, Supplier<MultiSourceGraph>> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
-  private final FutureCache<Key, byte[]> stripes = new FutureCache<>();
-  private final FutureCache<Key, List<byte[]>> blocks = new FutureCache<>();
+  private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
+
+  /** The values that are requested in chunks, and that no block holds. */
+  private final FutureCache<Key, byte[]> encodings = new FutureCache<>();
 
   LevelDataflow(
-      StageNode node, SnapshotLayout snapshot, PartSource indexParts, IndexedBatchPlan plan) {
+      StageNode node,
+      SnapshotLayout snapshot,
+      PartSource indexParts,
+      IndexedBatchPlan plan,
+      BatchMemos memos) {
+    this.memos = memos;
     this.node = node;
     this.snapshot = snapshot;
     this.indexParts = indexParts;
@@ -119,7 +139,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     blocks.close();
     searches.close();
     cellSearches.close();
-    stripes.close();
+    encodings.close();
     groups.close();
     topGraph.close();
   }
@@ -139,9 +159,53 @@ final class LevelDataflow implements ValueFetcher.Values {
         : summary.levels.get(level).groups();
   }
 
-  /** Returns the encoded rows of a cell, for each block of sources. */
-  CompletableFuture<List<byte[]>> fetchCellRows(int cell) {
-    return fetchMemberRows(0, cell, 0, plan.sourceAddresses().length);
+  /** Returns the rows of a cell or group, with those of all sources that {@code memo} lacks. */
+  CompletableFuture<InputRows> fetchRows(
+      int level, int group, int from, int to, SweepMemo<?> memo) {
+    int parent = getGroups(level + 1).findGroup(group);
+    int member = group - getGroups(level + 1).firstMembers()[parent];
+    int width = plan.blockWidths()[level + 1];
+    return traceArrival(
+        "receive rows",
+        level,
+        fetchBlocks(level + 1, parent, member, from, to)
+            .thenCompose(
+                values -> {
+                  InputRows rows = decodeRows(values, width, to - from);
+                  BitSet lacking = new BitSet();
+                  Arrays.stream(memo.listPendingSources(describeInputs(level, group, from, rows)))
+                      .filter(rows::lacksRows)
+                      .forEach(source -> lacking.set(source / width));
+                  List<CompletableFuture<byte[]>> completed = new ArrayList<>();
+                  for (int block = 0; block < values.size(); block++) {
+                    Key key = new Key(level + 1, parent, from + block * width, member, true);
+                    completed.add(
+                        lacking.get(block)
+                            ? fetcher.fetchValue(key.pack())
+                            : CompletableFuture.completedFuture(values.get(block)));
+                  }
+                  return FutureCache.collectResults(completed);
+                })
+            .thenApply(values -> decodeRows(values, width, to - from)));
+  }
+
+  private static InputRows decodeRows(List<byte[]> values, int blockWidth, int sourceCount) {
+    return new InputRows(values.stream().map(BlockRows::decode).toList(), blockWidth, sourceCount);
+  }
+
+  /** Returns the inputs of a cell or group for the sources of {@code rows}, from {@code from}. */
+  List<SweepMemo.Input> describeInputs(int level, int group, int from, InputRows rows) {
+    long[] baselineIds = rows.listBaselineIds();
+    List<SweepMemo.Input> inputs = new ArrayList<>();
+    for (int source = from; source < from + baselineIds.length; source++) {
+      inputs.add(
+          new SweepMemo.Input(
+              baselineIds[source - from],
+              findGroup(level, source) == group
+                  ? plan.sourceAddresses()[source]
+                  : SweepMemo.OUTSIDE));
+    }
+    return inputs;
   }
 
   /**
@@ -195,16 +259,25 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (key.output() == Key.STRIPE) {
       int partIndex = summary.levels.get(key.level()).firstPart() + key.group();
       int stripe = key.source() / plan.blockWidths()[key.level()];
-      return stripes.getFuture(
+      return encodings.getFuture(
           key, _ -> loadPart(() -> PartStripes.readStripe(indexParts, partIndex, stripe)));
     }
-    return blocks
-        .getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock)
-        .thenApply(outputs -> outputs.get(key.output()));
+    CompletableFuture<GroupBlock> block =
+        blocks.getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock);
+    return key.needsBaseline()
+        ? encodings.getFuture(
+            key, _ -> block.thenApply(done -> done.encodeWithBaseline(key.output())))
+        : block.thenApply(done -> done.getOutput(key.output()));
+  }
+
+  /** Adds the sweep of {@code sweptCount} of {@code sourceCount} sources to the trace. */
+  void recordSweep(int level, int sweptCount, int sourceCount, long startNanos) {
+    String cause = sweptCount == 0 ? "reuse" : sweptCount < sourceCount ? "partly reuse" : "sweep";
+    recordPhase(cause, level, startNanos);
   }
 
   /** Adds a step to the trace, in which the cells are level 0. */
-  void recordPhase(String cause, int level, long startNanos) {
+  private void recordPhase(String cause, int level, long startNanos) {
     node.recordPhase(cause + (level == topLevel ? " top" : " level " + (level + 1)), startNanos);
   }
 
@@ -227,14 +300,6 @@ final class LevelDataflow implements ValueFetcher.Values {
       group = getGroups(lower).findGroup(group);
     }
     return group;
-  }
-
-  private CompletableFuture<List<byte[]>> fetchMemberRows(int level, int member, int from, int to) {
-    int group = getGroups(level).findGroup(member);
-    return traceArrival(
-        "receive rows",
-        level - 1,
-        fetchBlocks(level, group, member - getGroups(level).firstMembers()[group], from, to));
   }
 
   private CompletableFuture<List<byte[]>> fetchBlocks(
@@ -299,7 +364,20 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<UpwardSearch> getSearch(int level, int source) {
     return searches.getFuture(
-        new Key(level, findGroup(level, source), source, Key.EXIT), this::computeSearch);
+        new Key(level, findGroup(level, source), source, Key.EXIT), this::loadSearch);
+  }
+
+  private CompletableFuture<UpwardSearch> loadSearch(Key key) {
+    UpwardSearch cached = memos.findSearch(key.level(), key.group(), key.source());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return computeSearch(key)
+        .thenApply(
+            search -> {
+              memos.putSearch(key.level(), key.group(), key.source(), search);
+              return search;
+            });
   }
 
   private CompletableFuture<UpwardSearch> computeSearch(Key key) {
@@ -356,46 +434,66 @@ final class LevelDataflow implements ValueFetcher.Values {
     return callTraced("load", CELL_LEVEL, () -> CellIndex.loadPart(indexParts, cell).program());
   }
 
-  private CompletableFuture<List<byte[]>> computeBlock(Key key) {
+  private CompletableFuture<GroupBlock> computeBlock(Key key) {
     int level = key.level();
     int from = key.source();
     int to = Math.min(plan.sourceAddresses().length, from + plan.blockWidths()[level]);
+    GroupBlock block =
+        new GroupBlock(
+            memos,
+            level,
+            key.group(),
+            getGroups(level).firstMembers(),
+            level < topLevel,
+            from,
+            to,
+            layout.getWordCount());
     if (level == topLevel) {
-      return computeTopBlock(from, to);
+      return computeTopBlock(from, to)
+          .thenApply(
+              rows -> {
+                block.completeSearch(rows);
+                return block;
+              });
     }
-    CompletableFuture<List<byte[]>> inputs = fetchMemberRows(level + 1, key.group(), from, to);
+    CompletableFuture<InputRows> rows = fetchRows(level, key.group(), from, to, block.getMemo());
     CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
     CompletableFuture<GroupIndex> group = loadGroup(level, key.group());
-    return CompletableFuture.allOf(group, inputs, seeds)
+    return CompletableFuture.allOf(group, rows, seeds)
         .thenCompose(
             _ ->
                 node.submitWork(
                     plan.computeReservation(
                         BatchSweeper.estimateGroupBytes(group.join().program())),
-                    () ->
-                        callTraced(
-                            "sweep",
-                            level,
-                            () -> sweepGroup(level, group.join(), inputs.join(), seeds.join()))));
+                    () -> sweepGroup(key, block, group.join(), rows.join(), seeds.join())));
   }
 
-  private List<byte[]> sweepGroup(
-      int level, GroupIndex group, List<byte[]> inputs, List<UpwardSearch> seeds) {
-    SweepProgram program = group.program();
-    sweptArcCount.add((long) program.inArcs().getArcCount() * seeds.size());
+  private GroupBlock sweepGroup(
+      Key key, GroupBlock block, GroupIndex group, InputRows rows, List<UpwardSearch> seeds) {
+    long startNanos = System.nanoTime();
+    int level = key.level();
+    List<SweepMemo.Input> inputs = describeInputs(level, key.group(), key.source(), rows);
+    int[] sources = block.getMemo().listPendingSources(inputs);
+    sweptArcCount.add((long) group.program().inArcs().getArcCount() * sources.length);
     BatchSweeper.Storage storage =
         level > plan.storedLevel()
             ? BatchSweeper.Storage.NONE
             : level < plan.storedLevel()
                 ? BatchSweeper.Storage.SEEDS
                 : BatchSweeper.Storage.CORE_AND_SEEDS;
-    return BatchSweeper.getInstance(layout)
-        .sweepGroup(
-            group,
-            rows -> RowCodec.decodeBlocks(inputs, plan.blockWidths()[level + 1], rows),
-            seeds,
-            storage,
-            plan.storedLevel() > 0);
+    List<byte[]> swept =
+        sources.length == 0
+            ? List.of()
+            : BatchSweeper.getInstance(layout)
+                .sweepGroup(
+                    group,
+                    coreRows -> rows.loadRows(sources, coreRows),
+                    Arrays.stream(sources).mapToObj(seeds::get).toList(),
+                    storage,
+                    plan.storedLevel() > 0);
+    block.completeSweep(inputs, sources, swept, storage != BatchSweeper.Storage.NONE);
+    recordSweep(level, sources.length, seeds.size(), startNanos);
+    return block;
   }
 
   private CompletableFuture<List<byte[]>> computeTopBlock(int from, int to) {

@@ -1,88 +1,68 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import static io.deltaspan.engine.hierarchy.query.DistanceRows.BLOCK_WIDTH;
+import static io.deltaspan.engine.hierarchy.query.BlockRows.NO_BASELINE;
 
-import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.simd.RowCodec;
-import io.deltaspan.format.PartSource;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One earlier sweep of a cell, cached with the blob of its program. A derived snapshot shares most
- * programs with its base, and a local change leaves most sources' inputs equal, so only the other
- * sources are swept (journal/sweep-reuse.md). Inputs are compared exactly. Thread-safe.
+ * For each source, an earlier result of one sweep program, with the inputs from which it was
+ * computed (journal/sweep-reuse.md). Immutable.
  */
-final class SweepMemo {
-  private record Key() implements PartSource.DerivedKey<SweepMemo> {}
-
-  /** A summary and a search of each source. */
-  private static final int BYTES_PER_SOURCE = 160;
-
-  /** One large change must not displace a sweep that the following small ones would reuse. */
-  private static final int MAX_MISS_COUNT = 3;
+record SweepMemo<R>(List<@Nullable Entry<R>> entries) {
+  static final long OUTSIDE = -1;
 
   /**
-   * The inputs and results of a cell for one batch.
+   * Identifies the inputs of one source exactly.
    *
-   * @param index identifies the index of the batch
+   * @param baselineId the baseline that the source's rows equal, or {@code NO_BASELINE}
+   * @param startAddress the source, which determines its seeds, or {@link #OUTSIDE} if it has none
    */
-  record Entry(IndexSummary index, long[] sourceAddresses, CellSweep sweep) {}
+  record Input(long baselineId, long startAddress) {}
 
-  private @Nullable Entry entry;
-  private int missCount;
+  record Entry<R>(Input input, R result) {}
 
-  /** Returns the node's memo for the program of {@code cell}; {@code sweep} gives its size. */
-  static SweepMemo load(PartSource indexParts, int cell, CellSweep sweep) {
-    long sizeBytes =
-        sweep.blocks().stream().mapToLong(block -> block.length).sum()
-            + (long) sweep.searches().size()
-                * (BYTES_PER_SOURCE + (long) Long.BYTES * sweep.table().rows().length);
-    return indexParts.getComposed(cell, new Key(), SweepMemo::new, _ -> sizeBytes);
+  static <R> SweepMemo<R> createEmpty(int sourceCount) {
+    return new SweepMemo<>(Collections.nCopies(sourceCount, null));
   }
 
-  /** Copies the results of all sources with unchanged inputs into the sweep of {@code current}. */
-  void copyResults(Entry current, int wordCount) {
-    Entry earlier = findEntry(current);
-    // A repeated run on one index is a check or a measurement, so it computes everything again.
-    if (earlier == null || earlier.index().equals(current.index())) {
-      return;
-    }
-    CellSweep sweep = current.sweep();
-    List<UpwardSearch> searches = sweep.searches();
-    for (int first = 0; first < searches.size(); first += BLOCK_WIDTH) {
-      boolean[] isChanged =
-          RowCodec.findChangedSources(
-              earlier.sweep().blocks().get(first / BLOCK_WIDTH),
-              sweep.blocks().get(first / BLOCK_WIDTH),
-              Math.min(BLOCK_WIDTH, searches.size() - first),
-              wordCount);
-      for (int source = first; source < first + isChanged.length; source++) {
-        if (!isChanged[source - first]
-            && searches.get(source).hasSameSeeds(earlier.sweep().searches().get(source))) {
-          sweep.copySource(earlier.sweep(), source);
-        }
-      }
-    }
+  /** Returns the ascending sources that have no result for their {@code inputs}. */
+  int[] listPendingSources(List<Input> inputs) {
+    return IntStream.range(0, entries.size())
+        .filter(
+            source -> {
+              Entry<R> entry = entries.get(source);
+              return entry == null || !entry.input().equals(inputs.get(source));
+            })
+        .toArray();
   }
 
-  /** Offers a complete sweep, of which {@code sweptCount} sources were not reused. */
-  synchronized void offerEntry(Entry current, int sweptCount) {
-    missCount = 2 * sweptCount > current.sourceAddresses().length ? missCount + 1 : 0;
-    if (findEntry(current) == null || missCount == MAX_MISS_COUNT) {
-      entry = current;
-      missCount = 0;
-    }
+  R getResult(int source) {
+    return Objects.requireNonNull(entries.get(source)).result();
   }
 
-  /** Returns the entry if it has the sources and targets of {@code current}. */
-  private synchronized @Nullable Entry findEntry(Entry current) {
-    return entry != null
-            && Arrays.equals(entry.sourceAddresses(), current.sourceAddresses())
-            && Arrays.equals(
-                entry.sweep().table().localIndexes(), current.sweep().table().localIndexes())
-        ? entry
-        : null;
+  /**
+   * Returns this memo with the results of those of {@code sources} whose inputs a later stage can
+   * have again, or null if there are none.
+   */
+  @Nullable SweepMemo<R> addResults(List<Input> inputs, int[] sources, IntFunction<R> results) {
+    int[] added =
+        Arrays.stream(sources)
+            .filter(source -> inputs.get(source).baselineId() != NO_BASELINE)
+            .toArray();
+    if (added.length == 0) {
+      return null;
+    }
+    List<@Nullable Entry<R>> updated = new ArrayList<>(entries);
+    for (int source : added) {
+      updated.set(source, new Entry<>(inputs.get(source), results.apply(source)));
+    }
+    return new SweepMemo<>(updated);
   }
 }

@@ -107,10 +107,6 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
         EMPTY.coreDistances);
   }
 
-  boolean hasSameSeeds(UpwardSearch other) {
-    return Arrays.equals(positions, other.positions) && Arrays.equals(distances, other.distances);
-  }
-
   /** Returns this search with only what a sweep needs. */
   UpwardSearch dropCoreDistances() {
     return new UpwardSearch(positions, distances, EMPTY.coreDistances);

@@ -220,16 +220,18 @@ public final class RowCodec {
   /**
    * Returns, for each of the {@code width} sources of two encodings of equally many rows, whether
    * any of its distances differs. Equal differences imply equal distances, so nothing is decoded.
+   * {@code right} may be followed by other bytes.
    */
   public static boolean[] findChangedSources(byte[] left, byte[] right, int width, int wordCount) {
     boolean[] isChanged = new boolean[width];
-    if (Arrays.equals(left, right)) {
+    int end = left.length - Long.BYTES;
+    if (right.length >= end && Arrays.equals(left, 0, end, right, 0, end)) {
       return isChanged;
     }
     int length = width * wordCount;
     // By byte count: the bits that differ in any row. Those beyond the row's end are ignored.
     long[][] changedBits = new long[Long.BYTES + 1][length];
-    for (int leftStart = 0, rightStart = 0; leftStart < left.length - Long.BYTES; ) {
+    for (int leftStart = 0, rightStart = 0; leftStart < end; ) {
       int leftCount = left[leftStart++];
       int rightCount = right[rightStart++];
       if (leftCount == rightCount) {
@@ -257,6 +259,61 @@ public final class RowCodec {
       }
     }
     return isChanged;
+  }
+
+  /**
+   * Returns the encoding of the ascending {@code columns} of the first {@code length} bytes of
+   * {@code input}, which encode {@code width} sources. Each row keeps its byte count.
+   */
+  public static byte[] selectColumns(
+      byte[] input, int length, int width, int[] columns, int wordCount) {
+    if (columns.length == 0) {
+      return new byte[0];
+    }
+    int rowCount = 0;
+    int end = length - Long.BYTES;
+    for (int start = 0; start < end; start += 1 + width * wordCount * input[start]) {
+      rowCount++;
+    }
+    byte[] output = new byte[rowCount + (end - rowCount) / width * columns.length + Long.BYTES];
+    int[] words = listWords(columns, wordCount);
+    for (int start = 0, position = 0; start < end; ) {
+      int byteCount = input[start++];
+      output[position++] = (byte) byteCount;
+      for (int word : words) {
+        LittleEndian.LONG.set(
+            output, position, (long) LittleEndian.LONG.get(input, start + word * byteCount));
+        position += byteCount;
+      }
+      start += width * wordCount * byteCount;
+    }
+    return output;
+  }
+
+  /** Decodes {@code columns} of an encoding of {@code width} sources into {@code lanes}. */
+  public static void decodeColumns(
+      byte[] input, int width, int[] columns, DistanceRows output, int[] lanes) {
+    int wordCount = output.getWordCount();
+    int[] inputWords = listWords(columns, wordCount);
+    int[] outputWords = listWords(lanes, wordCount);
+    long[] codes = new long[inputWords.length];
+    long[] distances = output.getArray();
+    for (int row = 0, position = 0; row < output.getRowCount(); row++) {
+      int byteCount = input[position++];
+      int start = row * output.getWidth() * wordCount;
+      for (int index = 0; index < codes.length; index++) {
+        codes[index] += readWord(input, position + inputWords[index] * byteCount, byteCount);
+        distances[start + outputWords[index]] = (codes[index] - 1) & Long.MAX_VALUE;
+      }
+      position += width * wordCount * byteCount;
+    }
+  }
+
+  /** Returns the index in a row of each word of {@code columns}. */
+  private static int[] listWords(int[] columns, int wordCount) {
+    int[] words = new int[columns.length * wordCount];
+    Arrays.setAll(words, index -> columns[index / wordCount] * wordCount + index % wordCount);
+    return words;
   }
 
   /** Reads a signed word of {@code byteCount} bytes. */
