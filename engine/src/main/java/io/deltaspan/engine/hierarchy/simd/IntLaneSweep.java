@@ -147,6 +147,12 @@ public final class IntLaneSweep extends OffsetLaneSweep {
     }
   }
 
+  /** A row of one vector takes less than half of the time of a scalar sweep. */
+  @Override
+  int getMinSourceCount() {
+    return 1;
+  }
+
   @Override
   int countNarrowVectors() {
     return sourceCount <= LENGTH ? 1 : NARROW_VECTOR_COUNT;

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
   static final VectorShape SHAPE = VectorSupport.SHAPE;
 
-  /** Fewer sources are faster in the scalar sweep. */
-  static final int MIN_SOURCE_COUNT = 3;
-
   static final long[] UNREACHABLE_WORDS = {UNREACHABLE, 0};
 
   private final SeedQueue seeds = new SeedQueue();
+
+  /** Fewer sources are faster in the scalar sweep. */
+  int getMinSourceCount() {
+    return 3;
+  }
 
   /** Returns the pending sources that may fit in a lane, ascending. */
   int[] selectSources(SweepTask task) {
@@ -61,7 +63,7 @@ public abstract sealed class LaneSweep permits OffsetLaneSweep, WordLaneSweep {
    */
   public final void sweepSources(SweepTask task) {
     int[] sources = selectSources(task);
-    for (int first = 0; first + MIN_SOURCE_COUNT <= sources.length; ) {
+    for (int first = 0; first + getMinSourceCount() <= sources.length; ) {
       int end = Math.min(sources.length, first + chooseLaneCount(task, sources.length - first));
       if (end == first || !runPass(task, Arrays.copyOfRange(sources, first, end))) {
         return;

@@ -152,7 +152,9 @@ public abstract sealed class OffsetLaneSweep extends LaneSweep
     int[] pending = task.listPendingSources();
     offsetLimit = getOffsetLimit(task.program());
     DistanceRanges ranges =
-        pending.length < MIN_SOURCE_COUNT || offsetLimit <= 0 ? null : computeRanges(task, pending);
+        pending.length < getMinSourceCount() || offsetLimit <= 0
+            ? null
+            : computeRanges(task, pending);
     if (ranges == null) {
       return new int[0];
     }

@@ -105,8 +105,7 @@ public final class BuildTasks implements TaskSet {
 
   @Override
   public void runTask(int taskIndex, TaskContext context) {
-    new SubtreeBuilder(stage, inputs, context, cache, new TaskThreads(node))
-        .buildParts(works.get(taskIndex));
+    new SubtreeBuilder(node, stage, inputs, context, cache).buildParts(works.get(taskIndex));
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.deltaspan.engine.hierarchy.build.PartBuilder;
 import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
 import io.deltaspan.engine.hierarchy.stage.CellPreparer.PreparedCell;
 import io.deltaspan.format.index.IndexCache;
+import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ final class SubtreeBuilder {
    */
   private static final int VERTICES_PER_ACCEPTED_TOP_EDGE = 200;
 
+  private final StageNode node;
   private final BuildStage stage;
   private final BuildInputs inputs;
   private final TaskContext context;
@@ -51,16 +53,13 @@ final class SubtreeBuilder {
   private final Map<Unit, CompletableFuture<BuiltPart>> cores = new HashMap<>();
 
   SubtreeBuilder(
-      BuildStage stage,
-      BuildInputs inputs,
-      TaskContext context,
-      IndexCache cache,
-      TaskThreads threads) {
+      StageNode node, BuildStage stage, BuildInputs inputs, TaskContext context, IndexCache cache) {
+    this.node = node;
     this.stage = stage;
     this.inputs = inputs;
     this.context = context;
     this.cache = cache;
-    this.threads = threads;
+    threads = new TaskThreads(node);
   }
 
   void buildParts(BuildTasks.Work work) {
@@ -87,19 +86,36 @@ final class SubtreeBuilder {
     cores.put(unit, built);
     CompletableFuture<?> step =
         unit.level() == 0
-            ? CompletableFuture.runAsync(() -> buildCell(unit.index(), built::complete), threads)
+            ? CompletableFuture.runAsync(
+                () -> traceBuild(0, built, listener -> buildCell(unit.index(), listener)), threads)
             : Futures.collectResults(
                     stage
                         .streamMembers(unit.level(), unit.index())
                         .mapToObj(member -> takeCore(new Unit(unit.level() - 1, member)))
                         .toList())
-                .thenAcceptAsync(members -> buildGroup(unit, members, built::complete), threads);
+                .thenAcceptAsync(
+                    members ->
+                        traceBuild(
+                            unit.level(), built, listener -> buildGroup(unit, members, listener)),
+                    threads);
     return step.whenComplete(
         (_, failure) -> {
           if (failure != null) {
             built.completeExceptionally(failure);
           }
         });
+  }
+
+  /** Adds the times until the core and until the part to the trace. */
+  private void traceBuild(
+      int level, CompletableFuture<BuiltPart> core, Consumer<Consumer<BuiltPart>> builder) {
+    long startNanos = System.nanoTime();
+    builder.accept(
+        built -> {
+          node.recordPhase("core level " + level, startNanos);
+          core.complete(built);
+        });
+    node.recordPhase("part level " + level, startNanos);
   }
 
   private CompletableFuture<BuiltPart> takeCore(Unit unit) {
