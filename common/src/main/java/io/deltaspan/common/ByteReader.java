@@ -182,6 +182,30 @@ public final class ByteReader {
     }
   }
 
+  /** Returns an independent cursor with the same limit. */
+  ByteReader copyAt(int newPosition) {
+    return new ByteReader(bytes, newPosition, limit - newPosition);
+  }
+
+  void skipBytes(int byteCount) {
+    var _ = advance(byteCount);
+  }
+
+  /** Returns the {@code bitWidth} bits that begin {@code bitOffset} bits after the position. */
+  long peekBits(int bitOffset, int bitWidth) {
+    int index = position + (bitOffset >>> 3);
+    long value = 0;
+    if (bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS && bytes.length - index >= Long.BYTES) {
+      value = (long) LittleEndian.LONG.get(bytes, index) >>> (bitOffset & 7);
+    } else {
+      for (int shift = -(bitOffset & 7); shift < bitWidth; shift += Byte.SIZE) {
+        long bits = bytes[index++] & 0xff;
+        value |= shift < 0 ? bits >>> -shift : bits << shift;
+      }
+    }
+    return bitWidth == 0 ? 0 : value & (-1L >>> -bitWidth);
+  }
+
   private int advance(int byteCount) {
     int start = position;
     if (byteCount < 0 || byteCount > limit - start) {

@@ -8,8 +8,8 @@ import java.util.Objects;
 import java.util.function.IntToLongFunction;
 
 /**
- * Patched frame-of-reference packing: a few large values do not widen their block. Unlike a {@link
- * PackedColumn}, it has no random access. A column is a count and blocks of 256 values:
+ * Patched frame-of-reference packing: a few large values do not widen their block. A {@link
+ * PatchedView} has random access. A column is a count and blocks of 256 values:
  *
  * <pre>
  * minimum           LEB128
@@ -107,9 +107,8 @@ public final class PatchedColumn {
   }
 
   private static void readBlocks(ByteReader input, long[] output, int count) {
-    PatchedColumn codec = new PatchedColumn(count);
     for (int start = 0; start < count; start += BLOCK_LENGTH) {
-      codec.readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
+      readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
     }
   }
 
@@ -129,10 +128,9 @@ public final class PatchedColumn {
   public static long[] readAscendingLongs(ByteReader input) {
     long value = input.getLong();
     long[] values = new long[input.getVarInt()];
-    PatchedColumn codec = new PatchedColumn(values.length);
     for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
       int end = Math.min(start + BLOCK_LENGTH, values.length);
-      codec.readBlock(input, values, start, end - start);
+      readBlock(input, values, start, end - start);
       for (int index = start; index < end; index++) {
         value += values[index];
         values[index] = value;
@@ -163,11 +161,10 @@ public final class PatchedColumn {
   }
 
   private static void readBlocks(ByteReader input, int count, BlockSink sink) {
-    PatchedColumn codec = new PatchedColumn(count);
-    long[] block = new long[codec.highBits.length];
+    long[] block = new long[Math.min(count, BLOCK_LENGTH)];
     for (int start = 0; start < count; start += BLOCK_LENGTH) {
       int length = Math.min(BLOCK_LENGTH, count - start);
-      codec.readBlock(input, block, 0, length);
+      readBlock(input, block, 0, length);
       sink.acceptBlock(block, start, length);
     }
   }
@@ -245,18 +242,20 @@ public final class PatchedColumn {
     return count;
   }
 
-  private void readBlock(ByteReader input, long[] output, int start, int length) {
+  static void readBlock(ByteReader input, long[] output, int start, int length) {
     long minimum = input.getVarLong();
     int width = input.getByte();
     int exceptionCount = input.getByte();
     input.getBits(output, start, length, minimum, width, Long.BYTES);
     if (exceptionCount > 0) {
       int highWidth = input.getByte();
-      input.getBytes(exceptionIndexes, exceptionCount);
-      input.getBits(highBits, 0, exceptionCount, 0, highWidth, 1);
-      for (int index = 0; index < exceptionCount; index++) {
-        output[start + (exceptionIndexes[index] & 0xff)] += highBits[index] << width;
+      ByteReader indexes = input.copyAt(input.getPosition());
+      input.skipBytes(exceptionCount);
+      for (int exception = 0; exception < exceptionCount; exception++) {
+        long highBits = input.peekBits(exception * highWidth, highWidth);
+        output[start + indexes.getByte()] += highBits << width;
       }
+      input.skipBytes(countPackedBytes(exceptionCount, highWidth, 1));
     }
   }
 }

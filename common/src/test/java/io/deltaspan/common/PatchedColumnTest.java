@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PatchedColumnTest {
@@ -46,6 +47,26 @@ class PatchedColumnTest {
       assertThat(output.getSize())
           .isLessThanOrEqualTo(
               new ByteWriter().putPackedLongs(values).getSize() + Math.ceilDiv(values.length, 256));
+    }
+  }
+
+  @Test
+  void readsEachValueInPlace() {
+    SplittableRandom random = new SplittableRandom(3);
+    for (int trial = 0; trial < 1000; trial++) {
+      long[] values = generateValues(random);
+      ByteWriter output = new ByteWriter();
+      PatchedColumn.writeAscendingLongs(output, values);
+      PatchedColumn.writeLongs(output, values);
+      ByteReader input = new ByteReader(output.toByteArray());
+      PatchedView.Ascending ascending = new PatchedView.Ascending(input);
+      PatchedView view = new PatchedView(input);
+
+      assertThat(input.hasRemaining()).isFalse();
+      assertThat(IntStream.range(0, view.getLength()).mapToLong(view::getValue).toArray())
+          .isEqualTo(values);
+      assertThat(IntStream.range(0, values.length).mapToLong(ascending::getValue).toArray())
+          .isEqualTo(values);
     }
   }
 

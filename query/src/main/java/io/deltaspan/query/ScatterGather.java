@@ -135,6 +135,10 @@ public final class ScatterGather {
     return endpoint.getPeerHealth().isAvoided(address);
   }
 
+  public boolean isReplicaNode(BlobId part) {
+    return locator.apply(part).contains(endpoint.getAddress());
+  }
+
   public Optional<String> findFirstReplicaNode(BlobId part) {
     return locator.apply(part).stream().findFirst();
   }

@@ -1,171 +1,208 @@
 package io.deltaspan.engine.path;
 
+import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.format.DistanceLayout;
-import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One cell's share of a {@link PathTracer}'s search. It returns the <em>candidates</em> of a
- * vertex: its incoming arcs in this cell that the search may use. Those are the descending tight
- * arc of lowest edge id or, without one, all level tight arcs; and the arcs from other cells'
- * vertices, whose distances the cell does not know, unless their edge id loses to that descending
- * arc. The caller's {@code minHubKey}, a lower bound on the keys of all hubs, excludes the arcs
- * from mirrors that are too heavy to be tight.
+ * One node's share of a {@link PathTracer}'s search. It returns the <em>candidates</em> of a
+ * vertex: its incoming arcs in a cell that the search may use. Those are the descending tight arc
+ * of lowest edge id or, without one, all level tight arcs; and the arcs from vertices whose
+ * distances the node does not know, unless their edge id loses to that descending arc. An instance
+ * serves one request.
  */
 public final class CellTracer {
-  /** One source's stored distances in one cell. */
+  /** One source's distances, as far as this node reads them. */
   public interface Distances {
-    /** Returns the smallest distance, rounded, without decoding the cell. */
-    long getMinimum();
+    /** Returns whether a route is traced into the cell without a further request. */
+    boolean isLocal(int cellIndex);
+
+    /** Returns the cell's smallest distance, rounded, without decoding the cell. */
+    long getMinimum(int cellIndex);
 
     /** Returns the unrounded distance of an owned vertex. */
-    long[] getDistance(int localIndex);
+    long[] getDistance(int cellIndex, int localIndex);
+
+    /** Returns the unrounded distance of a mirror, or null if only the hub's own cell has it. */
+    long @Nullable [] findMirrorDistance(int cellIndex, int localIndex);
   }
 
   private final SnapshotLayout snapshot;
+  private final PartSource cells;
   private final DistanceLayout arithmetic;
-  private final IncomingEdges edges;
-  private final CellLayout layout;
   private final Distances distances;
-  private final long minKey;
   private final long minHubKey;
-  private final List<PathArc> arcs = new ArrayList<>();
+  private final Int2ObjectMap<IncomingEdges> edgesOfCell = new Int2ObjectOpenHashMap<>();
 
-  private CellTracer(
-      SnapshotLayout snapshot, IncomingEdges edges, Distances distances, long minHubKey) {
-    this.minHubKey = minHubKey;
+  /**
+   * {@code minHubKey}, a lower bound on the keys of all hubs, excludes the arcs from mirrors that
+   * are too heavy to be tight.
+   */
+  public CellTracer(
+      SnapshotLayout snapshot, PartSource cells, Distances distances, long minHubKey) {
     this.snapshot = snapshot;
-    this.edges = edges;
+    this.cells = cells;
     this.distances = distances;
-    layout = edges.cell().getLayout();
+    this.minHubKey = minHubKey;
     arithmetic = snapshot.weightFormat().toDistanceLayout();
-    minKey = arithmetic.toMinKey(distances.getMinimum());
+  }
+
+  /** Brings the arcs of a cell into the node's cache. */
+  public static void loadEdges(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
+    var _ = new IncomingEdges(cells, cellIndex, snapshot.directed());
   }
 
   /**
-   * Returns the candidates of the distinct, reached non-hub vertices at {@code localIndexes}, and
-   * those of the cell's vertices to which they lead. One call thus covers a route through the cell.
+   * Returns the distances of {@code vertices}, the candidates of those that are to be traced, and
+   * those of the vertices to which they lead. One call thus covers a route through the local cells.
    *
    * @param prefetchArcCount the candidates of such further vertices after which no other is added
    */
-  public static List<PathArc> traceVertices(
-      SnapshotLayout snapshot,
-      PartSource cells,
-      int cellIndex,
-      Distances distances,
-      int[] localIndexes,
-      long minHubKey,
-      int prefetchArcCount) {
-    IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed());
-    CellTracer tracer = new CellTracer(snapshot, edges, distances, minHubKey);
-    IntArrayList queue = new IntArrayList(localIndexes);
-    IntOpenHashSet queued = new IntOpenHashSet(localIndexes);
-    long arcLimit = Long.MAX_VALUE;
-    for (int index = 0; index < queue.size() && tracer.arcs.size() < arcLimit; index++) {
-      int firstArc = tracer.arcs.size();
-      tracer.addCandidates(queue.getInt(index), distances.getDistance(queue.getInt(index)));
-      for (PathArc arc : tracer.arcs.subList(firstArc, tracer.arcs.size())) {
-        int tail = VertexAddress.getLocalIndex(arc.tail());
-        if (arc.tailDistance() != null && tail < tracer.layout.firstHub() && queued.add(tail)) {
-          queue.add(tail);
-        }
-      }
-      if (index == localIndexes.length - 1) {
-        arcLimit = (long) tracer.arcs.size() + prefetchArcCount;
+  public Trace traceVertices(CellVertices vertices, int prefetchArcCount) {
+    int[] localIndexes = vertices.localIndexes();
+    long[] words = new long[localIndexes.length * arithmetic.getWordCount()];
+    LongArrayList queue = new LongArrayList();
+    for (int index = 0; index < localIndexes.length; index++) {
+      long[] distance = distances.getDistance(vertices.cellIndex(), localIndexes[index]);
+      arithmetic.copyDistance(distance, 0, words, index);
+      long address = VertexAddress.pack(vertices.cellIndex(), localIndexes[index]);
+      if (distance[0] <= vertices.maxTracedKeys()[index] && !isHub(address)) {
+        queue.add(address);
       }
     }
-    return tracer.arcs;
+    return new Trace(words, traceQueue(queue, prefetchArcCount));
+  }
+
+  private List<PathArc> traceQueue(LongArrayList queue, int prefetchArcCount) {
+    List<PathArc> arcs = new ArrayList<>();
+    LongOpenHashSet queued = new LongOpenHashSet(queue);
+    int requestedCount = queue.size();
+    long arcLimit = Long.MAX_VALUE;
+    for (int index = 0; index < queue.size() && arcs.size() < arcLimit; index++) {
+      int cellIndex = VertexAddress.getCellIndex(queue.getLong(index));
+      int head = VertexAddress.getLocalIndex(queue.getLong(index));
+      long[] distance = distances.getDistance(cellIndex, head);
+      for (PathArc arc : listCandidates(cellIndex, head, distance, 0)) {
+        arcs.add(arc);
+        // The caller divides a region of equal distance by cells.
+        if (arc.tailDistance() != null
+            && (VertexAddress.getCellIndex(arc.tail()) == cellIndex
+                || Arrays.compare(arc.tailDistance(), distance) < 0)
+            && !isHub(arc.tail())
+            && queued.add(arc.tail())) {
+          queue.add(arc.tail());
+        }
+      }
+      if (index == requestedCount - 1) {
+        arcLimit = (long) arcs.size() + prefetchArcCount;
+      }
+    }
+    return arcs;
+  }
+
+  private boolean isHub(long address) {
+    return HubAddresses.findHubIndex(snapshot, address) != HubAddresses.NOT_A_HUB;
   }
 
   /**
-   * Returns the cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
+   * Returns a cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
    * The cell's arcs and distances are read only if {@link HubWeights} allows a tight arc.
    */
-  public static List<PathArc> traceHubs(
-      SnapshotLayout snapshot,
-      PartSource cells,
-      int cellIndex,
-      Distances distances,
-      int[] hubIndexes,
-      long[] distance,
-      long minHubKey) {
-    DistanceLayout arithmetic = snapshot.weightFormat().toDistanceLayout();
+  public List<PathArc> traceHubs(int cellIndex, int[] hubIndexes, long[] distance) {
     HubWeights weights = HubWeights.load(cells, cellIndex, snapshot.directed());
-    long minKey = arithmetic.toMinKey(distances.getMinimum());
-    CellTracer tracer = null;
+    List<PathArc> arcs = new ArrayList<>();
     for (int hubIndex : hubIndexes) {
       int position = weights.findPosition(hubIndex, hubIndex % snapshot.countCells() == cellIndex);
-      if (position >= 0
-          && (canBeTight(arithmetic, minKey, weights.ownedTailWeights()[position], distance)
-              || canBeTight(
-                  arithmetic, minHubKey, weights.mirrorTailWeights()[position], distance))) {
-        if (tracer == null) {
-          IncomingEdges edges = IncomingEdges.load(cells, cellIndex, snapshot.directed());
-          tracer = new CellTracer(snapshot, edges, distances, minHubKey);
-        }
-        tracer.addCandidates(weights.firstHub() + position, distance);
+      if (position < 0) {
+        continue;
+      }
+      long ownedTailWeight = weights.ownedTailWeights()[position];
+      long minKey =
+          canBeTight(0, ownedTailWeight, distance)
+              ? arithmetic.toMinKey(distances.getMinimum(cellIndex))
+              : WeightFormat.UNREACHABLE;
+      if (canBeTight(minKey, ownedTailWeight, distance)
+          || canBeTight(minHubKey, weights.mirrorTailWeights()[position], distance)) {
+        arcs.addAll(listCandidates(cellIndex, weights.firstHub() + position, distance, minKey));
       }
     }
-    return tracer == null ? List.of() : tracer.arcs;
+    return arcs;
   }
 
-  private static boolean canBeTight(
-      DistanceLayout arithmetic, long minTailKey, long minWeight, long[] headDistance) {
+  private boolean canBeTight(long minTailKey, long minWeight, long[] headDistance) {
     return minTailKey <= headDistance[0]
         && minWeight != WeightFormat.UNREACHABLE
         && arithmetic.add(minTailKey, arithmetic.toKey(minWeight)) <= headDistance[0];
   }
 
-  private void addCandidates(int head, long[] headDistance) {
+  /** {@code minKey} is a lower bound on the keys of the cell's owned tails of tight arcs. */
+  private List<PathArc> listCandidates(int cellIndex, int head, long[] headDistance, long minKey) {
+    IncomingEdges edges =
+        edgesOfCell.computeIfAbsent(
+            cellIndex, _ -> new IncomingEdges(cells, cellIndex, snapshot.directed()));
+    CellTopology.View topology = edges.getTopology();
+    CellLayout layout = topology.layout();
     List<PathArc> candidates = new ArrayList<>();
-    for (int arc = edges.firstArcs()[head];
-        arc != IncomingEdges.END && arithmetic.toKey(edges.getMinWeight(arc)) <= headDistance[0];
-        arc = edges.nextArcs()[arc]) {
+    for (int arc : edges.listArcs(head, weight -> canBeTight(0, weight, headDistance))) {
       int tail = edges.getTail(arc);
       long weight = edges.getWeight(arc);
-      if (tail == head || weight == EdgeBatch.NO_ARC) {
+      long minTailKey =
+          tail < layout.ownedCount() ? minKey : tail < layout.getFirstGhost() ? minHubKey : 0;
+      if (tail == head || !canBeTight(minTailKey, weight, headDistance)) {
         continue;
       }
-      if (tail >= layout.ownedCount()) {
-        long minTailKey = tail >= layout.getFirstGhost() ? 0 : minHubKey;
-        if (canBeTight(arithmetic, minTailKey, weight, headDistance)) {
-          candidates.add(createArc(arc, tail, head, null));
-        }
-      } else if (canBeTight(arithmetic, minKey, weight, headDistance)) {
-        long[] tailDistance = distances.getDistance(tail);
-        if (PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
-          candidates.add(createArc(arc, tail, head, tailDistance));
-        }
+      long[] tailDistance = findDistance(layout, tail);
+      if (tailDistance != null
+          && !PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
+        continue;
       }
+      PathArc candidate =
+          new PathArc(
+              getAddress(layout, tail),
+              getAddress(layout, head),
+              topology.edgeIds().getValue(arc / 2),
+              weight,
+              topology.vertexIds().getValue(tail),
+              tailDistance);
+      if (tailDistance != null && Arrays.compare(tailDistance, headDistance) < 0) {
+        candidates.removeIf(earlier -> earlier.tailDistance() != null);
+        candidates.add(candidate);
+        break;
+      }
+      candidates.add(candidate);
     }
-    PathArc descending = PathTracer.findDescendingArc(candidates, headDistance);
-    if (descending != null) {
-      candidates.removeIf(arc -> arc.tailDistance() != null || arc.edgeId() > descending.edgeId());
-      candidates.add(descending);
-    }
-    arcs.addAll(candidates);
+    return candidates;
   }
 
-  private PathArc createArc(int arc, int tail, int head, long @Nullable [] tailDistance) {
-    return new PathArc(
-        getAddress(tail),
-        getAddress(head),
-        edges.cell().getEdgeId(arc / 2),
-        edges.getWeight(arc),
-        edges.cell().getVertexId(tail),
-        tailDistance);
+  private long @Nullable [] findDistance(CellLayout layout, int localIndex) {
+    if (localIndex < layout.ownedCount()) {
+      return distances.getDistance(layout.cellIndex(), localIndex);
+    }
+    if (localIndex < layout.getFirstGhost()) {
+      return distances.findMirrorDistance(layout.cellIndex(), localIndex);
+    }
+    long address = getAddress(layout, localIndex);
+    int owner = VertexAddress.getCellIndex(address);
+    return distances.isLocal(owner)
+        ? distances.getDistance(owner, VertexAddress.getLocalIndex(address))
+        : null;
   }
 
-  private long getAddress(int localIndex) {
+  private long getAddress(CellLayout layout, int localIndex) {
     if (localIndex < layout.ownedCount()) {
       return VertexAddress.pack(layout.cellIndex(), localIndex);
     }

@@ -1,11 +1,11 @@
 package io.deltaspan.engine.path;
 
-import static io.deltaspan.engine.path.IncomingEdges.BLOCK_LENGTH;
-
-import io.deltaspan.engine.graph.EdgesByWeight;
+import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
 
@@ -30,37 +30,40 @@ record HubWeights(
     return snapshot.loadView(
         cellIndex,
         new CacheKey(directed),
-        () -> scanRows(EdgesByWeight.read(snapshot, cellIndex), directed),
+        () -> scanRows(snapshot, cellIndex, directed),
         weights -> 20L * weights.hubIndexes.length);
   }
 
-  private static HubWeights scanRows(EdgesByWeight cell, boolean directed) {
-    CellLayout layout = cell.getLayout();
+  private static HubWeights scanRows(SnapshotReader snapshot, int cellIndex, boolean directed) {
+    CellTopology.View topology = snapshot.openTopology(cellIndex);
+    CellLayout layout = topology.layout();
     long[] bounds = new long[layout.hubIndexes().length];
     Arrays.fill(bounds, WeightFormat.UNREACHABLE);
-    HubWeights weights =
+    HubWeights result =
         new HubWeights(
             layout.firstHub(), layout.ownedCount(), layout.hubIndexes(), bounds, bounds.clone());
-    int[] sources = new int[BLOCK_LENGTH];
-    int[] targets = new int[BLOCK_LENGTH];
-    for (int start = 0; start < cell.getEdgeCount() && bounds.length > 0; start += BLOCK_LENGTH) {
-      int length = Math.min(BLOCK_LENGTH, cell.getEdgeCount() - start);
-      cell.unpackEnds(start, length, sources, targets);
-      weights.addArcs(cell, start, length, sources, targets);
-      if (IncomingEdges.hasReverseArcs(cell, directed)) {
-        weights.addArcs(cell, start, length, targets, sources);
-      }
+    if (bounds.length > 0) {
+      CellWeights.View weights = snapshot.openWeights(cellIndex, topology.digest(), directed);
+      topology.scanEndsBackward(
+          (firstRow, length, sources, targets) -> {
+            result.addArcs(weights, 2 * firstRow, length, sources, targets);
+            result.addArcs(weights, 2 * firstRow + 1, length, targets, sources);
+          });
     }
-    return weights;
+    return result;
   }
 
-  /** A row's smaller weight bounds both of its arcs. */
-  private void addArcs(EdgesByWeight cell, int start, int length, int[] tails, int[] heads) {
+  /** Adds every second arc from {@code firstArc}. */
+  private void addArcs(
+      CellWeights.View weights, int firstArc, int length, long[] tails, long[] heads) {
     for (int index = 0; index < length; index++) {
-      int position = heads[index] - firstHub;
+      int position = (int) heads[index] - firstHub;
       if (position >= 0 && position < hubIndexes.length) {
+        long weight = weights.getArcWeight(firstArc + 2 * index);
         long[] bounds = tails[index] < ownedCount ? ownedTailWeights : mirrorTailWeights;
-        bounds[position] = Math.min(bounds[position], cell.getWeight(start + index));
+        if (weight != EdgeBatch.NO_ARC) {
+          bounds[position] = Math.min(bounds[position], weight);
+        }
       }
     }
   }

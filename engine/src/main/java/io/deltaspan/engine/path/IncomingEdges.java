@@ -1,86 +1,127 @@
 package io.deltaspan.engine.path;
 
-import io.deltaspan.engine.graph.Direction;
-import io.deltaspan.engine.graph.EdgesByWeight;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellTopology;
+import io.deltaspan.format.snapshot.CellWeights;
 import io.deltaspan.format.snapshot.SnapshotReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /**
- * The arcs of a cell by the vertex that they enter, as linked lists over its packed rows. A route
- * needs few of them, so no other column is unpacked, and no arc is moved (journal/point-reads.md).
- * An <em>arc</em> is twice a row's index, plus 1 if it leads from the row's target to its source.
- *
- * @param firstArcs per local index; a list ascends by {@link #getMinWeight}
- * @param nextArcs per arc
+ * The arcs of a cell by the vertex that they enter. A route needs few of them, so the stored
+ * columns are read in place (journal/point-reads.md). An <em>arc</em> is an arc index of {@link
+ * CellWeights}, so arcs ascend with their edge ids. Thread-safe.
  */
-record IncomingEdges(EdgesByWeight cell, int[] firstArcs, int[] nextArcs) {
-  static final int END = -1;
+final class IncomingEdges {
+  private static final int END = -1;
+  private static final PartSource.DerivedKey<Links> LINKS = new PartSource.DerivedKey<>() {};
 
-  /** The rows that a scan unpacks at once. */
-  static final int BLOCK_LENGTH = 4096;
-
-  private record CacheKey(boolean directed) implements PartSource.DerivedKey<IncomingEdges> {}
-
-  /** Returns a cell's arcs, from the node's cache when they are there. */
-  static IncomingEdges load(PartSource cells, int cellIndex, boolean directed) {
-    SnapshotReader snapshot = SnapshotReader.open(cells);
-    return snapshot.loadView(
-        cellIndex,
-        new CacheKey(directed),
-        () -> linkArcs(EdgesByWeight.read(snapshot, cellIndex), directed),
-        edges ->
-            edges.cell.getMemoryBytes() + 4L * (edges.firstArcs.length + edges.nextArcs.length));
-  }
-
-  /** Returns whether a row of {@code cell} can have an arc from its target to its source. */
-  static boolean hasReverseArcs(EdgesByWeight cell, boolean directed) {
-    return !directed || cell.hasTwoWayRows();
-  }
-
-  private static IncomingEdges linkArcs(EdgesByWeight cell, boolean directed) {
-    int[] firstArcs = new int[cell.getLayout().getLocalCount()];
-    Arrays.fill(firstArcs, END);
-    IncomingEdges edges = new IncomingEdges(cell, firstArcs, new int[2 * cell.getEdgeCount()]);
-    int[] sources = new int[BLOCK_LENGTH];
-    int[] targets = new int[BLOCK_LENGTH];
-    for (int end = cell.getEdgeCount(); end > 0; ) {
-      int start = (end - 1) / BLOCK_LENGTH * BLOCK_LENGTH;
-      cell.unpackEnds(start, end - start, sources, targets);
-      edges.linkBlock(start, end - start, sources, targets, hasReverseArcs(cell, directed));
-      end = start;
+  /**
+   * Ascending linked lists of both arcs of each row. They depend on no weight, so all snapshots
+   * with this topology share them.
+   *
+   * @param firstArcs per local index
+   * @param nextArcs per arc
+   */
+  private record Links(CellTopology.View topology, int[] firstArcs, int[] nextArcs) {
+    static Links create(CellTopology.View topology) {
+      int[] firstArcs = new int[topology.layout().getLocalCount()];
+      Arrays.fill(firstArcs, END);
+      Links links = new Links(topology, firstArcs, new int[2 * topology.getRowCount()]);
+      topology.scanEndsBackward(links::linkBlock);
+      return links;
     }
-    return edges;
-  }
 
-  private void linkBlock(int start, int length, int[] sources, int[] targets, boolean isTwoWay) {
-    for (int index = length - 1; index >= 0; index--) {
-      int arc = 2 * (start + index);
-      nextArcs[arc] = firstArcs[targets[index]];
-      firstArcs[targets[index]] = arc;
-      if (isTwoWay) {
-        nextArcs[arc + 1] = firstArcs[sources[index]];
-        firstArcs[sources[index]] = arc + 1;
+    private void linkBlock(int firstRow, int length, long[] sources, long[] targets) {
+      for (int index = length - 1; index >= 0; index--) {
+        int arc = 2 * (firstRow + index);
+        nextArcs[arc + 1] = firstArcs[(int) sources[index]];
+        firstArcs[(int) sources[index]] = arc + 1;
+        nextArcs[arc] = firstArcs[(int) targets[index]];
+        firstArcs[(int) targets[index]] = arc;
       }
     }
+
+    long getMemoryBytes() {
+      return topology.memoryBytes() + 4L * (firstArcs.length + nextArcs.length);
+    }
+  }
+
+  /** {@code arcsOfHub} has the arcs into the hubs that were read, by ascending weight. */
+  private record Weights(CellWeights.View view, Map<Integer, int[]> arcsOfHub) {}
+
+  private record WeightsKey(boolean directed) implements PartSource.DerivedKey<Weights> {}
+
+  private final Links links;
+  private final Weights weights;
+
+  /** Loads a cell's arcs, from the node's cache when they are there. */
+  IncomingEdges(PartSource cells, int cellIndex, boolean directed) {
+    SnapshotReader snapshot = SnapshotReader.open(cells);
+    links =
+        snapshot.loadTopologyView(
+            cellIndex,
+            LINKS,
+            () -> Links.create(snapshot.openTopology(cellIndex)),
+            Links::getMemoryBytes);
+    weights =
+        snapshot.loadView(
+            cellIndex,
+            new WeightsKey(directed),
+            () ->
+                new Weights(
+                    snapshot.openWeights(cellIndex, links.topology.digest(), directed),
+                    new ConcurrentHashMap<>()),
+            value -> value.view.memoryBytes());
+  }
+
+  CellTopology.View getTopology() {
+    return links.topology;
+  }
+
+  /**
+   * Returns the ascending open arcs into {@code head} whose weights satisfy {@code isLight}, which
+   * holds for all weights up to some limit.
+   */
+  IntList listArcs(int head, LongPredicate isLight) {
+    CellLayout layout = links.topology.layout();
+    if (head < layout.firstHub()) {
+      return filterArcs(head, isLight);
+    }
+    int[] arcs = weights.arcsOfHub.computeIfAbsent(head, this::sortArcs);
+    return IntArrayList.toList(
+        Arrays.stream(arcs).takeWhile(arc -> isLight.test(getWeight(arc))).sorted());
+  }
+
+  private IntList filterArcs(int head, LongPredicate isLight) {
+    IntList arcs = new IntArrayList();
+    for (int arc = links.firstArcs[head]; arc != END; arc = links.nextArcs[arc]) {
+      long weight = getWeight(arc);
+      if (weight != EdgeBatch.NO_ARC && isLight.test(weight)) {
+        arcs.add(arc);
+      }
+    }
+    return arcs;
+  }
+
+  private int[] sortArcs(int head) {
+    IntList arcs = filterArcs(head, _ -> true);
+    int[] order = RadixSort.sortRows(arcs.intStream().mapToLong(this::getWeight).toArray());
+    return RadixSort.permute(arcs.toIntArray(), order);
   }
 
   int getTail(int arc) {
-    return cell.getSource(arc / 2, getDirection(arc));
+    return arc % 2 == 0 ? links.topology.getSource(arc / 2) : links.topology.getTarget(arc / 2);
   }
 
-  /** Returns the smaller weight of the arc's row. */
-  long getMinWeight(int arc) {
-    return cell.getWeight(arc / 2);
-  }
-
-  /** Returns {@link EdgeBatch#NO_ARC} if the row cannot be used in the arc's direction. */
   long getWeight(int arc) {
-    return cell.getArcWeight(arc / 2, getDirection(arc));
-  }
-
-  private static Direction getDirection(int arc) {
-    return arc % 2 == 0 ? Direction.FORWARD : Direction.REVERSE;
+    return weights.view.getArcWeight(arc);
   }
 }

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * An edge in the direction of travel. Vertices are {@link VertexAddress}es.
  *
  * @param tailId the tail's value in {@link CellArcs#vertexIds}
- * @param tailDistance unrounded words, or null if the cell that stores the edge does not own the
- *     tail
+ * @param tailDistance unrounded words, or null if the node that found the arc does not know them
  */
 public record PathArc(
     long tail, long head, long edgeId, long weight, long tailId, long @Nullable [] tailDistance) {
@@ -22,21 +21,18 @@ public record PathArc(
     return new PathArc(tail, head, edgeId, weight, tailId, distance);
   }
 
-  public static byte[] encodeArcs(List<PathArc> arcs) {
-    ByteWriter output = new ByteWriter();
-    for (PathArc arc : arcs) {
-      output.putLong(arc.tail).putLong(arc.head).putLong(arc.edgeId);
-      output.putLong(arc.weight).putLong(arc.tailId);
-      long[] words = arc.tailDistance == null ? new long[0] : arc.tailDistance;
-      output.putByte(words.length);
-      Arrays.stream(words).forEach(output::putLong);
+  void write(ByteWriter output) {
+    output.putLong(tail).putLong(head).putLong(edgeId).putLong(weight).putLong(tailId);
+    long[] words = tailDistance == null ? new long[0] : tailDistance;
+    output.putByte(words.length);
+    for (long word : words) {
+      output.putLong(word);
     }
-    return output.toByteArray();
   }
 
-  public static List<PathArc> decodeArcs(byte[] content) {
+  static List<PathArc> readAll(ByteReader input) {
     List<PathArc> arcs = new ArrayList<>();
-    for (ByteReader input = new ByteReader(content); input.hasRemaining(); ) {
+    while (input.hasRemaining()) {
       arcs.add(
           new PathArc(
               input.getLong(),

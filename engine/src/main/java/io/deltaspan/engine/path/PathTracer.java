@@ -4,14 +4,15 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,9 +39,9 @@ import org.jspecify.annotations.Nullable;
  * refers only to distances and edge ids, so the path does not depend on cells, hubs, Δ or the
  * index.
  *
- * <p>The arcs come from the cells ({@link CellTracer}), which return the whole stretch of a route
- * inside them at once. The walk therefore costs two round trips per cell, not per edge: one for the
- * arcs, and one for the distances of tails in other cells. The arcs that enter a hub are spread
+ * <p>The arcs come from the nodes ({@link CellTracer}), which return the whole stretch of a route
+ * in their cells at once. The request for the distances of tails on another node also returns the
+ * next stretch, so the walk costs one round trip per node. The arcs that enter a hub are spread
  * over all cells, which are asked in parallel. Only tight arcs are retained: in a power-law graph,
  * the other candidates of a few hundred hubs are a large share of all edges. They are a cache,
  * which the routes of one tracer share and which is dropped when it is full. The queue of the
@@ -57,6 +58,9 @@ public final class PathTracer {
    * The path's rounded length, {@code UNREACHABLE} without one, and its arcs from the source on.
    */
   public record Route(long distance, List<PathArc> arcs) {}
+
+  /** The responses of one round trip; {@code distances} has those of the requested vertices. */
+  private record Candidates(Long2ObjectOpenHashMap<long[]> distances, List<PathArc> arcs) {}
 
   private static final Comparator<PathArc> BY_EDGE_ID = Comparator.comparingLong(PathArc::edgeId);
 
@@ -86,6 +90,10 @@ public final class PathTracer {
   private final long maxRegionBytes;
   private final Long2ObjectOpenHashMap<List<PathArc>> tightArcsOfHead =
       new Long2ObjectOpenHashMap<>();
+
+  /** The candidates that came with the last request for distances. */
+  private Candidates nextStretch = new Candidates(new Long2ObjectOpenHashMap<>(), List.of());
+
   private long arcCount;
   private int batchHubLimit = MIN_BATCH_HUB_COUNT;
   private long minHubKey = NOT_READ;
@@ -111,7 +119,10 @@ public final class PathTracer {
   }
 
   public Route traceRoute(long target) {
-    long[] distance = readDistances(LongStream.of(target)).get(target);
+    long maxKey =
+        tightArcsOfHead.containsKey(target) ? PathCells.NOT_TRACED : WeightFormat.OVERFLOW;
+    nextStretch = traceVertices(createRequest(LongStream.of(target), maxKey));
+    long[] distance = nextStretch.distances.get(target);
     long length = arithmetic.roundDistance(distance, 0);
     List<PathArc> reversed = new ArrayList<>();
     long vertex = target;
@@ -209,19 +220,28 @@ public final class PathTracer {
   /** Returns the arcs of {@code vertices[index]} by edge id. A miss also fetches the next ones. */
   private List<PathArc> getTightArcs(SpillingLongList vertices, long index, long[] distance) {
     long vertex = vertices.getValue(index);
+    if (!tightArcsOfHead.containsKey(vertex)
+        && nextStretch.arcs.stream().anyMatch(arc -> arc.head() == vertex)) {
+      evictArcsIfFull();
+      storeTightArcs(new long[] {vertex}, distance, nextStretch);
+    }
     while (!tightArcsOfHead.containsKey(vertex)) {
       fetchBatch(vertices, index, distance);
     }
     return tightArcsOfHead.get(vertex);
   }
 
-  /** A grown batch of hubs that exceeds the arc limit is discarded, and the next one is smaller. */
-  private void fetchBatch(SpillingLongList vertices, long start, long[] distance) {
-    // The batch omits the cached vertices, so an eviction must precede its selection.
+  private void evictArcsIfFull() {
     if (arcCount > maxArcCount) {
       tightArcsOfHead.clear();
       arcCount = 0;
     }
+  }
+
+  /** A grown batch of hubs that exceeds the arc limit is discarded, and the next one is smaller. */
+  private void fetchBatch(SpillingLongList vertices, long start, long[] distance) {
+    // The batch omits the cached vertices, so an eviction must precede its selection.
+    evictArcsIfFull();
     LongArrayList batch = new LongArrayList();
     int hubCount = 0;
     long maxSize = Math.max(MIN_BATCH_HUB_COUNT, maxArcCount / ARCS_PER_BATCH_VERTEX);
@@ -238,11 +258,11 @@ public final class PathTracer {
       minHubKey = readMinHubKey();
     }
     long[] heads = batch.toLongArray();
-    List<PathArc> candidates = fetchCandidates(heads, distance);
-    if (candidates.size() <= maxArcCount || batchHubLimit == MIN_BATCH_HUB_COUNT) {
+    Candidates candidates = fetchCandidates(heads, distance);
+    if (candidates.arcs.size() <= maxArcCount || batchHubLimit == MIN_BATCH_HUB_COUNT) {
       storeTightArcs(heads, distance, candidates);
     }
-    if (candidates.size() > BATCH_ARC_SHARE * (double) maxArcCount) {
+    if (candidates.arcs.size() > BATCH_ARC_SHARE * (double) maxArcCount) {
       batchHubLimit = Math.max(MIN_BATCH_HUB_COUNT, batchHubLimit / 2);
     } else if (hubCount == batchHubLimit) {
       batchHubLimit *= 2;
@@ -253,14 +273,8 @@ public final class PathTracer {
     LongStream hubs =
         IntStream.range(0, layout.hubCount())
             .mapToLong(hub -> HubAddresses.getAddress(layout, hub));
-    return cells.readDistances(groupByCell(hubs)).stream()
-        .flatMapToLong(
-            words ->
-                IntStream.iterate(
-                        0,
-                        offset -> offset < words.length,
-                        offset -> offset + arithmetic.getWordCount())
-                    .mapToLong(offset -> words[offset]))
+    return traceVertices(createRequest(hubs, PathCells.NOT_TRACED)).distances.values().stream()
+        .mapToLong(distance -> distance[0])
         .min()
         .orElseThrow();
   }
@@ -275,8 +289,8 @@ public final class PathTracer {
     return Arrays.equals(sum, headDistance);
   }
 
-  /** Returns the descending one of lowest edge id among arcs that are tight or of unknown tail. */
-  static @Nullable PathArc findDescendingArc(List<PathArc> arcs, long[] headDistance) {
+  /** Returns the descending one of lowest edge id among tight arcs. */
+  private static @Nullable PathArc findDescendingArc(List<PathArc> arcs, long[] headDistance) {
     return arcs.stream()
         .filter(
             arc ->
@@ -288,15 +302,16 @@ public final class PathTracer {
   /**
    * Stores the tight arcs of {@code heads}, all at {@code distance}, and of prefetched vertices.
    */
-  private void storeTightArcs(long[] heads, long[] distance, List<PathArc> candidates) {
-    Long2ObjectOpenHashMap<long[]> distances =
-        readDistances(
-            candidates.stream().filter(arc -> arc.tailDistance() == null).mapToLong(PathArc::tail));
+  private void storeTightArcs(long[] heads, long[] distance, Candidates fetched) {
+    List<PathArc> candidates = fetched.arcs;
+    Long2ObjectOpenHashMap<long[]> distances = fetched.distances;
     Arrays.stream(heads).forEach(head -> distances.put(head, distance));
     // Each prefetched head is the tail of an arc whose distance its cell knew.
     candidates.stream()
         .filter(arc -> arc.tailDistance() != null)
         .forEach(arc -> distances.put(arc.tail(), arc.tailDistance()));
+    nextStretch = traceUnknownTails(candidates, distances, heads.length == 1);
+    distances.putAll(nextStretch.distances);
     // A cell may repeat the candidates of vertices that it returned before.
     List<PathArc> tightArcs =
         candidates.stream()
@@ -317,53 +332,86 @@ public final class PathTracer {
         arc -> tightArcsOfHead.computeIfAbsent(arc.head(), _ -> new ArrayList<>(2)).add(arc));
   }
 
-  private List<PathArc> fetchCandidates(long[] heads, long[] distance) {
-    long hubBound = minHubKey == NOT_READ ? 0 : minHubKey;
-    List<CellVertices> vertices =
-        groupByCell(
-            Arrays.stream(heads)
-                .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB));
+  /** With {@code isTraced}, a tail is also traced if its arc proves to be descending. */
+  private Candidates traceUnknownTails(
+      List<PathArc> candidates, Long2ObjectOpenHashMap<long[]> distances, boolean isTraced) {
+    Long2LongMap maxKeyOfTail = new Long2LongOpenHashMap();
+    for (PathArc arc : candidates) {
+      if (!distances.containsKey(arc.tail())) {
+        long maxKey =
+            isTraced && arc.weight() > 0
+                ? arithmetic.fromDouble(
+                    arithmetic.toDouble(distances.get(arc.head())[0])
+                        - arithmetic.toDouble(arithmetic.toKey(arc.weight())))
+                : PathCells.NOT_TRACED;
+        maxKeyOfTail.mergeLong(arc.tail(), maxKey, Math::max);
+      }
+    }
+    return traceVertices(maxKeyOfTail);
+  }
+
+  private Candidates fetchCandidates(long[] heads, long[] distance) {
+    LongStream vertices =
+        Arrays.stream(heads)
+            .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB);
     int[] hubIndexes =
         Arrays.stream(heads)
             .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
             .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
             .toArray();
-    int prefetchArcCount =
-        (int) Math.min(MAX_PREFETCH_ARC_COUNT, BATCH_ARC_SHARE / 2 * (double) maxArcCount);
-    List<PathArc> candidates =
-        new ArrayList<>(
-            cells.traceVertices(
-                vertices, hubBound, prefetchArcCount / Math.max(1, vertices.size())));
+    Candidates candidates = traceVertices(createRequest(vertices, WeightFormat.OVERFLOW));
     if (hubIndexes.length > 0) {
-      candidates.addAll(cells.traceHubs(hubIndexes, distance, hubBound));
+      candidates.arcs.addAll(cells.traceHubs(hubIndexes, distance, getHubBound()));
     }
     return candidates;
   }
 
-  private Long2ObjectOpenHashMap<long[]> readDistances(LongStream addresses) {
-    List<CellVertices> vertices = groupByCell(LongOpenHashSet.toSet(addresses).longStream());
-    Iterator<long[]> responses = cells.readDistances(vertices).iterator();
-    Long2ObjectOpenHashMap<long[]> distanceOfVertex = new Long2ObjectOpenHashMap<>();
-    for (CellVertices cell : vertices) {
-      long[] distances = responses.next();
-      for (int index = 0; index < cell.localIndexes().length; index++) {
-        distanceOfVertex.put(
-            VertexAddress.pack(cell.cellIndex(), cell.localIndexes()[index]),
-            arithmetic.getDistance(distances, index));
-      }
-    }
-    return distanceOfVertex;
+  private long getHubBound() {
+    return minHubKey == NOT_READ ? 0 : minHubKey;
   }
 
-  private static List<CellVertices> groupByCell(LongStream addresses) {
-    Map<Integer, IntArrayList> indexesOfCell = new TreeMap<>();
-    addresses.forEach(
-        address ->
-            indexesOfCell
-                .computeIfAbsent(VertexAddress.getCellIndex(address), _ -> new IntArrayList())
-                .add(VertexAddress.getLocalIndex(address)));
-    return indexesOfCell.entrySet().stream()
-        .map(cell -> new CellVertices(cell.getKey(), cell.getValue().toIntArray()))
+  private static Long2LongMap createRequest(LongStream vertices, long maxTracedKey) {
+    Long2LongMap request = new Long2LongOpenHashMap();
+    vertices.forEach(vertex -> request.put(vertex, maxTracedKey));
+    return request;
+  }
+
+  /** {@code request} maps each vertex to its element of {@link CellVertices#maxTracedKeys}. */
+  private Candidates traceVertices(Long2LongMap request) {
+    List<CellVertices> vertices = groupByCell(request);
+    int prefetchArcCount =
+        (int) Math.min(MAX_PREFETCH_ARC_COUNT, BATCH_ARC_SHARE / 2 * (double) maxArcCount);
+    Iterator<Trace> traces =
+        cells
+            .traceVertices(vertices, getHubBound(), prefetchArcCount / Math.max(1, vertices.size()))
+            .iterator();
+    Candidates candidates = new Candidates(new Long2ObjectOpenHashMap<>(), new ArrayList<>());
+    for (CellVertices cell : vertices) {
+      Trace trace = traces.next();
+      candidates.arcs.addAll(trace.arcs());
+      for (int index = 0; index < cell.localIndexes().length; index++) {
+        candidates.distances.put(
+            VertexAddress.pack(cell.cellIndex(), cell.localIndexes()[index]),
+            arithmetic.getDistance(trace.distances(), index));
+      }
+    }
+    return candidates;
+  }
+
+  private static List<CellVertices> groupByCell(Long2LongMap request) {
+    Map<Integer, LongArrayList> addressesOfCell = new TreeMap<>();
+    for (long address : request.keySet()) {
+      addressesOfCell
+          .computeIfAbsent(VertexAddress.getCellIndex(address), _ -> new LongArrayList())
+          .add(address);
+    }
+    return addressesOfCell.entrySet().stream()
+        .map(
+            cell ->
+                new CellVertices(
+                    cell.getKey(),
+                    cell.getValue().longStream().mapToInt(VertexAddress::getLocalIndex).toArray(),
+                    cell.getValue().longStream().map(request::get).toArray()))
         .toList();
   }
 }

@@ -2,13 +2,17 @@ package io.deltaspan.engine.hierarchy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
-import io.deltaspan.engine.hierarchy.query.LazySweep;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.hierarchy.query.SourceSweeps;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
+import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.MemoryArtifact;
 import java.util.Arrays;
 import java.util.List;
@@ -39,17 +43,20 @@ final class BatchReadAssertions {
   }
 
   static void assertPartialReads(
-      IndexedBatchReader reader, PartSource index, SnapshotLayout layout, int sourceCount) {
-    BatchReadAssertions assertions = new BatchReadAssertions(reader, layout, sourceCount);
+      IndexedBatchReader reader, PartSource index, TestSnapshot snapshot, long[] sourceIds) {
+    SnapshotLayout layout = snapshot.layout();
+    BatchReadAssertions assertions = new BatchReadAssertions(reader, layout, sourceIds.length);
     int[] firstCells =
         IndexSummary.load(index, layout.countCells()).levels.getFirst().groups().firstMembers();
     for (int group = 0; group + 1 < firstCells.length; group++) {
       int[] cells = IntStream.range(firstCells[group], firstCells[group + 1]).toArray();
       assertions.assertTables(cells, layout.cellVertexCounts());
     }
+    for (int source = 0; source < sourceIds.length; source += 1 + sourceIds.length / 8) {
+      assertions.assertLazyDistances(snapshot, source, sourceIds[source]);
+    }
     long maxDistance = assertions.findMaxDistance();
     for (int cell = 0; cell < layout.countCells(); cell++) {
-      assertions.assertLazyDistances(cell, layout.cellVertexCounts()[cell]);
       assertions.assertNearest(cell, layout.cellVertexCounts()[cell], maxDistance);
     }
   }
@@ -87,14 +94,23 @@ final class BatchReadAssertions {
     }
   }
 
-  private void assertLazyDistances(int cell, int vertexCount) {
-    for (int source = 0; source < sources.length; source += 1 + sources.length / 8) {
-      LazySweep sweep = reader.openCell(cell, source, new MemoryArtifact()::getDerived);
+  private void assertLazyDistances(TestSnapshot snapshot, int source, long sourceId) {
+    int sourceCell = VertexAddress.getCellIndex(snapshot.addresses().get(sourceId));
+    SourceSweeps sweeps = reader.openSource(source, sourceCell, new MemoryArtifact()::getDerived);
+    for (int cell = 0; cell < expectedWords.length; cell++) {
+      CellLayout layout = SnapshotReader.open(snapshot.parts()).readLayout(cell);
       long[] words = new long[expectedWords[cell][source].length];
-      for (int vertex = vertexCount - 1; vertex >= 0; vertex--) {
-        arithmetic.copyDistance(sweep.getDistance(vertex), 0, words, vertex);
+      for (int vertex = layout.ownedCount() - 1; vertex >= 0; vertex--) {
+        arithmetic.copyDistance(sweeps.getDistance(cell, vertex), 0, words, vertex);
       }
       assertThat(words).isEqualTo(expectedWords[cell][source]);
+      for (int mirror = layout.ownedCount(); mirror < layout.getFirstGhost(); mirror++) {
+        int hub = layout.hubIndexes()[mirror - layout.firstHub()];
+        int owner = hub % expectedWords.length;
+        int vertex = snapshot.layout().findFirstHub(owner) + hub / expectedWords.length;
+        assertThat(sweeps.getDistance(cell, mirror))
+            .isEqualTo(arithmetic.getDistance(expectedWords[owner][source], vertex));
+      }
     }
   }
 

@@ -184,7 +184,7 @@ public record IndexedJobs(
         verifyStoredTable(reader, cellIndex, expected.length);
       }
     }
-    BatchReadAssertions.assertPartialReads(reader, index, snapshot.layout(), expected.length);
+    BatchReadAssertions.assertPartialReads(reader, index, snapshot, sourceIds);
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));

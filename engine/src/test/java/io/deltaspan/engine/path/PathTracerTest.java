@@ -12,6 +12,8 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
@@ -29,7 +31,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,8 @@ class PathTracerTest {
     final DistanceLayout arithmetic;
     final long[][] distances;
     final Set<Integer> decodedCells = new TreeSet<>();
+    int cellsPerNode = 1;
+    boolean hasMirrors;
     int callCount;
     int arcCount;
     long spilledBytes;
@@ -68,70 +72,65 @@ class PathTracerTest {
       }
     }
 
-    private CellTracer.Distances openCell(int cellIndex) {
+    private CellTracer createTracer(int firstCell, long minHubKey) {
       callCount++;
-      return new CellTracer.Distances() {
-        @Override
-        public long getMinimum() {
-          int count = snapshot.layout().cellVertexCounts()[cellIndex];
-          return SourceBatchPart.findMinimum(
-              arithmetic.roundDistances(distances[cellIndex], count), count);
-        }
+      CellTracer.Distances local =
+          new CellTracer.Distances() {
+            @Override
+            public boolean isLocal(int cellIndex) {
+              return cellIndex / cellsPerNode == firstCell / cellsPerNode;
+            }
 
-        @Override
-        public long[] getDistance(int localIndex) {
-          decodedCells.add(cellIndex);
-          return arithmetic.getDistance(distances[cellIndex], localIndex);
-        }
-      };
+            @Override
+            public long getMinimum(int cellIndex) {
+              int count = snapshot.layout().cellVertexCounts()[cellIndex];
+              return SourceBatchPart.findMinimum(
+                  arithmetic.roundDistances(distances[cellIndex], count), count);
+            }
+
+            @Override
+            public long[] getDistance(int cellIndex, int localIndex) {
+              decodedCells.add(cellIndex);
+              return arithmetic.getDistance(distances[cellIndex], localIndex);
+            }
+
+            @Override
+            public long @Nullable [] findMirrorDistance(int cellIndex, int localIndex) {
+              if (!hasMirrors) {
+                return null;
+              }
+              CellLayout cell = SnapshotReader.open(snapshot.parts()).readLayout(cellIndex);
+              int hubIndex = cell.hubIndexes()[localIndex - cell.firstHub()];
+              long hub = HubAddresses.getAddress(snapshot.layout(), hubIndex);
+              return getDistance(VertexAddress.getCellIndex(hub), VertexAddress.getLocalIndex(hub));
+            }
+          };
+      return new CellTracer(snapshot.layout(), snapshot.parts(), local, minHubKey);
     }
 
     @Override
-    public List<long[]> readDistances(List<CellVertices> vertices) {
-      callCount += vertices.size();
-      vertices.forEach(cell -> decodedCells.add(cell.cellIndex()));
+    public List<Trace> traceVertices(
+        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
       return vertices.stream()
-          .map(cell -> arithmetic.selectDistances(distances[cell.cellIndex()], cell.localIndexes()))
+          .map(
+              cell ->
+                  transferTrace(
+                      createTracer(cell.cellIndex(), minHubKey)
+                          .traceVertices(cell, prefetchArcCount)))
           .toList();
     }
 
     @Override
-    public List<PathArc> traceVertices(
-        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
-      return transferArcs(
-          vertices.stream()
-              .map(
-                  cell ->
-                      CellTracer.traceVertices(
-                          snapshot.layout(),
-                          snapshot.parts(),
-                          cell.cellIndex(),
-                          openCell(cell.cellIndex()),
-                          cell.localIndexes(),
-                          minHubKey,
-                          prefetchArcCount)));
-    }
-
-    @Override
     public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
-      return transferArcs(
-          IntStream.range(0, distances.length)
-              .mapToObj(
-                  cell ->
-                      CellTracer.traceHubs(
-                          snapshot.layout(),
-                          snapshot.parts(),
-                          cell,
-                          openCell(cell),
-                          hubIndexes,
-                          distance,
-                          minHubKey)));
+      return IntStream.range(0, distances.length)
+          .mapToObj(cell -> createTracer(cell, minHubKey).traceHubs(cell, hubIndexes, distance))
+          .flatMap(arcs -> transferTrace(new Trace(new long[0], arcs)).arcs().stream())
+          .toList();
     }
 
-    private List<PathArc> transferArcs(Stream<List<PathArc>> responses) {
-      List<PathArc> arcs = responses.flatMap(List::stream).toList();
-      arcCount += arcs.size();
-      return PathArc.decodeArcs(PathArc.encodeArcs(arcs));
+    private Trace transferTrace(Trace trace) {
+      arcCount += trace.arcs().size();
+      return Trace.decode(trace.encode());
     }
 
     List<Step> traceSteps(long targetId, long maxArcCount) {
@@ -190,6 +189,8 @@ class PathTracerTest {
       SequentialPaths oracle = new SequentialPaths(graph, sourceId);
       int hubDegree = new int[] {2, 6, 12, NO_HUBS}[random.nextInt(4)];
       OracleCells cells = createCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceId);
+      cells.cellsPerNode = 1 + seed % 3;
+      cells.hasMirrors = seed % 5 < 2;
       for (int index : random.ints(12, 0, vertexIds.length).toArray()) {
         assertThat(cells.traceSteps(vertexIds[index], Long.MAX_VALUE))
             .as("seed %d, vertex %d", seed, vertexIds[index])
@@ -234,6 +235,15 @@ class PathTracerTest {
     // With zero weights the search also goes away from the source.
     assertThat(cells.callCount).isLessThanOrEqualTo(weight == 0 ? 30 : 14);
     assertThat(cells.decodedCells).hasSizeLessThanOrEqualTo(weight == 0 ? 10 : 5);
+  }
+
+  @Test
+  void makesOneCallPerNodeOnLongChain() {
+    OracleCells cells = createCells(createChain(20_000, 1), 20, NO_HUBS, 0, 0);
+    cells.cellsPerNode = 5;
+
+    assertThat(cells.traceSteps(19_999, Long.MAX_VALUE)).hasSize(19_999);
+    assertThat(cells.callCount).isEqualTo(4);
   }
 
   @Test

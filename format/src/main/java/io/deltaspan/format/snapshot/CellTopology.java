@@ -2,7 +2,9 @@ package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PackedColumn;
 import io.deltaspan.common.PatchedColumn;
+import io.deltaspan.common.PatchedView;
 import io.deltaspan.format.Part;
 import java.util.Arrays;
 import java.util.Set;
@@ -28,6 +30,65 @@ public record CellTopology(
   static final String VERTEX_IDS = "vertex_ids";
   static final String EDGE_IDS = "edge_ids";
   private static final String ENDS = "ends";
+
+  /** Receives the ends of {@code length} rows from {@code firstRow}, at the arrays' beginning. */
+  public interface EndsConsumer {
+    void acceptEnds(int firstRow, int length, long[] sources, long[] targets);
+  }
+
+  /** An encoded topology, read in place. */
+  public record View(
+      CellLayout layout,
+      PackedColumn vertexIds,
+      PatchedView.Ascending edgeIds,
+      PatchedView sources,
+      PatchedView targetCodes,
+      UUID digest,
+      long memoryBytes) {
+    public static View open(byte[] content) {
+      Part part = openPart(content);
+      ByteReader ends = part.openSection(ENDS);
+      CellLayout layout = CellLayout.read(part.openSection(LAYOUT));
+      return new View(
+          layout,
+          part.openSection(VERTEX_IDS).getPackedView(),
+          new PatchedView.Ascending(part.openSection(EDGE_IDS)),
+          new PatchedView(ends),
+          new PatchedView(ends),
+          part.openSection(Part.DIGEST).getUuid(),
+          content.length + 8L * layout.ghostAddresses().length);
+    }
+
+    public int getRowCount() {
+      return sources.getLength();
+    }
+
+    public int getSource(int row) {
+      return (int) sources.getValue(row);
+    }
+
+    public int getTarget(int row) {
+      return decodeTarget(getSource(row), (int) targetCodes.getValue(row));
+    }
+
+    /** Passes all rows to {@code consumer}, the last block first. */
+    public void scanEndsBackward(EndsConsumer consumer) {
+      long[] sourceBlock = new long[PatchedView.BLOCK_LENGTH];
+      long[] targetBlock = new long[PatchedView.BLOCK_LENGTH];
+      for (int block = sources.countBlocks() - 1; block >= 0; block--) {
+        int length = sources.unpackBlock(block, sourceBlock);
+        var _ = targetCodes.unpackBlock(block, targetBlock);
+        for (int index = 0; index < length; index++) {
+          targetBlock[index] = decodeTarget((int) sourceBlock[index], (int) targetBlock[index]);
+        }
+        consumer.acceptEnds(block * PatchedView.BLOCK_LENGTH, length, sourceBlock, targetBlock);
+      }
+    }
+  }
+
+  private static int decodeTarget(int source, int code) {
+    return source + (code >>> 1 ^ -(code & 1));
+  }
 
   /** Returns the number of rows, closed ones included. */
   public int getRowCount() {
@@ -75,7 +136,7 @@ public record CellTopology(
     int[] sources = PatchedColumn.readInts(ends);
     int[] targets = PatchedColumn.readInts(ends);
     for (int row = 0; row < targets.length; row++) {
-      targets[row] = sources[row] + (targets[row] >>> 1 ^ -(targets[row] & 1));
+      targets[row] = decodeTarget(sources[row], targets[row]);
     }
     return new CellTopology(
         CellLayout.read(part.openSection(LAYOUT)),

@@ -3,6 +3,7 @@ package io.deltaspan.format.snapshot;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PatchedColumn;
+import io.deltaspan.common.PatchedView;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
@@ -28,6 +29,37 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
   // Each is both a section and a feature flag.
   private static final String ARC_CODES = "arc_codes";
   private static final String CLOSED = "closed";
+
+  /** Encoded weights, read in place. */
+  public record View(
+      PatchedView weights,
+      @Nullable PatchedView arcCodes,
+      BitSet closed,
+      boolean directed,
+      long memoryBytes) {
+    /** Fails like {@link CellWeights#decode}. */
+    public static View open(byte[] content, UUID topologyDigest, boolean directed) {
+      Part part = openPart(content, topologyDigest);
+      BitSet closed = readClosed(part);
+      return new View(
+          new PatchedView(part.openSection(WEIGHTS)),
+          part.hasSection(ARC_CODES) ? new PatchedView(part.openSection(ARC_CODES)) : null,
+          closed,
+          directed,
+          content.length + closed.size() / Byte.SIZE);
+    }
+
+    /** Like {@link CellWeights#getArcWeight}, but an undirected row has both arcs. */
+    public long getArcWeight(int arcIndex) {
+      int row = arcIndex >>> 1;
+      return closed.get(row)
+          ? EdgeBatch.NO_ARC
+          : ArcCodes.decodeWeight(
+              weights.getValue(row),
+              arcCodes == null ? 0 : arcCodes.getValue(row),
+              directed && (arcIndex & 1) == 1);
+    }
+  }
 
   /**
    * Returns the weight of an arc, or {@link EdgeBatch#NO_ARC} if it is closed. A row of an
@@ -95,6 +127,14 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
 
   /** Fails unless {@code content} was written for the topology that has {@code topologyDigest}. */
   public static CellWeights decode(byte[] content, UUID topologyDigest) {
+    Part part = openPart(content, topologyDigest);
+    return new CellWeights(
+        PatchedColumn.readLongs(part.openSection(WEIGHTS)),
+        part.hasSection(ARC_CODES) ? PatchedColumn.readLongs(part.openSection(ARC_CODES)) : null,
+        readClosed(part));
+  }
+
+  private static Part openPart(byte[] content, UUID topologyDigest) {
     Part part = new Part(content, "cell weights", Set.of(ARC_CODES, CLOSED));
     UUID storedDigest = part.openSection(TOPOLOGY).getUuid();
     if (!storedDigest.equals(topologyDigest)) {
@@ -102,13 +142,14 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
           ErrorCode.INTERNAL,
           "cell weights belong to the topology " + storedDigest + ", not to " + topologyDigest);
     }
+    return part;
+  }
+
+  private static BitSet readClosed(Part part) {
     BitSet closed = new BitSet();
     if (part.hasSection(CLOSED)) {
       Arrays.stream(PatchedColumn.readAscendingInts(part.openSection(CLOSED))).forEach(closed::set);
     }
-    return new CellWeights(
-        PatchedColumn.readLongs(part.openSection(WEIGHTS)),
-        part.hasSection(ARC_CODES) ? PatchedColumn.readLongs(part.openSection(ARC_CODES)) : null,
-        closed);
+    return closed;
   }
 }

@@ -27,6 +27,16 @@ record LayeredSnapshotReader(PartSource parts) implements SnapshotReader {
   }
 
   @Override
+  public CellTopology.View openTopology(int cell) {
+    return CellTopology.View.open(parts.readPart(SnapshotLayers.getTopologyPart(cell)));
+  }
+
+  @Override
+  public CellWeights.View openWeights(int cell, UUID topologyDigest, boolean directed) {
+    return CellWeights.View.open(parts.readPart(cell), topologyDigest, directed);
+  }
+
+  @Override
   public long[] readEdgeIds(int cell) {
     return PatchedColumn.readAscendingLongs(readTopologySection(cell, CellTopology.EDGE_IDS));
   }

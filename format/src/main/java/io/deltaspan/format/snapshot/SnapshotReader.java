@@ -30,6 +30,15 @@ public interface SnapshotReader {
     return readRows(cell).weights();
   }
 
+  default CellTopology.View openTopology(int cell) {
+    return CellTopology.View.open(readTopology(cell).encode());
+  }
+
+  default CellWeights.View openWeights(int cell, UUID topologyDigest, boolean directed) {
+    return CellWeights.View.open(
+        readWeights(cell).encode(topologyDigest), topologyDigest, directed);
+  }
+
   /** Reads only {@link CellTopology#edgeIds}. */
   default long[] readEdgeIds(int cell) {
     return readTopology(cell).edgeIds();
@@ -60,5 +69,13 @@ public interface SnapshotReader {
       int cell, PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
     // Whatever rewrites a cell's topology rewrites its weights, which are layer 0.
     return parts().getComposed(cell, key, function, sizeInBytes);
+  }
+
+  /** Like {@link #loadView}, for a value that depends only on the cell's topology. */
+  default <T> T loadTopologyView(
+      int cell, PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
+    boolean isLayered = parts().hasLayer(SnapshotLayers.TOPOLOGY);
+    int partId = isLayered ? SnapshotLayers.getTopologyPart(cell) : cell;
+    return parts().getComposed(partId, key, function, sizeInBytes);
   }
 }

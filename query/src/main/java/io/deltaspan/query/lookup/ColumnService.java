@@ -1,16 +1,19 @@
 package io.deltaspan.query.lookup;
 
 import io.deltaspan.engine.path.CellTracer;
-import io.deltaspan.engine.path.PathArc;
+import io.deltaspan.engine.path.PathCells.CellVertices;
+import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Service;
 import io.deltaspan.query.result.ColumnCache;
-import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.SourceDistances;
+import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -18,121 +21,126 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of a {@link DistanceQuery}, as the node that stores the cell serves them. */
 final class ColumnService {
-  /** The distances of one source in one cell. */
-  record Column(ResultCatalog.Reference result, int sourceIndex, int cellIndex) {}
+  /** One source of a result. */
+  record Source(ResultCatalog.Reference result, int sourceIndex) {}
 
-  /** {@code isAnswer} tells that no route will confirm the distances. */
-  record VertexLookup(Column column, int[] localIndexes, boolean isAnswer) {}
+  record TraceLookup(Source source, CellVertices vertices, long minHubKey, int prefetchArcCount) {}
 
-  record TraceLookup(Column column, int[] localIndexes, long minHubKey, int prefetchArcCount) {}
+  /** Covers the cells from {@code firstCell} to {@code endCell}, exclusive. */
+  record HubLookup(
+      Source source,
+      int firstCell,
+      int endCell,
+      int[] hubIndexes,
+      long[] distance,
+      long minHubKey) {}
 
-  /** Covers the cells from that of {@code column} to {@code endCell}, exclusive. */
-  record HubLookup(Column column, int endCell, int[] hubIndexes, long[] distance, long minHubKey) {}
+  private static final RpcMethod.Codec<Trace> TRACE =
+      new RpcMethod.Codec<>(Trace::encode, Trace::decode);
 
-  private static final RpcMethod.Codec<List<PathArc>> ARCS =
-      new RpcMethod.Codec<>(PathArc::encodeArcs, PathArc::decodeArcs);
-
-  final Service<VertexLookup, long[]> distanceReading;
-  final Service<TraceLookup, List<PathArc>> vertexTracing;
-  final Service<HubLookup, List<PathArc>> hubTracing;
+  final Service<TraceLookup, Trace> vertexTracing;
+  final Service<HubLookup, Trace> hubTracing;
 
   private final ResultCatalog results;
+  private final ScatterGather replicaNodes;
   private final ReadResources resources;
   private final ColumnCache columns;
 
   ColumnService(ResultCatalog results, ScatterGather replicaNodes, ReadResources resources) {
     this.results = results;
+    this.replicaNodes = replicaNodes;
     this.resources = resources;
     columns = new ColumnCache(resources.requestBytes());
-    distanceReading =
-        replicaNodes.registerService(
-            RpcMethod.forJson("query.distances", VertexLookup.class, long[].class),
-            lookup -> submitLookup(lookup.column(), result -> readDistances(result, lookup)));
     vertexTracing =
         replicaNodes.registerService(
-            new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), ARCS),
-            lookup -> submitLookup(lookup.column(), result -> traceVertices(result, lookup)));
+            new RpcMethod<>("query.trace", RpcMethod.Codec.forJson(TraceLookup.class), TRACE),
+            lookup -> submitLookup(lookup.source(), result -> traceVertices(result, lookup)));
     hubTracing =
         replicaNodes.registerService(
-            new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), ARCS),
-            lookup -> submitLookup(lookup.column(), result -> traceHubs(result, lookup)));
+            new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), TRACE),
+            lookup -> submitLookup(lookup.source(), result -> traceHubs(result, lookup)));
   }
 
   private <T> CompletableFuture<T> submitLookup(
-      Column column, Function<ResultCatalog.Result, T> reader) {
+      Source source, Function<ResultCatalog.Result, T> reader) {
     return results.startRead(
-        column.result(),
+        source.result(),
         result ->
             resources
                 .lookups()
-                .submitTask(0, results.guardRead(column.result(), () -> reader.apply(result))));
+                .submitTask(0, results.guardRead(source.result(), () -> reader.apply(result))));
   }
 
-  private long[] readDistances(ResultCatalog.Result result, VertexLookup lookup) {
-    Column column = lookup.column();
-    ColumnCache.Distances distances =
-        result
-            .requireDistances()
-            .openColumn(column.cellIndex(), column.sourceIndex(), lookup.isAnswer(), columns);
-    return Arrays.stream(lookup.localIndexes())
-        .mapToObj(distances::getDistance)
-        .flatMapToLong(Arrays::stream)
-        .toArray();
+  private Trace traceVertices(ResultCatalog.Result result, TraceLookup lookup) {
+    return createTracer(result, lookup.source(), lookup.vertices().cellIndex(), lookup.minHubKey())
+        .traceVertices(lookup.vertices(), lookup.prefetchArcCount());
   }
 
-  private List<PathArc> traceVertices(ResultCatalog.Result result, TraceLookup lookup) {
-    Column column = lookup.column();
-    return CellTracer.traceVertices(
+  private Trace traceHubs(ResultCatalog.Result result, HubLookup lookup) {
+    CellTracer tracer =
+        createTracer(result, lookup.source(), lookup.firstCell(), lookup.minHubKey());
+    return new Trace(
+        new long[0],
+        IntStream.range(lookup.firstCell(), lookup.endCell())
+            .mapToObj(cell -> tracer.traceHubs(cell, lookup.hubIndexes(), lookup.distance()))
+            .flatMap(List::stream)
+            .toList());
+  }
+
+  private CellTracer createTracer(
+      ResultCatalog.Result result, Source source, int firstCell, long minHubKey) {
+    return new CellTracer(
         result.layout(),
         result.cells(),
-        column.cellIndex(),
-        new StoredColumn(result.requireDistances(), column.cellIndex(), column.sourceIndex()),
-        lookup.localIndexes(),
-        lookup.minHubKey(),
-        lookup.prefetchArcCount());
+        new LocalDistances(result, source.sourceIndex(), firstCell),
+        minHubKey);
   }
 
-  private List<PathArc> traceHubs(ResultCatalog.Result result, HubLookup lookup) {
-    return IntStream.range(lookup.column().cellIndex(), lookup.endCell())
-        .mapToObj(
-            cell ->
-                CellTracer.traceHubs(
-                    result.layout(),
-                    result.cells(),
-                    cell,
-                    new StoredColumn(
-                        result.requireDistances(), cell, lookup.column().sourceIndex()),
-                    lookup.hubIndexes(),
-                    lookup.distance(),
-                    lookup.minHubKey()))
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  /** A column on this node, opened on first use. */
-  private final class StoredColumn implements CellTracer.Distances {
-    private final DistanceResult result;
-    private final int cellIndex;
+  /**
+   * The cells that are read with {@code firstCell}: those on this node with the same first node.
+   */
+  private final class LocalDistances implements CellTracer.Distances {
+    private final ResultCatalog.Result result;
     private final int sourceIndex;
-    private ColumnCache.@Nullable Distances distances;
+    private final int firstCell;
+    private final SourceDistances distances;
+    private final Map<Integer, Boolean> isLocalCell = new HashMap<>();
 
-    StoredColumn(DistanceResult result, int cellIndex, int sourceIndex) {
+    LocalDistances(ResultCatalog.Result result, int sourceIndex, int firstCell) {
       this.result = result;
-      this.cellIndex = cellIndex;
       this.sourceIndex = sourceIndex;
+      this.firstCell = firstCell;
+      distances = result.requireDistances().openSource(sourceIndex, columns);
     }
 
     @Override
-    public long getMinimum() {
-      return result.readMinimum(cellIndex, sourceIndex);
+    public boolean isLocal(int cellIndex) {
+      return isLocalCell.computeIfAbsent(
+          cellIndex,
+          _ -> {
+            BlobId part = result.getBlobId(cellIndex);
+            // Without the index, a cell is decoded whole, which other threads should do at once.
+            return distances.isIndexed()
+                && replicaNodes.isReplicaNode(part)
+                && replicaNodes
+                    .findFirstReplicaNode(part)
+                    .equals(replicaNodes.findFirstReplicaNode(result.getBlobId(firstCell)));
+          });
     }
 
     @Override
-    public long[] getDistance(int localIndex) {
-      if (distances == null) {
-        distances = result.openColumn(cellIndex, sourceIndex, false, columns);
-      }
-      return distances.getDistance(localIndex);
+    public long getMinimum(int cellIndex) {
+      return result.requireDistances().readMinimum(cellIndex, sourceIndex);
+    }
+
+    @Override
+    public long[] getDistance(int cellIndex, int localIndex) {
+      return distances.getDistance(cellIndex, localIndex);
+    }
+
+    @Override
+    public long @Nullable [] findMirrorDistance(int cellIndex, int localIndex) {
+      return distances.isIndexed() ? distances.getDistance(cellIndex, localIndex) : null;
     }
   }
 }

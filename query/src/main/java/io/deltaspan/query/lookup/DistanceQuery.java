@@ -16,10 +16,9 @@ import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Request;
 import io.deltaspan.query.ScatterGather.Workload;
-import io.deltaspan.query.lookup.ColumnService.Column;
 import io.deltaspan.query.lookup.ColumnService.HubLookup;
+import io.deltaspan.query.lookup.ColumnService.Source;
 import io.deltaspan.query.lookup.ColumnService.TraceLookup;
-import io.deltaspan.query.lookup.ColumnService.VertexLookup;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
 import java.nio.file.Path;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,8 +96,10 @@ public final class DistanceQuery {
     long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     CellVertices target =
         new CellVertices(
-            VertexAddress.getCellIndex(address), new int[] {VertexAddress.getLocalIndex(address)});
-    long[] distances = cells.readDistances(List.of(target), true).getFirst();
+            VertexAddress.getCellIndex(address),
+            new int[] {VertexAddress.getLocalIndex(address)},
+            new long[] {PathCells.NOT_TRACED});
+    long[] distances = cells.traceVertices(List.of(target), 0, 0).getFirst().distances();
     long distance = result.layout().weightFormat().toDistanceLayout().roundDistance(distances, 0);
     return new Distance(source, vertex, formatDistance(result, distance));
   }
@@ -159,35 +159,26 @@ public final class DistanceQuery {
   private final class RemoteCells implements PathCells {
     final int sourceIndex;
     private final ResultCatalog.Result result;
+    private final Source source;
 
-    RemoteCells(ResultCatalog.Result result, String source) {
+    RemoteCells(ResultCatalog.Result result, String sourceName) {
       this.result = result;
-      sourceIndex = result.requireDistances().findSourceIndexes(List.of(source))[0];
+      sourceIndex = result.requireDistances().findSourceIndexes(List.of(sourceName))[0];
+      source = new Source(results.createReference(result), sourceIndex);
     }
 
     @Override
-    public List<long[]> readDistances(List<CellVertices> vertices) {
-      return readDistances(vertices, false);
-    }
-
-    List<long[]> readDistances(List<CellVertices> vertices, boolean isAnswer) {
-      return callCells(
-          columns.distanceReading,
-          vertices,
-          (column, localIndexes) -> new VertexLookup(column, localIndexes, isAnswer));
-    }
-
-    @Override
-    public List<PathArc> traceVertices(
+    public List<Trace> traceVertices(
         List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
-      return callCells(
-              columns.vertexTracing,
-              vertices,
-              (column, localIndexes) ->
-                  new TraceLookup(column, localIndexes, minHubKey, prefetchArcCount))
-          .stream()
-          .flatMap(List::stream)
-          .toList();
+      List<Request<TraceLookup>> requests =
+          vertices.stream()
+              .map(
+                  cell ->
+                      new Request<>(
+                          result.getBlobId(cell.cellIndex()),
+                          new TraceLookup(source, cell, minHubKey, prefetchArcCount)))
+              .toList();
+      return replicaNodes.gatherResponses(Workload.LOOKUP, columns.vertexTracing, requests);
     }
 
     @Override
@@ -205,12 +196,11 @@ public final class DistanceQuery {
       List<Request<HubLookup>> requests = new ArrayList<>();
       for (int run = 0; run + 1 < starts.length; run++) {
         HubLookup lookup =
-            new HubLookup(
-                createColumn(starts[run]), starts[run + 1], hubIndexes, distance, minHubKey);
+            new HubLookup(source, starts[run], starts[run + 1], hubIndexes, distance, minHubKey);
         requests.add(new Request<>(result.getBlobId(starts[run]), lookup));
       }
       return replicaNodes.gatherResponses(Workload.LOOKUP, columns.hubTracing, requests).stream()
-          .flatMap(List::stream)
+          .flatMap(trace -> trace.arcs().stream())
           .toList();
     }
 
@@ -224,8 +214,9 @@ public final class DistanceQuery {
       Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
       for (int cell = 0; cell < firstReplicaNodes.size(); cell++) {
         if (result.layout().cellVertexCounts()[cell] > 0) {
-          TraceLookup lookup =
-              new TraceLookup(createColumn(cell), new int[1], 0, WARM_UP_ARC_COUNT);
+          CellVertices vertex =
+              new CellVertices(cell, new int[1], new long[] {WeightFormat.OVERFLOW});
+          TraceLookup lookup = new TraceLookup(source, vertex, 0, WARM_UP_ARC_COUNT);
           requests.putIfAbsent(
               firstReplicaNodes.get(cell), new Request<>(result.getBlobId(cell), lookup));
         }
@@ -240,25 +231,6 @@ public final class DistanceQuery {
       return IntStream.range(0, result.layout().countCells())
           .mapToObj(cell -> replicaNodes.findFirstReplicaNode(result.getBlobId(cell)))
           .toList();
-    }
-
-    private <Q, R> List<R> callCells(
-        ScatterGather.Service<Q, R> service,
-        List<CellVertices> vertices,
-        BiFunction<Column, int[], Q> lookup) {
-      List<Request<Q>> requests =
-          vertices.stream()
-              .map(
-                  cell ->
-                      new Request<>(
-                          result.getBlobId(cell.cellIndex()),
-                          lookup.apply(createColumn(cell.cellIndex()), cell.localIndexes())))
-              .toList();
-      return replicaNodes.gatherResponses(Workload.LOOKUP, service, requests);
-    }
-
-    private Column createColumn(int cellIndex) {
-      return new Column(results.createReference(result), sourceIndex, cellIndex);
     }
   }
 }

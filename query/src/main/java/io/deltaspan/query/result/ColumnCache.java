@@ -7,25 +7,15 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
- * The distances of the sources and cells that this node has read lately. It is apart from the cache
- * of parts, so that many reads cannot evict the index that the next job needs.
+ * The columns of single sources that this node has read lately. It is apart from the cache of
+ * parts, so that many reads cannot evict the index that the next job needs.
  */
 public final class ColumnCache {
-  /** One source's distances in one cell or group. Thread-safe. */
-  public interface Distances {
-    /** Returns the unrounded distance of an owned vertex. */
-    long[] getDistance(int localIndex);
-  }
-
   /** {@code subject} identifies a value within the batch {@code artifactId}. */
   record Key(long artifactId, Object subject) {}
 
   record Entry<T>(T value, long sizeBytes) {}
 
-  /**
-   * An entry keeps its cell's decoded index reachable after {@code PartCache} has evicted that, so
-   * an unused entry expires.
-   */
   private static final Duration RETENTION = Duration.ofSeconds(30);
 
   private final Cache<Key, Entry<?>> entries;

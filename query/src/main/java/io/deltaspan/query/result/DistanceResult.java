@@ -10,6 +10,7 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.artifact.ArtifactReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -121,17 +122,15 @@ public final class DistanceResult {
     return columns.toArray(long[][]::new);
   }
 
-  /** See {@link StoredBatch#openColumn}. */
-  public ColumnCache.Distances openColumn(
-      int cellIndex, int sourceIndex, boolean isAnswer, ColumnCache cache) {
+  /** See {@link StoredBatch#openSource}. */
+  public SourceDistances openSource(int sourceIndex, ColumnCache cache) {
     Map.Entry<Integer, StoredBatch> wave = findWave(sourceIndex);
     return wave.getValue()
-        .openColumn(
-            cellIndex,
+        .openSource(
             sourceIndex - wave.getKey(),
-            isAnswer,
+            VertexAddress.getCellIndex(spec.sourceAddresses()[sourceIndex]),
             cache,
-            () -> readWords(cellIndex, sourceIndex));
+            cellIndex -> readWords(cellIndex, sourceIndex));
   }
 
   private static void verifyMinimum(long[] distances, long expected, int cellIndex) {

@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
-import io.deltaspan.engine.hierarchy.query.LazySweep;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.hierarchy.query.SourceSweeps;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
@@ -14,15 +14,16 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.query.artifact.ArtifactReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -30,10 +31,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The distances of one batch, in any encoding. Sources are indexes within the batch. */
 final class StoredBatch {
-  private record CellColumn(int cellIndex, int source) {}
+  private record CellColumn(int cellIndex, int source) implements PartSource.DerivedKey<long[]> {}
 
-  /** The sweeps of single sources, which are too many for the cache of parts. */
-  private record GroupColumns(ColumnCache cache, long artifactId) implements SweepCache {
+  private record IndexedDistances(SourceSweeps sweeps) implements SourceDistances {
+    @Override
+    public long[] getDistance(int cellIndex, int localIndex) {
+      return sweeps.getDistance(cellIndex, localIndex);
+    }
+
+    @Override
+    public boolean isIndexed() {
+      return true;
+    }
+  }
+
+  private record BatchColumns(ColumnCache cache, long artifactId) implements SweepCache {
     @Override
     public <T> T getValue(
         PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes) {
@@ -49,7 +61,6 @@ final class StoredBatch {
   private final PartSource parts;
   private final Cache<Integer, long[]> minimaOfCell =
       Caffeine.newBuilder().softValues().executor(Runnable::run).build();
-  private final Set<Integer> verifiedCells = ConcurrentHashMap.newKeySet();
   private final int sourceCount;
   private final SnapshotLayout layout;
   private final List<Long> artifactIds;
@@ -100,45 +111,27 @@ final class StoredBatch {
   }
 
   /**
-   * Returns one source's distances in a cell. With the index they are computed on demand, which
-   * yields no checksum. A route confirms them by its edges; for an answer, {@code wholeReader}
-   * verifies the cell's decoding once on each node.
+   * With the index, distances are computed on demand. Otherwise {@code wholeReader} decodes them
+   * for each cell.
    */
-  ColumnCache.Distances openColumn(
-      int cellIndex,
-      int source,
-      boolean isAnswer,
-      ColumnCache cache,
-      Supplier<long[]> wholeReader) {
-    long artifactId = artifactIds.getFirst();
-    ColumnCache.Key key = new ColumnCache.Key(artifactId, new CellColumn(cellIndex, source));
-    if (!(reader instanceof IndexedBatchReader indexed)) {
-      return cache.getValue(
-          key,
-          () -> {
-            long[] words = wholeReader.get();
-            return new ColumnCache.Entry<>(wrapWords(words), 8L * words.length);
-          });
+  SourceDistances openSource(
+      int source, int sourceCell, ColumnCache cache, IntFunction<long[]> wholeReader) {
+    SweepCache columns = new BatchColumns(cache, artifactIds.getFirst());
+    if (reader instanceof IndexedBatchReader indexed) {
+      return new IndexedDistances(indexed.openSource(source, sourceCell, columns));
     }
-    if (isAnswer && !verifiedCells.contains(cellIndex)) {
-      long[] words = wholeReader.get();
-      verifiedCells.add(cellIndex);
-      return wrapWords(words);
-    }
-    LazySweep cell =
-        cache.getValue(
-            key,
-            () -> {
-              LazySweep sweep =
-                  indexed.openCell(cellIndex, source, new GroupColumns(cache, artifactId));
-              return new ColumnCache.Entry<>(sweep, sweep.getMaxMemoryBytes());
-            });
-    return cell::getDistance;
-  }
-
-  private ColumnCache.Distances wrapWords(long[] words) {
     DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
-    return localIndex -> arithmetic.getDistance(words, localIndex);
+    Int2ObjectMap<long[]> wordsOfCell = new Int2ObjectOpenHashMap<>();
+    return (cellIndex, localIndex) ->
+        arithmetic.getDistance(
+            wordsOfCell.computeIfAbsent(
+                cellIndex,
+                _ ->
+                    columns.getValue(
+                        new CellColumn(cellIndex, source),
+                        () -> wholeReader.apply(cellIndex),
+                        words -> 8L * words.length)),
+            localIndex);
   }
 
   /**

@@ -40,8 +40,7 @@ public final class IndexedBatchReader implements BatchReader {
     StoredColumns column = StoredColumns.read(layout, batchParts, cellIndex, new int[] {source});
     SweepInput input =
         new SweepInput(
-            findGroup(cellIndex).readMemberColumn(cellIndex, source, batchParts::getDerived),
-            column.searches().getFirst());
+            findGroup(cellIndex).readMemberColumn(cellIndex, source), column.searches().getFirst());
     long[] words = ScalarSweep.computeDistances(layout, program, input);
 
     DistanceChecksum.verifyChecksum(
@@ -98,14 +97,10 @@ public final class IndexedBatchReader implements BatchReader {
     return table == null ? null : table.selectColumns(sources, localIndexes);
   }
 
-  /** Returns the source's distances in the cell, which are computed on demand and unverified. */
-  public LazySweep openCell(int cellIndex, int source, SweepCache cache) {
-    SweepProgram program = CellIndex.loadPart(indexParts, cellIndex).program();
-    return new LazySweep(
-        layout,
-        LazySweep.Links.load(indexParts, cellIndex, program),
-        StoredColumns.read(layout, batchParts, cellIndex, new int[] {source}).searches().getFirst(),
-        findGroup(cellIndex).readMemberColumn(cellIndex, source, cache));
+  /** {@code sourceCell} owns the source's vertex. */
+  public SourceSweeps openSource(int source, int sourceCell, SweepCache cache) {
+    return new SourceSweeps(
+        layout, batchParts, indexParts, this::findGroup, source, sourceCell, cache);
   }
 
   private StoredGroup findGroup(int cellIndex) {

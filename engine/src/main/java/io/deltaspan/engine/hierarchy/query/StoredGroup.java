@@ -46,6 +46,18 @@ record StoredGroup(
     return getIndexLevel(level).loadGroup(indexParts, groupIndex);
   }
 
+  int getIndexPart() {
+    return getIndexLevel(level).firstPart() + groupIndex;
+  }
+
+  boolean containsCell(int cellIndex) {
+    int ancestor = cellIndex;
+    for (int index = 0; index <= level; index++) {
+      ancestor = getIndexLevel(index).groups().findGroup(ancestor);
+    }
+    return ancestor == groupIndex;
+  }
+
   /** Returns null on the stored level. */
   @Nullable StoredGroup findParent() {
     if (level == levels.storedLevel()) {
@@ -73,12 +85,12 @@ record StoredGroup(
   }
 
   /** Returns one source's distances to the core of a member. */
-  long[] readMemberColumn(int childIndex, int source, SweepCache cache) {
+  long[] readMemberColumn(int childIndex, int source) {
     GroupIndex index = loadIndex();
     long[] distances =
-        cache.getValue(
+        batchParts.getDerived(
             new ColumnKey(level, groupIndex, source),
-            () -> sweepSource(index.program(), source, cache),
+            () -> sweepSource(index.program(), source),
             column -> (long) Long.BYTES * column.length);
     int[] localIndexes = index.program().localIndexes();
     int[] vertices = index.memberPositions().get(findMember(childIndex)).clone();
@@ -91,12 +103,12 @@ record StoredGroup(
   }
 
   /** Returns the distances by local index, and then those of the mirrors. */
-  private long[] sweepSource(SweepProgram program, int source, SweepCache cache) {
+  private long[] sweepSource(SweepProgram program, int source) {
     DistanceRows storedRows = new DistanceRows(layout);
     StoredColumns column = readColumns(new int[] {source}, program.inputCount(), storedRows);
     StoredGroup parent = findParent();
     long[] inputs =
-        parent == null ? storedRows.getArray() : parent.readMemberColumn(groupIndex, source, cache);
+        parent == null ? storedRows.getArray() : parent.readMemberColumn(groupIndex, source);
     long[] owned =
         ScalarSweep.computeDistances(
             layout, program, new SweepInput(inputs, column.searches().getFirst()));

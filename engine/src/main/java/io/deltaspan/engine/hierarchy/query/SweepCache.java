@@ -4,10 +4,7 @@ import io.deltaspan.format.PartSource;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/**
- * Keeps single sources' sweeps of one batch's groups, so that the reads of their members share
- * them.
- */
+/** Keeps single sources' columns of one batch, which would crowd the node's cache of parts. */
 public interface SweepCache {
   /** Has the contract of {@link PartSource#getDerived}. */
   <T> T getValue(PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes);

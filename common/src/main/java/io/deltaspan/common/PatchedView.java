@@ -1,0 +1,104 @@
+package io.deltaspan.common;
+
+import java.util.Objects;
+
+/** Random access to a {@link PatchedColumn}, in the array of the reader that opened it. */
+public final class PatchedView {
+  public static final int BLOCK_LENGTH = ByteWriter.BLOCK_LENGTH;
+
+  /** Random access to an ascending column, at the cost of unpacking one block. */
+  public static final class Ascending {
+    private final PatchedView gaps;
+
+    /** The value before each block. */
+    private final long[] baseValues;
+
+    public Ascending(ByteReader input) {
+      long value = input.getLong();
+      gaps = new PatchedView(input);
+      baseValues = new long[gaps.countBlocks()];
+      long[] block = new long[BLOCK_LENGTH];
+      for (int blockIndex = 0; blockIndex < baseValues.length; blockIndex++) {
+        baseValues[blockIndex] = value;
+        value += sumValues(block, gaps.unpackBlock(blockIndex, block));
+      }
+    }
+
+    public long getValue(int index) {
+      long[] block = new long[BLOCK_LENGTH];
+      int blockIndex = Objects.checkIndex(index, gaps.length) / BLOCK_LENGTH;
+      var _ = gaps.unpackBlock(blockIndex, block);
+      return baseValues[blockIndex] + sumValues(block, index % BLOCK_LENGTH + 1);
+    }
+
+    private static long sumValues(long[] values, int count) {
+      long sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += values[index];
+      }
+      return sum;
+    }
+  }
+
+  private final ByteReader content;
+  private final int length;
+  private final int[] blockPositions;
+
+  /** Skips the column in {@code input}. */
+  public PatchedView(ByteReader input) {
+    length = input.getVarInt();
+    content = input.copyAt(input.getPosition());
+    blockPositions = new int[Math.ceilDiv(length, BLOCK_LENGTH)];
+    for (int block = 0; block < blockPositions.length; block++) {
+      blockPositions[block] = input.getPosition();
+      var _ = input.getVarLong();
+      int width = input.getByte();
+      int exceptionCount = input.getByte();
+      input.skipBytes(ByteWriter.countPackedBytes(getBlockLength(block), width, Long.BYTES));
+      if (exceptionCount > 0) {
+        int highWidth = input.getByte();
+        input.skipBytes(exceptionCount + ByteWriter.countPackedBytes(exceptionCount, highWidth, 1));
+      }
+    }
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public int countBlocks() {
+    return blockPositions.length;
+  }
+
+  private int getBlockLength(int block) {
+    return Math.min(BLOCK_LENGTH, length - block * BLOCK_LENGTH);
+  }
+
+  public long getValue(int index) {
+    int block = Objects.checkIndex(index, length) / BLOCK_LENGTH;
+    ByteReader input = content.copyAt(blockPositions[block]);
+    long minimum = input.getVarLong();
+    int width = input.getByte();
+    int exceptionCount = input.getByte();
+    long value = minimum + input.peekBits(index % BLOCK_LENGTH * width, width);
+    if (exceptionCount == 0) {
+      return value;
+    }
+    input.skipBytes(ByteWriter.countPackedBytes(getBlockLength(block), width, Long.BYTES));
+    int highWidth = input.getByte();
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      if (input.getByte() == index % BLOCK_LENGTH) {
+        input.skipBytes(exceptionCount - exception - 1);
+        return value + (input.peekBits(exception * highWidth, highWidth) << width);
+      }
+    }
+    return value;
+  }
+
+  /** Unpacks a block of 256 values, or the shorter last one, and returns its length. */
+  public int unpackBlock(int block, long[] output) {
+    int blockLength = getBlockLength(block);
+    PatchedColumn.readBlock(content.copyAt(blockPositions[block]), output, 0, blockLength);
+    return blockLength;
+  }
+}
