@@ -11,6 +11,7 @@ import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import io.deltaspan.format.snapshot.CellLayout;
+import java.util.Optional;
 
 /**
  * What remains of a cell after contraction. Its vertices keep their order and are renumbered with
@@ -96,7 +97,11 @@ public record CoreCell(
 
   /** Reads only the section of a part that {@link #writeGraph} wrote. */
   public static CoreCell readCore(PartSource indexParts, int partIndex, int wordCount) {
-    return readCore(Part.readSection(indexParts, partIndex, GRAPH).orElseThrow(), wordCount);
+    return findCore(indexParts, partIndex, wordCount).orElseThrow();
+  }
+
+  static Optional<CoreCell> findCore(PartSource indexParts, int partIndex, int wordCount) {
+    return Part.readSection(indexParts, partIndex, GRAPH).map(graph -> readCore(graph, wordCount));
   }
 
   /** A cell's part from an early release has none. */

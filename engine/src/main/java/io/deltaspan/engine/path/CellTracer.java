@@ -2,6 +2,8 @@ package io.deltaspan.engine.path;
 
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathCells.Trace;
+import io.deltaspan.engine.route.ArcKind;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -16,6 +18,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,37 +30,28 @@ import org.jspecify.annotations.Nullable;
  * serves one request.
  */
 public final class CellTracer {
-  /** One source's distances, as far as this node reads them. */
-  public interface Distances {
-    /** Returns whether a route is traced into the cell without a further request. */
-    boolean isLocal(int cellIndex);
-
-    /** Returns the cell's smallest distance, rounded, without decoding the cell. */
-    long getMinimum(int cellIndex);
-
-    /** Returns the unrounded distance of an owned vertex. */
-    long[] getDistance(int cellIndex, int localIndex);
-
-    /** Returns the unrounded distance of a mirror, or null if only the hub's own cell has it. */
-    long @Nullable [] findMirrorDistance(int cellIndex, int localIndex);
-  }
-
   private final SnapshotLayout snapshot;
   private final PartSource cells;
   private final DistanceLayout arithmetic;
-  private final Distances distances;
+  private final SourceDistances distances;
+  private final IntPredicate isLocalCell;
   private final long minHubKey;
   private final Int2ObjectMap<IncomingEdges> edgesOfCell = new Int2ObjectOpenHashMap<>();
 
   /**
-   * {@code minHubKey}, a lower bound on the keys of all hubs, excludes the arcs from mirrors that
-   * are too heavy to be tight.
+   * A route is traced into the cells that satisfy {@code isLocalCell}. {@code minHubKey}, a lower
+   * bound on the keys of all hubs, excludes the arcs from mirrors that are too heavy to be tight.
    */
   public CellTracer(
-      SnapshotLayout snapshot, PartSource cells, Distances distances, long minHubKey) {
+      SnapshotLayout snapshot,
+      PartSource cells,
+      SourceDistances distances,
+      IntPredicate isLocalCell,
+      long minHubKey) {
     this.snapshot = snapshot;
     this.cells = cells;
     this.distances = distances;
+    this.isLocalCell = isLocalCell;
     this.minHubKey = minHubKey;
     arithmetic = snapshot.weightFormat().toDistanceLayout();
   }
@@ -115,17 +110,27 @@ public final class CellTracer {
   }
 
   private boolean isHub(long address) {
-    return HubAddresses.findHubIndex(snapshot, address) != HubAddresses.NOT_A_HUB;
+    return snapshot.findHubIndex(address) >= 0;
   }
 
   /**
    * Returns a cell's candidates of each of {@code hubIndexes}, which are all at {@code distance}.
    * The cell's arcs and distances are read only if {@link HubWeights} allows a tight arc.
+   *
+   * @param minimumOfCell returns the smallest distance, rounded, without decoding the cell
    */
-  public List<PathArc> traceHubs(int cellIndex, int[] hubIndexes, long[] distance) {
+  public List<PathArc> traceHubs(
+      int cellIndex, int[] hubIndexes, long[] distance, IntToLongFunction minimumOfCell) {
+    int[] enteredHubs =
+        Arrays.stream(hubIndexes)
+            .filter(hubIndex -> distances.mayEnterHub(cellIndex, hubIndex, distance))
+            .toArray();
+    if (enteredHubs.length == 0) {
+      return List.of();
+    }
     HubWeights weights = HubWeights.load(cells, cellIndex, snapshot.directed());
     List<PathArc> arcs = new ArrayList<>();
-    for (int hubIndex : hubIndexes) {
+    for (int hubIndex : enteredHubs) {
       int position = weights.findPosition(hubIndex, hubIndex % snapshot.countCells() == cellIndex);
       if (position < 0) {
         continue;
@@ -133,7 +138,7 @@ public final class CellTracer {
       long ownedTailWeight = weights.ownedTailWeights()[position];
       long minKey =
           canBeTight(0, ownedTailWeight, distance)
-              ? arithmetic.toMinKey(distances.getMinimum(cellIndex))
+              ? arithmetic.toMinKey(minimumOfCell.applyAsLong(cellIndex))
               : WeightFormat.UNREACHABLE;
       if (canBeTight(minKey, ownedTailWeight, distance)
           || canBeTight(minHubKey, weights.mirrorTailWeights()[position], distance)) {
@@ -166,8 +171,11 @@ public final class CellTracer {
         continue;
       }
       long[] tailDistance = findDistance(layout, tail);
-      if (tailDistance != null
-          && !PathTracer.isTight(arithmetic, tailDistance, weight, headDistance)) {
+      ArcKind kind =
+          tailDistance == null
+              ? ArcKind.UNKNOWN
+              : ArcKind.classifyArc(arithmetic, tailDistance, 0, weight, headDistance, 0);
+      if (kind == ArcKind.SLACK) {
         continue;
       }
       PathArc candidate =
@@ -178,7 +186,7 @@ public final class CellTracer {
               weight,
               topology.vertexIds().getValue(tail),
               tailDistance);
-      if (tailDistance != null && Arrays.compare(tailDistance, headDistance) < 0) {
+      if (kind == ArcKind.DESCENDING) {
         candidates.removeIf(earlier -> earlier.tailDistance() != null);
         candidates.add(candidate);
         break;
@@ -193,11 +201,11 @@ public final class CellTracer {
       return distances.getDistance(layout.cellIndex(), localIndex);
     }
     if (localIndex < layout.getFirstGhost()) {
-      return distances.findMirrorDistance(layout.cellIndex(), localIndex);
+      return distances.isIndexed() ? distances.getDistance(layout.cellIndex(), localIndex) : null;
     }
     long address = getAddress(layout, localIndex);
     int owner = VertexAddress.getCellIndex(address);
-    return distances.isLocal(owner)
+    return isLocalCell.test(owner)
         ? distances.getDistance(owner, VertexAddress.getLocalIndex(address))
         : null;
   }
@@ -207,7 +215,7 @@ public final class CellTracer {
       return VertexAddress.pack(layout.cellIndex(), localIndex);
     }
     return localIndex < layout.getFirstGhost()
-        ? HubAddresses.getAddress(snapshot, layout.hubIndexes()[localIndex - layout.firstHub()])
+        ? snapshot.getHubAddress(layout.hubIndexes()[localIndex - layout.firstHub()])
         : layout.ghostAddresses()[localIndex - layout.getFirstGhost()];
   }
 }

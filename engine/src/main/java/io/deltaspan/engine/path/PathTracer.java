@@ -5,6 +5,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathCells.Trace;
+import io.deltaspan.engine.route.ArcKind;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.SnapshotLayout;
@@ -30,14 +31,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Recovers a shortest path from stored distances, by walking back from its last vertex.
  *
- * <p>An arc is <em>tight</em> if its tail's distance plus its weight is its head's distance, before
- * any final rounding. A tight arc is <em>descending</em> if the tail's distance is smaller, and
- * <em>level</em> if it is equal: its weight is zero, or is lost in the rounding of a float64 sum. A
- * vertex with a descending arc is entered by the one of lowest edge id. From any other, a
+ * <p>It follows the rule of {@link ArcKind}. From a vertex without a descending arc, a
  * breadth-first search over level arcs, lower edge ids first, finds the nearest vertex that has one
- * or is the source. The distance then falls, so the walk ends even on zero-weight cycles. The rule
- * refers only to distances and edge ids, so the path does not depend on cells, hubs, Δ or the
- * index.
+ * or is the source. The distance then falls, so the walk ends even on zero-weight cycles.
  *
  * <p>The arcs come from the nodes ({@link CellTracer}), which return the whole stretch of a route
  * in their cells at once. The request for the distances of tails on another node also returns the
@@ -251,7 +247,7 @@ public final class PathTracer {
       long vertex = vertices.getValue(index);
       if (!tightArcsOfHead.containsKey(vertex)) {
         batch.add(vertex);
-        hubCount += HubAddresses.findHubIndex(layout, vertex) == HubAddresses.NOT_A_HUB ? 0 : 1;
+        hubCount += layout.findHubIndex(vertex) < 0 ? 0 : 1;
       }
     }
     if (hubCount == batchHubLimit && minHubKey == NOT_READ) {
@@ -270,23 +266,11 @@ public final class PathTracer {
   }
 
   private long readMinHubKey() {
-    LongStream hubs =
-        IntStream.range(0, layout.hubCount())
-            .mapToLong(hub -> HubAddresses.getAddress(layout, hub));
+    LongStream hubs = IntStream.range(0, layout.hubCount()).mapToLong(layout::getHubAddress);
     return traceVertices(createRequest(hubs, PathCells.NOT_TRACED)).distances.values().stream()
         .mapToLong(distance -> distance[0])
         .min()
         .orElseThrow();
-  }
-
-  static boolean isTight(
-      DistanceLayout arithmetic, long[] tailDistance, long weight, long[] headDistance) {
-    if (tailDistance[0] > headDistance[0]) {
-      return false;
-    }
-    long[] sum = arithmetic.convertWeights(new long[] {weight});
-    arithmetic.addDistances(tailDistance, 0, sum, 0, sum, 0);
-    return Arrays.equals(sum, headDistance);
   }
 
   /** Returns the descending one of lowest edge id among tight arcs. */
@@ -318,11 +302,14 @@ public final class PathTracer {
             .filter(arc -> !tightArcsOfHead.containsKey(arc.head()))
             .filter(
                 arc ->
-                    isTight(
-                        arithmetic,
-                        distances.get(arc.tail()),
-                        arc.weight(),
-                        distances.get(arc.head())))
+                    ArcKind.classifyArc(
+                            arithmetic,
+                            distances.get(arc.tail()),
+                            0,
+                            arc.weight(),
+                            distances.get(arc.head()),
+                            0)
+                        != ArcKind.SLACK)
             .map(arc -> arc.withTailDistance(distances.get(arc.tail())))
             .sorted(BY_EDGE_ID)
             .toList();
@@ -351,13 +338,11 @@ public final class PathTracer {
   }
 
   private Candidates fetchCandidates(long[] heads, long[] distance) {
-    LongStream vertices =
-        Arrays.stream(heads)
-            .filter(head -> HubAddresses.findHubIndex(layout, head) == HubAddresses.NOT_A_HUB);
+    LongStream vertices = Arrays.stream(heads).filter(head -> layout.findHubIndex(head) < 0);
     int[] hubIndexes =
         Arrays.stream(heads)
-            .mapToInt(head -> HubAddresses.findHubIndex(layout, head))
-            .filter(hubIndex -> hubIndex != HubAddresses.NOT_A_HUB)
+            .mapToInt(layout::findHubIndex)
+            .filter(hubIndex -> hubIndex >= 0)
             .toArray();
     Candidates candidates = traceVertices(createRequest(vertices, WeightFormat.OVERFLOW));
     if (hubIndexes.length > 0) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
-import io.deltaspan.engine.hierarchy.query.SourceSweeps;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
@@ -96,7 +96,8 @@ final class BatchReadAssertions {
 
   private void assertLazyDistances(TestSnapshot snapshot, int source, long sourceId) {
     int sourceCell = VertexAddress.getCellIndex(snapshot.addresses().get(sourceId));
-    SourceSweeps sweeps = reader.openSource(source, sourceCell, new MemoryArtifact()::getDerived);
+    SourceDistances sweeps =
+        reader.openSource(source, sourceCell, new MemoryArtifact()::getDerived);
     for (int cell = 0; cell < expectedWords.length; cell++) {
       CellLayout layout = SnapshotReader.open(snapshot.parts()).readLayout(cell);
       long[] words = new long[expectedWords[cell][source].length];

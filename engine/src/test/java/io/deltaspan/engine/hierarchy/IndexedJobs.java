@@ -19,7 +19,9 @@ import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
 import io.deltaspan.engine.hierarchy.query.SweepTotals;
+import io.deltaspan.engine.path.LocalCells;
 import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WordScale;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -27,6 +29,7 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.testing.MemoryArtifact;
 import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.TestGraph;
 import io.deltaspan.testing.TestTasks;
 import io.deltaspan.testing.TestWorkers;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds an index, runs batches on it, and compares all results with sequential Dijkstra. */
@@ -185,11 +189,33 @@ public record IndexedJobs(
       }
     }
     BatchReadAssertions.assertPartialReads(reader, index, snapshot, sourceIds);
+    verifyRoutes(reader, batch, sourceIds, oracle.getVertexIds());
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));
     }
     return batchOutput.counters();
+  }
+
+  /** Traces the last source's routes to some hubs and other vertices. */
+  private void verifyRoutes(
+      IndexedBatchReader reader, PartSource batch, long[] sourceIds, long[] vertexIds) {
+    int source = sourceIds.length - 1;
+    int sourceCell = VertexAddress.getCellIndex(snapshot.addresses().get(sourceIds[source]));
+    LocalCells cells =
+        new LocalCells(
+            snapshot,
+            sourceIds[source],
+            () -> reader.openSource(source, sourceCell, batch::getDerived),
+            cell -> SourceBatchPart.readMinima(batch, cell, sourceIds.length)[source]);
+    SequentialPaths oracle = new SequentialPaths(graph, sourceIds[source]);
+    LongStream hubIds =
+        Arrays.stream(vertexIds)
+            .filter(id -> snapshot.layout().findHubIndex(snapshot.addresses().get(id)) >= 0);
+    for (long id :
+        LongStream.concat(hubIds.limit(8), Arrays.stream(vertexIds).limit(3)).toArray()) {
+      assertThat(cells.traceSteps(id, Long.MAX_VALUE)).isEqualTo(oracle.listSteps(id));
+    }
   }
 
   /** Compares the stored targets of a cell with its sweeps, which {@link #verifyCell} checks. */

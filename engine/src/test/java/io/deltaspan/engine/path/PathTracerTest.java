@@ -8,12 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.testing.RandomGraphs;
@@ -22,16 +21,11 @@ import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.SequentialPaths.Step;
 import io.deltaspan.testing.TestGraph;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,129 +33,42 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PathTracerTest {
 
-  /** Serves the oracle's distances, and records what the search asks for. */
-  private static final class OracleCells implements PathCells {
-    final TestSnapshot snapshot;
-    final long sourceId;
-    final DistanceLayout arithmetic;
-    final long[][] distances;
-    final Set<Integer> decodedCells = new TreeSet<>();
-    int cellsPerNode = 1;
-    boolean hasMirrors;
-    int callCount;
-    int arcCount;
-    long spilledBytes;
+  private final Set<Integer> decodedCells = new TreeSet<>();
 
-    OracleCells(TestGraph graph, TestSnapshot snapshot, long sourceId) {
-      this.snapshot = snapshot;
-      this.sourceId = sourceId;
-      arithmetic = graph.weightFormat().toDistanceLayout();
-      distances =
-          Arrays.stream(snapshot.layout().cellVertexCounts())
-              .mapToObj(arithmetic::createDistances)
-              .toArray(long[][]::new);
-      SequentialDijkstra oracle = new SequentialDijkstra(graph);
-      long[] expected = oracle.computeWords(sourceId);
-      for (int vertex = 0; vertex < oracle.getVertexIds().length; vertex++) {
-        long address = snapshot.addresses().get(oracle.getVertexIds()[vertex]);
-        arithmetic.copyDistance(
-            expected,
-            vertex,
-            distances[VertexAddress.getCellIndex(address)],
-            VertexAddress.getLocalIndex(address));
-      }
-    }
-
-    private CellTracer createTracer(int firstCell, long minHubKey) {
-      callCount++;
-      CellTracer.Distances local =
-          new CellTracer.Distances() {
-            @Override
-            public boolean isLocal(int cellIndex) {
-              return cellIndex / cellsPerNode == firstCell / cellsPerNode;
-            }
-
-            @Override
-            public long getMinimum(int cellIndex) {
-              int count = snapshot.layout().cellVertexCounts()[cellIndex];
-              return SourceBatchPart.findMinimum(
-                  arithmetic.roundDistances(distances[cellIndex], count), count);
-            }
-
-            @Override
-            public long[] getDistance(int cellIndex, int localIndex) {
-              decodedCells.add(cellIndex);
-              return arithmetic.getDistance(distances[cellIndex], localIndex);
-            }
-
-            @Override
-            public long @Nullable [] findMirrorDistance(int cellIndex, int localIndex) {
-              if (!hasMirrors) {
-                return null;
-              }
-              CellLayout cell = SnapshotReader.open(snapshot.parts()).readLayout(cellIndex);
-              int hubIndex = cell.hubIndexes()[localIndex - cell.firstHub()];
-              long hub = HubAddresses.getAddress(snapshot.layout(), hubIndex);
-              return getDistance(VertexAddress.getCellIndex(hub), VertexAddress.getLocalIndex(hub));
-            }
-          };
-      return new CellTracer(snapshot.layout(), snapshot.parts(), local, minHubKey);
-    }
-
-    @Override
-    public List<Trace> traceVertices(
-        List<CellVertices> vertices, long minHubKey, int prefetchArcCount) {
-      return vertices.stream()
-          .map(
-              cell ->
-                  transferTrace(
-                      createTracer(cell.cellIndex(), minHubKey)
-                          .traceVertices(cell, prefetchArcCount)))
-          .toList();
-    }
-
-    @Override
-    public List<PathArc> traceHubs(int[] hubIndexes, long[] distance, long minHubKey) {
-      return IntStream.range(0, distances.length)
-          .mapToObj(cell -> createTracer(cell, minHubKey).traceHubs(cell, hubIndexes, distance))
-          .flatMap(arcs -> transferTrace(new Trace(new long[0], arcs)).arcs().stream())
-          .toList();
-    }
-
-    private Trace transferTrace(Trace trace) {
-      arcCount += trace.arcs().size();
-      return Trace.decode(trace.encode());
-    }
-
-    List<Step> traceSteps(long targetId, long maxArcCount) {
-      PathTracer.Route route;
-      try (SpillStore store = SpillStore.openTemporary()) {
-        route =
-            new PathTracer(
-                    snapshot.layout(), this, snapshot.addresses().get(sourceId), maxArcCount, store)
-                .traceRoute(snapshot.addresses().get(targetId));
-        spilledBytes += store.getSpilledBytes();
-      }
-      List<Step> steps = new ArrayList<>();
-      long headId = targetId;
-      long distance = route.distance();
-      for (PathArc arc : route.arcs().reversed()) {
-        steps.add(new Step(arc.edgeId(), arc.tailId(), headId, arc.weight(), distance));
-        headId = arc.tailId();
-        distance = arithmetic.roundDistance(Objects.requireNonNull(arc.tailDistance()), 0);
-      }
-      return steps.reversed();
-    }
-  }
-
-  private static OracleCells createCells(
+  /** Serves the oracle's distances. */
+  private LocalCells createCells(
       TestGraph graph, int cellCount, int hubDegree, long seed, long sourceId) {
-    return new OracleCells(
-        graph, TestSnapshots.createSnapshot(graph, cellCount, hubDegree, seed), sourceId);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, cellCount, hubDegree, seed);
+    DistanceLayout arithmetic = graph.weightFormat().toDistanceLayout();
+    int[] vertexCounts = snapshot.layout().cellVertexCounts();
+    long[][] words =
+        Arrays.stream(vertexCounts).mapToObj(arithmetic::createDistances).toArray(long[][]::new);
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    long[] expected = oracle.computeWords(sourceId);
+    for (int vertex = 0; vertex < oracle.getVertexIds().length; vertex++) {
+      long address = snapshot.addresses().get(oracle.getVertexIds()[vertex]);
+      arithmetic.copyDistance(
+          expected,
+          vertex,
+          words[VertexAddress.getCellIndex(address)],
+          VertexAddress.getLocalIndex(address));
+    }
+    SourceDistances distances =
+        (cell, localIndex) -> {
+          decodedCells.add(cell);
+          return arithmetic.getDistance(words[cell], localIndex);
+        };
+    return new LocalCells(
+        snapshot,
+        sourceId,
+        () -> distances,
+        cell ->
+            SourceBatchPart.findMinimum(
+                arithmetic.roundDistances(words[cell], vertexCounts[cell]), vertexCounts[cell]));
   }
 
   /** Checks the edge ids on one cell, on several, and with every vertex as a hub. */
-  private static void assertEdgeIds(TestGraph graph, long source, long target, Long... expected) {
+  private void assertEdgeIds(TestGraph graph, long source, long target, Long... expected) {
     for (int cellCount : new int[] {1, 4}) {
       for (int hubDegree : new int[] {1, 3, NO_HUBS}) {
         assertThat(createCells(graph, cellCount, hubDegree, 1, source).traceSteps(target, 100))
@@ -188,9 +95,8 @@ class PathTracerTest {
       long sourceId = vertexIds[random.nextInt(vertexIds.length)];
       SequentialPaths oracle = new SequentialPaths(graph, sourceId);
       int hubDegree = new int[] {2, 6, 12, NO_HUBS}[random.nextInt(4)];
-      OracleCells cells = createCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceId);
+      LocalCells cells = createCells(graph, 1 + random.nextInt(12), hubDegree, seed, sourceId);
       cells.cellsPerNode = 1 + seed % 3;
-      cells.hasMirrors = seed % 5 < 2;
       for (int index : random.ints(12, 0, vertexIds.length).toArray()) {
         assertThat(cells.traceSteps(vertexIds[index], Long.MAX_VALUE))
             .as("seed %d, vertex %d", seed, vertexIds[index])
@@ -230,16 +136,16 @@ class PathTracerTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
   void makesTwoCallsPerCellOnLongChain(long weight) {
-    OracleCells cells = createCells(createChain(20_000, weight), 10, NO_HUBS, 0, 0);
+    LocalCells cells = createCells(createChain(20_000, weight), 10, NO_HUBS, 0, 0);
     assertThat(cells.traceSteps(9_000, Long.MAX_VALUE)).hasSize(9_000);
     // With zero weights the search also goes away from the source.
     assertThat(cells.callCount).isLessThanOrEqualTo(weight == 0 ? 30 : 14);
-    assertThat(cells.decodedCells).hasSizeLessThanOrEqualTo(weight == 0 ? 10 : 5);
+    assertThat(decodedCells).hasSizeLessThanOrEqualTo(weight == 0 ? 10 : 5);
   }
 
   @Test
   void makesOneCallPerNodeOnLongChain() {
-    OracleCells cells = createCells(createChain(20_000, 1), 20, NO_HUBS, 0, 0);
+    LocalCells cells = createCells(createChain(20_000, 1), 20, NO_HUBS, 0, 0);
     cells.cellsPerNode = 5;
 
     assertThat(cells.traceSteps(19_999, Long.MAX_VALUE)).hasSize(19_999);
@@ -254,9 +160,9 @@ class PathTracerTest {
     LongStream chain =
         LongStream.range(0, 999).flatMap(vertex -> LongStream.of(vertex, vertex + 1, 1));
     TestGraph graph = TestGraph.fromTriples(false, LongStream.concat(spokes, chain).toArray());
-    OracleCells cells = createCells(graph, 10, 50, 0, 0);
+    LocalCells cells = createCells(graph, 10, 50, 0, 0);
     assertThat(cells.traceSteps(5000, Long.MAX_VALUE)).extracting(Step::edgeId).containsExactly(0L);
-    assertThat(cells.decodedCells).containsExactly(0);
+    assertThat(decodedCells).containsExactly(0);
   }
 
   @Test
@@ -273,7 +179,7 @@ class PathTracerTest {
   @Test
   void findsShortRouteInZeroWeightRegionBeyondMemoryLimit() {
     TestGraph graph = createZeroWeightGrid(200);
-    OracleCells cells = createCells(graph, 40, NO_HUBS, 0, 0);
+    LocalCells cells = createCells(graph, 40, NO_HUBS, 0, 0);
     assertThat(cells.traceSteps(39_999, 500))
         .isEqualTo(new SequentialPaths(graph, 0).listSteps(39_999));
     assertThat(cells.spilledBytes).isPositive();
@@ -283,7 +189,7 @@ class PathTracerTest {
   @Test
   @ExpectedFailure("route without a spill file")
   void findsRouteInZeroWeightRegionBeyondMemoryLimitOnFullDisk(@TempDir Path directory) {
-    OracleCells cells = createCells(createZeroWeightGrid(200), 40, NO_HUBS, 0, 0);
+    LocalCells cells = createCells(createZeroWeightGrid(200), 40, NO_HUBS, 0, 0);
     var addresses = cells.snapshot.addresses();
     try (SpillStore store = new SpillStore(directory.resolve("missing"))) {
       PathTracer tracer =
@@ -313,7 +219,7 @@ class PathTracerTest {
             false,
             LongStream.concat(listZeroWeightGridTriples(side), LongStream.concat(spokes, approach))
                 .toArray());
-    OracleCells cells = createCells(graph, 12, 40, 0, 20_000);
+    LocalCells cells = createCells(graph, 12, 40, 0, 20_000);
     assertThat(cells.traceSteps(9000, maxArcCount))
         .isEqualTo(new SequentialPaths(graph, 20_000).listSteps(9000));
     assertThat(cells.arcCount).isLessThan(4 * 2 * graph.edges().getEdgeCount());
@@ -347,7 +253,7 @@ class PathTracerTest {
 
   @Test
   void sharesArcsBetweenRoutesOfOneSource() {
-    OracleCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 0);
+    LocalCells cells = createCells(createChain(1000, 1), 10, NO_HUBS, 0, 0);
     var addresses = cells.snapshot.addresses();
     try (SpillStore store = SpillStore.openTemporary()) {
       PathTracer tracer =
@@ -389,7 +295,7 @@ class PathTracerTest {
     }
     TestGraph graph =
         TestGraph.fromTriples(false, triples.add(5000).add(2000).add(100).build().toArray());
-    OracleCells cells = createCells(graph, 4, 3, 0, 5000);
+    LocalCells cells = createCells(graph, 4, 3, 0, 5000);
     assertThat(cells.traceSteps(0, Long.MAX_VALUE))
         .isEqualTo(new SequentialPaths(graph, 5000).listSteps(0));
     // Fixed batches without the bound on hub distances take 1,000 calls and 24,000 arcs.

@@ -3,21 +3,20 @@ package io.deltaspan.query.lookup;
 import io.deltaspan.engine.path.CellTracer;
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathCells.Trace;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Service;
 import io.deltaspan.query.result.ColumnCache;
 import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.query.result.SourceDistances;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The requests of a {@link DistanceQuery}, as the node that stores the cell serves them. */
 final class ColumnService {
@@ -79,68 +78,34 @@ final class ColumnService {
   private Trace traceHubs(ResultCatalog.Result result, HubLookup lookup) {
     CellTracer tracer =
         createTracer(result, lookup.source(), lookup.firstCell(), lookup.minHubKey());
+    IntToLongFunction minimumOfCell =
+        cell -> result.requireDistances().readMinimum(cell, lookup.source().sourceIndex());
     return new Trace(
         new long[0],
         IntStream.range(lookup.firstCell(), lookup.endCell())
-            .mapToObj(cell -> tracer.traceHubs(cell, lookup.hubIndexes(), lookup.distance()))
+            .mapToObj(
+                cell ->
+                    tracer.traceHubs(cell, lookup.hubIndexes(), lookup.distance(), minimumOfCell))
             .flatMap(List::stream)
             .toList());
   }
 
   private CellTracer createTracer(
       ResultCatalog.Result result, Source source, int firstCell, long minHubKey) {
-    return new CellTracer(
-        result.layout(),
-        result.cells(),
-        new LocalDistances(result, source.sourceIndex(), firstCell),
-        minHubKey);
+    SourceDistances distances = result.requireDistances().openSource(source.sourceIndex(), columns);
+    // Without the index, a cell is decoded whole, which is better spread over the threads.
+    IntPredicate isLocalCell =
+        cell ->
+            distances.isIndexed()
+                && isReadTogether(result.getBlobId(firstCell), result.getBlobId(cell));
+    return new CellTracer(result.layout(), result.cells(), distances, isLocalCell, minHubKey);
   }
 
-  /**
-   * The cells that are read with {@code firstCell}: those on this node with the same first node.
-   */
-  private final class LocalDistances implements CellTracer.Distances {
-    private final ResultCatalog.Result result;
-    private final int sourceIndex;
-    private final int firstCell;
-    private final SourceDistances distances;
-    private final Map<Integer, Boolean> isLocalCell = new HashMap<>();
-
-    LocalDistances(ResultCatalog.Result result, int sourceIndex, int firstCell) {
-      this.result = result;
-      this.sourceIndex = sourceIndex;
-      this.firstCell = firstCell;
-      distances = result.requireDistances().openSource(sourceIndex, columns);
-    }
-
-    @Override
-    public boolean isLocal(int cellIndex) {
-      return isLocalCell.computeIfAbsent(
-          cellIndex,
-          _ -> {
-            BlobId part = result.getBlobId(cellIndex);
-            // Without the index, a cell is decoded whole, which other threads should do at once.
-            return distances.isIndexed()
-                && replicaNodes.isReplicaNode(part)
-                && replicaNodes
-                    .findFirstReplicaNode(part)
-                    .equals(replicaNodes.findFirstReplicaNode(result.getBlobId(firstCell)));
-          });
-    }
-
-    @Override
-    public long getMinimum(int cellIndex) {
-      return result.requireDistances().readMinimum(cellIndex, sourceIndex);
-    }
-
-    @Override
-    public long[] getDistance(int cellIndex, int localIndex) {
-      return distances.getDistance(cellIndex, localIndex);
-    }
-
-    @Override
-    public long @Nullable [] findMirrorDistance(int cellIndex, int localIndex) {
-      return distances.isIndexed() ? distances.getDistance(cellIndex, localIndex) : null;
-    }
+  /** A node caches the cells of which it is the first replica node, or stands in for that. */
+  private boolean isReadTogether(BlobId firstPart, BlobId part) {
+    return replicaNodes.isReplicaNode(part)
+        && replicaNodes
+            .findFirstReplicaNode(part)
+            .equals(replicaNodes.findFirstReplicaNode(firstPart));
   }
 }

@@ -41,7 +41,7 @@ public final class DistanceQuery {
   private static final int BYTES_PER_ARC = 216;
 
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
-  private static final int MAX_RANGE_CELL_COUNT = 8;
+  private static final int MAX_RANGE_CELL_COUNT = 16;
 
   /** The arcs that each replica node prefetches in {@link RemoteCells#prepareReplicaNodes}. */
   private static final int WARM_UP_ARC_COUNT = 4096;

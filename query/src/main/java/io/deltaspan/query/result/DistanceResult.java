@@ -6,6 +6,7 @@ import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;

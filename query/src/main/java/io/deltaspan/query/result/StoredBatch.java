@@ -5,10 +5,10 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
-import io.deltaspan.engine.hierarchy.query.SourceSweeps;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -32,18 +32,6 @@ import org.jspecify.annotations.Nullable;
 /** The distances of one batch, in any encoding. Sources are indexes within the batch. */
 final class StoredBatch {
   private record CellColumn(int cellIndex, int source) implements PartSource.DerivedKey<long[]> {}
-
-  private record IndexedDistances(SourceSweeps sweeps) implements SourceDistances {
-    @Override
-    public long[] getDistance(int cellIndex, int localIndex) {
-      return sweeps.getDistance(cellIndex, localIndex);
-    }
-
-    @Override
-    public boolean isIndexed() {
-      return true;
-    }
-  }
 
   private record BatchColumns(ColumnCache cache, long artifactId) implements SweepCache {
     @Override
@@ -118,7 +106,7 @@ final class StoredBatch {
       int source, int sourceCell, ColumnCache cache, IntFunction<long[]> wholeReader) {
     SweepCache columns = new BatchColumns(cache, artifactIds.getFirst());
     if (reader instanceof IndexedBatchReader indexed) {
-      return new IndexedDistances(indexed.openSource(source, sourceCell, columns));
+      return indexed.openSource(source, sourceCell, columns);
     }
     DistanceLayout arithmetic = layout.weightFormat().toDistanceLayout();
     Int2ObjectMap<long[]> wordsOfCell = new Int2ObjectOpenHashMap<>();

@@ -4,6 +4,7 @@ import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.strategy.BatchReader;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
@@ -98,9 +99,9 @@ public final class IndexedBatchReader implements BatchReader {
   }
 
   /** {@code sourceCell} owns the source's vertex. */
-  public SourceSweeps openSource(int source, int sourceCell, SweepCache cache) {
+  public SourceDistances openSource(int source, int sourceCell, SweepCache cache) {
     return new SourceSweeps(
-        layout, batchParts, indexParts, this::findGroup, source, sourceCell, cache);
+        snapshot, batchParts, indexParts, this::findGroup, source, sourceCell, cache);
   }
 
   private StoredGroup findGroup(int cellIndex) {

@@ -36,6 +36,9 @@ final class LazySweep {
   private final long[] @Nullable [] pages;
   private final long[] sum;
 
+  /** Per slot, the position last found in it and the next one. Most arcs repeat a few tails. */
+  private final int[] slotSpans;
+
   /** The positions under evaluation, each followed by its next arc. */
   private final IntArrayList stack = new IntArrayList();
 
@@ -53,6 +56,7 @@ final class LazySweep {
     wordCount = layout.getWordCount();
     pages = new long[(positions.positionOfVertex().length >> PAGE_BITS) + 1][];
     sum = new long[wordCount];
+    slotSpans = new int[2 * program.slotCount()];
   }
 
   /** Returns the unrounded distance of an owned vertex or a mirror. */
@@ -100,7 +104,7 @@ final class LazySweep {
     long[] page = getPage(position);
     int index = position & PAGE_MASK;
     for (int arc = firstArc; arc < arcs.starts[position + 1]; arc++) {
-      int tail = positions.findTail(program, position, arcs.getSlot(arc));
+      int tail = findTail(position, arcs.getSlot(arc));
       long tailKey = getKey(tail);
       if (tailKey == UNKNOWN) {
         stack.push(position);
@@ -116,6 +120,23 @@ final class LazySweep {
         layout.lowerDistance(page, index, sum, 0);
       }
     }
+  }
+
+  /** Returns the position that is in {@code slot} at {@code head}. */
+  private int findTail(int head, int slot) {
+    if (slot < program.inputCount()) {
+      int coreCount = program.ownedCoreCount();
+      return slot < coreCount ? slot : slot - coreCount + program.getPositionCount();
+    }
+    if (head <= slotSpans[2 * slot] || head > slotSpans[2 * slot + 1]) {
+      int[] writers = positions.positionsBySlot();
+      int end = positions.slotStarts()[slot + 1];
+      int index = Arrays.binarySearch(writers, positions.slotStarts()[slot], end, head);
+      int next = index < 0 ? ~index : index;
+      slotSpans[2 * slot] = writers[next - 1];
+      slotSpans[2 * slot + 1] = next == end ? Integer.MAX_VALUE : writers[next];
+    }
+    return slotSpans[2 * slot];
   }
 
   private long getKey(int position) {

@@ -2,25 +2,35 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
+import io.deltaspan.engine.hierarchy.HubArcs;
+import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
+import io.deltaspan.format.snapshot.SnapshotLayout;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
  * One source's distances to any vertices, from the {@link LazySweep}s of their cells and of the
- * groups up to the stored level. They yield no checksum. An instance belongs to one request.
+ * groups up to the stored level. They yield no checksum.
  */
-public final class SourceSweeps {
+final class SourceSweeps implements SourceDistances {
   /** What the part of a group or cell stores of the source. */
   private record Column(long[] coreDistances, UpwardSearch seeds) {}
 
   private record ColumnKey(int partIndex, int source) implements PartSource.DerivedKey<Column> {}
 
+  private record HubKey(int indexPart, int hubIndex) {}
+
   private final DistanceLayout layout;
+  private final boolean directed;
   private final PartSource batchParts;
   private final PartSource indexParts;
   private final IntFunction<StoredGroup> groupOfCell;
@@ -28,16 +38,18 @@ public final class SourceSweeps {
   private final int sourceCell;
   private final SweepCache cache;
   private final Int2ObjectMap<LazySweep> sweepOfIndexPart = new Int2ObjectOpenHashMap<>();
+  private final Map<HubKey, Boolean> testedGroups = new HashMap<>();
 
   SourceSweeps(
-      DistanceLayout layout,
+      SnapshotLayout snapshot,
       PartSource batchParts,
       PartSource indexParts,
       IntFunction<StoredGroup> groupOfCell,
       int source,
       int sourceCell,
       SweepCache cache) {
-    this.layout = layout;
+    layout = snapshot.weightFormat().toDistanceLayout();
+    directed = snapshot.directed();
     this.batchParts = batchParts;
     this.indexParts = indexParts;
     this.groupOfCell = groupOfCell;
@@ -46,7 +58,12 @@ public final class SourceSweeps {
     this.cache = cache;
   }
 
-  /** Returns the unrounded distance of an owned vertex or a mirror. */
+  @Override
+  public boolean isIndexed() {
+    return true;
+  }
+
+  @Override
   public long[] getDistance(int cellIndex, int localIndex) {
     LazySweep sweep = sweepOfIndexPart.get(cellIndex);
     if (sweep == null) {
@@ -61,6 +78,53 @@ public final class SourceSweeps {
     return sweep.getDistance(localIndex);
   }
 
+  /** Tests the cores of the groups above the cell, from the stored level down, and then its own. */
+  @Override
+  public boolean mayEnterHub(int cellIndex, int hubIndex, long[] distance) {
+    StoredGroup group = groupOfCell.apply(cellIndex);
+    return cellIndex == sourceCell
+        || (mayEnterHub(group, hubIndex, distance)
+            && hasTightArc(cellIndex, hubIndex, distance, _ -> openMember(group, cellIndex)));
+  }
+
+  private boolean mayEnterHub(StoredGroup group, int hubIndex, long[] distance) {
+    HubKey key = new HubKey(group.getIndexPart(), hubIndex);
+    Boolean result = testedGroups.get(key);
+    if (result == null) {
+      StoredGroup parent = group.findParent();
+      result =
+          group.containsCell(sourceCell)
+              || ((parent == null || mayEnterHub(parent, hubIndex, distance))
+                  && hasTightArc(
+                      key.indexPart, hubIndex, distance, count -> openInputs(group, count)));
+      testedGroups.put(key, result);
+    }
+    return result;
+  }
+
+  private boolean hasTightArc(
+      int indexPart, int hubIndex, long[] distance, IntFunction<LazySweep.Inputs> inputsOfCount) {
+    HubArcs core = HubArcs.load(indexParts, indexPart, layout, directed).orElse(null);
+    HubArcs.Arcs arcs = core == null ? null : core.arcsOfHub().get(hubIndex);
+    if (core == null || arcs == null || arcs.weights()[0] > distance[0]) {
+      return core == null;
+    }
+    LazySweep.Inputs inputs = inputsOfCount.apply(core.inputCount());
+    long[] sum = new long[distance.length];
+    for (int arc = 0;
+        arc < arcs.tails().length && arcs.weights()[arc * sum.length] <= distance[0];
+        arc++) {
+      inputs.copyDistance(arcs.tails()[arc], sum, 0);
+      if (sum[0] != WeightFormat.UNREACHABLE) {
+        layout.addDistances(sum, 0, arcs.weights(), arc, sum, 0);
+        if (Arrays.equals(sum, distance)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private LazySweep.Inputs openMember(StoredGroup group, int childIndex) {
     GroupIndex index = group.loadIndex();
     LazySweep cached = sweepOfIndexPart.get(group.getIndexPart());
@@ -69,22 +133,23 @@ public final class SourceSweeps {
     return (core, output, outputIndex) -> sweep.copyPosition(positions[core], output, outputIndex);
   }
 
-  /** Below the stored level, only the groups that contain the source store anything of it. */
+  /** Only the groups that contain the source have seeds. */
   private LazySweep openGroup(StoredGroup group, SweepProgram program) {
-    StoredGroup parent = group.findParent();
-    if (parent == null) {
-      Column column = readColumn(group, program.inputCount());
-      return addSweep(
-          group.getIndexPart(),
-          program,
-          column.seeds,
-          (core, output, index) -> layout.copyDistance(column.coreDistances, core, output, index));
-    }
+    int storedCount = group.findParent() == null ? program.inputCount() : 0;
     return addSweep(
         group.getIndexPart(),
         program,
-        group.containsCell(sourceCell) ? readColumn(group, 0).seeds : UpwardSearch.EMPTY,
-        openMember(parent, group.groupIndex()));
+        group.containsCell(sourceCell) ? readColumn(group, storedCount).seeds : UpwardSearch.EMPTY,
+        openInputs(group, program.inputCount()));
+  }
+
+  private LazySweep.Inputs openInputs(StoredGroup group, int inputCount) {
+    StoredGroup parent = group.findParent();
+    if (parent != null) {
+      return openMember(parent, group.groupIndex());
+    }
+    long[] distances = readColumn(group, inputCount).coreDistances;
+    return (core, output, index) -> layout.copyDistance(distances, core, output, index);
   }
 
   private LazySweep addSweep(

@@ -2,7 +2,6 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
-import java.util.Arrays;
 
 /**
  * Finds the positions of a program's vertices and slots, since a slot is valid only in the order of
@@ -37,21 +36,5 @@ record SweepPositions(int[] positionOfVertex, int[] slotStarts, int[] positionsB
       positions[--starts[slots[position]]] = position;
     }
     return new SweepPositions(program.computePositions(), starts, positions);
-  }
-
-  /** Returns the position that is in {@code slot} at {@code head}; mirrors follow the last one. */
-  int findTail(SweepProgram program, int head, int slot) {
-    if (slot < program.inputCount()) {
-      int coreCount = program.ownedCoreCount();
-      return slot < coreCount ? slot : slot - coreCount + positionsBySlot.length;
-    }
-    int first = slotStarts[slot];
-    int end = slotStarts[slot + 1];
-    // Most arcs leave a position of high rank, which is the first in its slot.
-    if (first + 1 == end || positionsBySlot[first + 1] >= head) {
-      return positionsBySlot[first];
-    }
-    int index = Arrays.binarySearch(positionsBySlot, first + 1, end, head);
-    return positionsBySlot[(index < 0 ? ~index : index) - 1];
   }
 }
