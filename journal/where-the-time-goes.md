@@ -7,3 +7,46 @@ they have 32 times the cells, five levels, real round trips and a network that c
 left most cores idle, and that was never reproduced. The smallest cluster that holds `transport-31` has 40 machines of 8 cores and 32 GB.
 
 For the load, a refresh, a depot run and a what-if: when do half, 90% and all of the machines finish each phase, and do they compute, send, write or wait until then?
+
+## Method
+
+`transport-31`, seed 5309, on 40 virtual machines of 8 EPYC cores and 32 GB, with TLS, and a client machine. The network runs through tunnels that use the machines' cores, with 2 ms per round trip.
+The commands are those of [Benchmarks](../docs/benchmarks.md#a-night-and-a-working-day), and one depot of each result was checked by certificate.
+
+Every machine recorded `/proc/stat`, its node's CPU time, and its interface's and disk's counters ten times a second. A machine has *finished* a phase when it has used 98% of its user time in it.
+*Computing* is the node's user time. *Kernel* is its system time and that of the tunnels: sending, writing and page faults. *Stolen* is time that the host took, and *disk* is idle time with I/O outstanding.
+The shares are means over all machines until 90% have finished. One node also ran the flight recorder, which names what its workers waited for.
+
+**The limits of this hardware**, measured there: an all-to-all TCP test moves 390 MB/s per machine (179 to 523) and takes 2.3 cores. A disk reads 1 GB/s.
+
+| Job | Least time | Counted as |
+|---|---|---|
+| Refresh | 13 s | 38 GB of rows to their cells and two more copies of 69 GB, at 15.6 GB/s in all: 11.3 s. Then the depot run |
+| Depot run | 1.5 s | 486 core-seconds of cell sweeps, whose kernel is within twice its roofline, on 320 cores |
+| Local what-if | 1 s | One cell's contraction, 0.25 s; the top search, 0.2 s on all cores; seven levels of transfers; three commits; a table of 5 million rows |
+
+## The first table: bd02dd2b
+
+| Phase | Seconds | Half; 90%; last | Computing | Kernel | Stolen | Disk | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| **Refresh** (limit 13) | **80.6** | | | | | | | |
+| Parse 112 GB | 8.3 | 3.5; 5; 8 | 40% | 15% | 4% | 8% | 33% | Two machines with 43 and 13% stolen. All others waited for them at the barrier |
+| Route the rows | 19.6 | 13.2; 15.4; 19.3 | 17% | 14% | 8% | 0% | 61% | Workers waited 41% of the time for remote pages of the edge directory, one range after another, and 26% for the slow machine's frames. That machine, with 51% stolen, then sent alone for 6 s |
+| Write the weights | 9.1 | 4.8; 6.2; 8.5 | 38% | 15% | 5% | 1% | 42% | The same machine: a collective stage cannot move its cells |
+| Index the cells | 24.1 | 21.2; 22.2; 23.6 | 67% | 19% | 5% | 0% | 9% | Busy. The slow machine did 0.71 of the median's work, since others took its tasks. 107 GB were sent |
+| Index seven upper levels | 8.0 | 6.7; 7.6; 7.7 | 8% | 4% | 1% | 0% | 87% | One stage per level, each as long as one group's contraction: 0.8 to 2.1 s |
+| First depot run | 11.2 | 8.3; 9.2; 10.8 | 27% | 8% | 3% | 0% | 62% | The top graph's first load and search. At the end one machine served 800 MB to those that had taken over its work |
+| **Warm depot run** (limit 1.5) | **3.6** to 4.3 | 3.3; 3.4; 3.5 | 55% | 13% | 3% | 0% | 29% | The top search ends at 0.85 s and the first level at 1.6 s; it sends 6.3 GB |
+| **Local what-if** (limit 1) | **12.8**, at most 15.5 of nine | | | | | | | |
+| Upload and derivation | 0.8 | | | | | | | |
+| Index | 5.1 | One machine | 2% | 2% | 1% | 0% | 96% | One cell and seven groups in sequence. The last three have 7, 14 and 15 MB |
+| Depot run | 6.2 | 5.5; 5.8; 5.9 | 17% | 11% | 5% | 1% | 68% | Every machine loads the new top graph (0.9 s), searches it (0.8 s), and waits for six levels (2.5 s). 10,000 parts of 442 MB are written again, and 9 GB sent |
+| Table | 0.9 | | | | | | | |
+| **First load and index** | **228** | | 23% | 17% | 5% | 0% | 55% | In the load's 173 s, of which 72 find the cells; it sends 730 GB. The plans took another 154 s at 97% busy |
+
+The parse row is read from the time series, since the method's finishing time takes the next phase's first work for its own. A what-if of 400 scattered edges took 18.6 s.
+
+The leader and one more machine were destroyed in the fifth of ten depot runs. They took 4.7, 3.8, 3.7, 3.9, **4.3, 8.4**, 5.3, 5.8, 4.3 and 4.6 s with equal totals, and all copies were restored by the end. No load or index build was restarted.
+
+**What it says.** Only the cells' index is bound by computing. The derivation is bound by round trips and by its slowest machine, and everything above the cells by one chain of steps.
+A machine that loses half of its processor time for minutes is ordinary here: there was one in 40, and a different one a quarter of an hour later.
