@@ -428,10 +428,13 @@ class Client(ExportMethods, TokenMethods):
         sources: VertexIds,
         *,
         targets: VertexIds | None = None,
+        direction: Literal["outbound", "inbound"] = "outbound",
         priority: Priority | None = None,
     ) -> SsspResult:
         """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
-        job = self.submit_sssp(snapshot, sources, targets=targets, priority=priority)
+        job = self.submit_sssp(
+            snapshot, sources, targets=targets, direction=direction, priority=priority
+        )
         return self.get_sssp_result(job)
 
     def submit_sssp(
@@ -440,6 +443,7 @@ class Client(ExportMethods, TokenMethods):
         sources: VertexIds,
         *,
         targets: VertexIds | None = None,
+        direction: Literal["outbound", "inbound"] = "outbound",
         delta: Weight | str | None = None,
         use_index: bool = True,
         priority: Priority | None = None,
@@ -448,6 +452,7 @@ class Client(ExportMethods, TokenMethods):
         """Submit a shortest-path job. ``delta`` and ``use_index`` change only its run time.
 
         The job also stores the table of ``targets``, which makes reading that table faster.
+        With the ``direction`` inbound, each distance and path leads from the vertex to the source.
 
         A submission that repeats an ``idempotency_key`` returns the first one's job. It raises
         ``ConflictError`` if that job had other arguments or has been deleted.
@@ -457,6 +462,7 @@ class Client(ExportMethods, TokenMethods):
             "snapshot_id": _get_id(snapshot),
             "sources": format_ids("sources", sources),
             "targets": None if targets is None else format_ids("targets", targets),
+            "direction": None if direction == "outbound" else direction,
             "delta": format_weight(delta),
             "no_index": not use_index,
             "priority": priority,

@@ -117,6 +117,9 @@ class JobSummary(Model):
     edge_count: int = 0
     total_weight: str = "0"
     component_count: int = 0
+    direction: str = "outbound"
+    terminal_count: int | None = None
+    lower_bound: str | None = None
     valid: bool | None = None
     violations: list[str] = []
 

@@ -77,6 +77,11 @@ class SsspResult(_Result):
     """The distances from each source of a job to every vertex. They stay on the cluster."""
 
     @property
+    def direction(self) -> str:
+        """``outbound`` for distances from the sources, and ``inbound`` for those to them."""
+        return self._summary.direction
+
+    @property
     def sources(self) -> list[VertexId]:
         """The distinct sources, in the order of submission."""
         return [values.parse_id(row.source, self.snapshot.id_type) for row in self._summary.sources]

@@ -43,14 +43,33 @@ public record Job(
   public record Progress(
       String phase, double fraction, @Nullable Double remainingSeconds, @Nullable String restart) {}
 
-  /** {@code sources} for sssp, the three forest fields for mst, the last two for verify. */
+  /**
+   * {@code sources} for sssp, the three forest fields for mst, the next two for verify.
+   *
+   * @param direction present if the distances are inbound
+   * @param terminalCount present if the forest connects only terminals
+   * @param lowerBound with terminals, no forest that connects them weighs less
+   */
   public record Summary(
       @Nullable List<SourceSummary> sources,
       @Nullable Long edgeCount,
       @Nullable String totalWeight,
       @Nullable Long componentCount,
       @Nullable Boolean valid,
-      @Nullable List<String> violations) {}
+      @Nullable List<String> violations,
+      SsspRequest.@Nullable Direction direction,
+      @Nullable Integer terminalCount,
+      @Nullable String lowerBound) {
+    public Summary(
+        @Nullable List<SourceSummary> sources,
+        @Nullable Long edgeCount,
+        @Nullable String totalWeight,
+        @Nullable Long componentCount,
+        @Nullable Boolean valid,
+        @Nullable List<String> violations) {
+      this(sources, edgeCount, totalWeight, componentCount, valid, violations, null, null, null);
+    }
+  }
 
   /** The distances from one source, over the vertices that it reaches. */
   public record SourceSummary(

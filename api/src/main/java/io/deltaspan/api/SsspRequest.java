@@ -1,7 +1,9 @@
 package io.deltaspan.api;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.deltaspan.common.Priority;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotId the submission fails if {@code snapshot} has another id
  * @param targets the job also stores the distances to these vertices, so that their export sweeps
  *     nothing
+ * @param direction outbound if absent
  */
 public record SsspRequest(
     String snapshot,
@@ -18,15 +21,28 @@ public record SsspRequest(
     boolean noIndex,
     @Nullable Priority priority,
     @Nullable Long snapshotId,
-    @Nullable List<String> targets)
+    @Nullable List<String> targets,
+    @Nullable Direction direction)
     implements SnapshotQuery {
+  /** Whether the distances lead from the sources, or to them. */
+  public enum Direction {
+    OUTBOUND,
+    INBOUND;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
   public SsspRequest(
       String snapshot,
       List<String> sources,
       @Nullable String delta,
       boolean noIndex,
       @Nullable Priority priority) {
-    this(snapshot, sources, delta, noIndex, priority, null, null);
+    this(snapshot, sources, delta, noIndex, priority, null, null, null);
   }
 
   public SsspRequest(
@@ -36,10 +52,15 @@ public record SsspRequest(
 
   @Override
   public SsspRequest withSnapshotId(@Nullable Long id) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets);
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets, direction);
   }
 
   public SsspRequest withTargets(@Nullable List<String> ids) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids);
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids, direction);
+  }
+
+  public SsspRequest withDirection(@Nullable Direction newDirection) {
+    return new SsspRequest(
+        snapshot, sources, delta, noIndex, priority, snapshotId, targets, newDirection);
   }
 }

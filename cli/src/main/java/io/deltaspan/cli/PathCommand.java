@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 
 @Command(
     description = {
-      "Print the edges of a shortest path as CSV, from the source on.",
+      "Print the edges of a shortest path as CSV, in the direction of travel.",
       "An unreachable vertex gives only the header, and a note on standard error."
     },
     footer = {"%nExample:", "  deltaspan path JOB 17 90210"})

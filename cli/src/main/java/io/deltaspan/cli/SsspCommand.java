@@ -41,6 +41,12 @@ final class SsspCommand extends BaseCommand implements Runnable {
       description = "Also store the table of these vertices, which makes its export faster.")
   @Nullable Path targetsFile;
 
+  @Option(
+      names = "--direction",
+      paramLabel = "DIRECTION",
+      description = "outbound (default), or inbound for the distances to each source.")
+  SsspRequest.@Nullable Direction direction;
+
   @Mixin ListOptions lists;
 
   @Option(
@@ -69,7 +75,9 @@ final class SsspCommand extends BaseCommand implements Runnable {
             null, targetsFile, () -> createClient().getSnapshot(snapshot), getConsole());
     runJob(
         "sssp",
-        new SsspRequest(snapshot, ids, delta, noIndex, priority.value).withTargets(targets),
+        new SsspRequest(snapshot, ids, delta, noIndex, priority.value)
+            .withTargets(targets)
+            .withDirection(direction),
         submission);
   }
 }

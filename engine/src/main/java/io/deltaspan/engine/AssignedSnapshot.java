@@ -15,6 +15,11 @@ public record AssignedSnapshot(SnapshotLayout layout, PartSource parts, int[] ra
     return IntStream.range(0, rankOfCell.length).filter(cell -> rankOfCell[cell] == rank).toArray();
   }
 
+  /** Returns this snapshot, with every arc turned around if {@code reverses}. */
+  public AssignedSnapshot orientArcs(boolean reverses) {
+    return new AssignedSnapshot(layout, parts.orientArcs(reverses), rankOfCell);
+  }
+
   public SnapshotReader openReader() {
     return SnapshotReader.open(parts);
   }

@@ -23,6 +23,16 @@ public interface PartSource {
 
   boolean hasLayer(int layer);
 
+  /** Returns whether the readers of this snapshot or index must turn every arc around. */
+  default boolean isReversed() {
+    return false;
+  }
+
+  /** Returns this snapshot or index, with the opposite {@link #isReversed} if {@code reverses}. */
+  default PartSource orientArcs(boolean reverses) {
+    return reverses ? new ReversedParts(this) : this;
+  }
+
   byte[] readPart(int partId);
 
   /** Reads {@code length} bytes at {@code offset}, or fewer where the part ends. */

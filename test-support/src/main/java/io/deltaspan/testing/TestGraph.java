@@ -131,4 +131,10 @@ public record TestGraph(EdgeBatch edges, boolean directed, WeightFormat weightFo
     long code = edges.arcCodes() == null ? 0 : edges.arcCodes()[row];
     return ArcCodes.decodeWeight(edges.weights()[row], code, reverse);
   }
+
+  /** Returns the graph whose distances from a vertex are this one's distances to it. */
+  public TestGraph reverseArcs() {
+    return new TestGraph(
+        edges.withEndpoints(edges.targets(), edges.sources()), directed, weightFormat);
+  }
 }

@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class BoundaryAddresses {
   /** A group's core, and the ascending addresses of its boundary unless its ghosts are resolved. */
   public record StoredGraph(SearchGraph graph, long @Nullable [] boundary) {
-    static StoredGraph read(IndexSections sections) {
+    static StoredGraph read(IndexSections sections, boolean reverses) {
       Part part = sections.part();
       return new StoredGraph(
-          CoreCell.readGraph(sections),
+          CoreCell.readGraph(sections, reverses),
           part.hasSection(BOUNDARY) ? readSection(part.openSection(BOUNDARY)) : null);
     }
 

@@ -46,6 +46,7 @@ public final class CellIndex {
 
   /** Returns the part of a cell, from the node's cache when it is there. */
   public static Part loadPart(PartSource indexParts, int cellIndex) {
-    return indexParts.getDecoded(cellIndex, DECODER);
+    Part part = indexParts.getDecoded(cellIndex, DECODER);
+    return indexParts.isReversed() ? new Part(part.cellCount, part.program.reverseArcs()) : part;
   }
 }

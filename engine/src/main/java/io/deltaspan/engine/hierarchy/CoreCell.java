@@ -69,6 +69,13 @@ public record CoreCell(
     }
   }
 
+  /** Returns this core, with every arc turned around if {@code reverses}. */
+  public CoreCell orientArcs(boolean reverses) {
+    return reverses
+        ? new CoreCell(layout, /* sources= */ targets, /* targets= */ sources, weights, wordCount)
+        : this;
+  }
+
   public SearchGraph buildGraph(boolean directed) {
     return SearchGraph.build(layout, directed, sources, targets, weights, wordCount);
   }
@@ -88,7 +95,7 @@ public record CoreCell(
         wordCount);
   }
 
-  /** Begins a part with the section that {@link #readGraph(IndexSections)} reads. */
+  /** Begins a part with the section that {@link #readGraph(IndexSections, boolean)} reads. */
   public Part.Writer writeGraph(boolean directed) {
     Part.Writer part = IndexSections.createWriter(wordCount);
     write(part.openSection(GRAPH).putByte(directed ? 1 : 0));
@@ -118,12 +125,12 @@ public record CoreCell(
     return read(section, wordCount);
   }
 
-  static SearchGraph readGraph(IndexSections sections) {
-    return readGraph(sections.part().openSection(GRAPH), sections.wordCount());
+  static SearchGraph readGraph(IndexSections sections, boolean reverses) {
+    return readGraph(sections.part().openSection(GRAPH), sections.wordCount(), reverses);
   }
 
-  static SearchGraph readGraph(ByteReader input, int wordCount) {
+  static SearchGraph readGraph(ByteReader input, int wordCount, boolean reverses) {
     boolean directed = input.getByte() != 0;
-    return read(input, wordCount).buildGraph(directed);
+    return read(input, wordCount).orientArcs(reverses).buildGraph(directed);
   }
 }

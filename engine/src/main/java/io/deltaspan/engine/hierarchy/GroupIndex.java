@@ -29,8 +29,23 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
   public static final PartSource.Decoder<GroupIndex> DECODER =
       new PartSource.Decoder<>(GroupIndex::decode, GroupIndex::getMemoryBytes);
 
-  static final PartSource.Decoder<StoredGraph> REMAINING_GRAPH =
-      new PartSource.Decoder<>(GroupIndex::decodeRemainingGraph, StoredGraph::getMemoryBytes);
+  private static final PartSource.DerivedKey<StoredGraph> REMAINING_GRAPH =
+      new PartSource.DerivedKey<>() {};
+
+  static GroupIndex load(PartSource indexParts, int partIndex) {
+    GroupIndex group = indexParts.getDecoded(partIndex, DECODER);
+    return indexParts.isReversed()
+        ? new GroupIndex(group.program.reverseArcs(), group.memberPositions)
+        : group;
+  }
+
+  static StoredGraph loadRemainingGraph(PartSource indexParts, int partIndex) {
+    return indexParts.getComposed(
+        partIndex,
+        REMAINING_GRAPH,
+        () -> decodeRemainingGraph(indexParts.readPart(partIndex), indexParts.isReversed()),
+        StoredGraph::getMemoryBytes);
+  }
 
   long getMemoryBytes() {
     return program.getMemoryBytes()
@@ -54,13 +69,15 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
     return part.encode();
   }
 
-  private static StoredGraph decodeRemainingGraph(byte[] content) {
+  private static StoredGraph decodeRemainingGraph(byte[] content, boolean reverses) {
     return content[0] == 1
         ? new StoredGraph(
             CoreCell.readGraph(
-                new ByteReader(content, VERSION_1_HEADER_BYTES, readGraphLength(content)), 1),
+                new ByteReader(content, VERSION_1_HEADER_BYTES, readGraphLength(content)),
+                1,
+                reverses),
             null)
-        : StoredGraph.read(IndexSections.open(content, FORMAT_NAME));
+        : StoredGraph.read(IndexSections.open(content, FORMAT_NAME), reverses);
   }
 
   private static GroupIndex decode(byte[] content) {

@@ -51,7 +51,7 @@ public record IndexLevel(
   }
 
   public GroupIndex loadGroup(PartSource indexParts, int group) {
-    return indexParts.getDecoded(firstPart + group, GroupIndex.DECODER);
+    return GroupIndex.load(indexParts, firstPart + group);
   }
 
   /** Collective: returns the cores of this worker's groups of the first level, in their order. */
@@ -61,7 +61,7 @@ public record IndexLevel(
     for (int group = 0; group < rankOfGroup.length; group++) {
       if (rankOfGroup[group] == exchange.getRank()) {
         exchange.checkAborted();
-        graphs.add(indexParts.getDecoded(firstPart + group, GroupIndex.REMAINING_GRAPH));
+        graphs.add(GroupIndex.loadRemainingGraph(indexParts, firstPart + group));
       }
     }
     return BoundaryAddresses.resolveGhosts(exchange, groups, rankOfGroup, graphs);

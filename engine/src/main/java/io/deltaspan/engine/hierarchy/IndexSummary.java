@@ -47,8 +47,8 @@ public final class IndexSummary {
     final TopGraphStripes stripes;
     private @Nullable MultiSourceGraph graph;
 
-    MergedEntry(byte[] content) {
-      stripes = new IndexSummary(content).locateStripes();
+    MergedEntry(TopGraphStripes stripes) {
+      this.stripes = stripes;
     }
 
     synchronized MultiSourceGraph getGraph(PartSource indexParts) {
@@ -59,8 +59,7 @@ public final class IndexSummary {
     }
   }
 
-  private static final PartSource.Decoder<MergedEntry> MERGED =
-      new PartSource.Decoder<>(MergedEntry::new, entry -> entry.stripes.top().remainingBytes());
+  private static final PartSource.DerivedKey<MergedEntry> MERGED = new PartSource.DerivedKey<>() {};
 
   /** At least one level, the lowest first. */
   public final List<IndexLevel> levels = new ArrayList<>();
@@ -137,7 +136,12 @@ public final class IndexSummary {
     MergedEntry entry;
     // The cache decodes a part twice if two threads miss it at once.
     synchronized (MERGED) {
-      entry = indexParts.getDecoded(countCells(), MERGED);
+      entry =
+          indexParts.getComposed(
+              countCells(),
+              MERGED,
+              () -> new MergedEntry(locateStripes()),
+              merged -> merged.stripes.top().remainingBytes());
     }
     var _ = entry.getGraph(indexParts);
     return () -> entry.getGraph(indexParts);

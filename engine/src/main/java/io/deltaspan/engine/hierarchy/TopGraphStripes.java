@@ -56,7 +56,7 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
         mapConcurrently(stripeCount, index -> indexParts.readPart(firstPart + index))) {
       content.putBytes(stripe, 0, stripe.length);
     }
-    return decodeGraph(content.toByteArray());
+    return decodeGraph(content.toByteArray(), indexParts.isReversed());
   }
 
   private static <T> List<T> mapConcurrently(int count, Function<Integer, T> function) {
@@ -67,9 +67,9 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
   }
 
   /** Version 1 is the bare graph, whose first byte is 0 or 1. */
-  private static StoredGraph decodeGraph(byte[] content) {
+  private static StoredGraph decodeGraph(byte[] content, boolean reverses) {
     return content[0] <= 1
-        ? new StoredGraph(CoreCell.readGraph(new ByteReader(content), 1), null)
-        : StoredGraph.read(IndexSections.open(content, "top graph"));
+        ? new StoredGraph(CoreCell.readGraph(new ByteReader(content), 1, reverses), null)
+        : StoredGraph.read(IndexSections.open(content, "top graph"), reverses);
   }
 }

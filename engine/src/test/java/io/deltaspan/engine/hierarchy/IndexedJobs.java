@@ -46,7 +46,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds an index, runs batches on it, and compares all results with sequential Dijkstra. */
 public record IndexedJobs(
-    TestGraph graph, TestSnapshot snapshot, MemoryArtifact index, IndexOutput output) {
+    TestGraph graph,
+    TestSnapshot snapshot,
+    MemoryArtifact index,
+    IndexOutput output,
+    boolean inbound) {
+  public IndexedJobs(
+      TestGraph graph, TestSnapshot snapshot, MemoryArtifact index, IndexOutput output) {
+    this(graph, snapshot, index, output, false);
+  }
+
   public static final long LARGE_BUDGET_BYTES = 1L << 31;
 
   /** A small budget makes groups small, and therefore levels many. */
@@ -113,13 +122,15 @@ public record IndexedJobs(
             nodeCount,
             orderSeed,
             batch,
-            node -> new IndexedBatchTasks(node, snapshot.layout(), index, plan, targetAddresses));
+            node ->
+                new IndexedBatchTasks(
+                    node, snapshot.layout(), index.orientArcs(inbound), plan, targetAddresses));
     return SweepTotals.decodeBatch(snapshot.layout(), plan, List.of(totals));
   }
 
   private SourceBatchOutput runCoreBatch(
       long[] sourceAddresses, int workerCount, long orderSeed, MemoryArtifact batch) {
-    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount).orientArcs(inbound);
     SourceBatchRequest request = new SourceBatchRequest(sourceAddresses, 0, null, 0);
     boolean usesLanes = (orderSeed + sourceAddresses.length) % 3 != 0;
     return TestWorkers.runWorkers(
@@ -127,17 +138,25 @@ public record IndexedJobs(
             orderSeed,
             batch,
             worker ->
-                new CoreBatch(worker, assigned, index, usesLanes).runBatch(request).orElseThrow())
+                new CoreBatch(worker, assigned, index.orientArcs(inbound), usesLanes)
+                    .runBatch(request)
+                    .orElseThrow())
         .getFirst();
   }
 
   /**
-   * Runs one batch and checks it. Returns its counters, or zeros if a distance overflows.
+   * Runs one batch and checks it, half of the time in both directions. Returns its counters, or
+   * zeros if a distance overflows.
    *
    * @param distributed whether to search the top graph with distributed Δ-stepping
    */
   public WorkCounters verifyBatch(
       long[] sourceIds, int workerCount, long orderSeed, boolean distributed) {
+    if (graph.directed() && !inbound && (orderSeed + sourceIds.length) % 2 == 0) {
+      var _ =
+          new IndexedJobs(graph.reverseArcs(), snapshot, index, output, true)
+              .verifyBatch(sourceIds, workerCount, orderSeed, distributed);
+    }
     SequentialDijkstra oracle = new SequentialDijkstra(graph);
     long[][] expected =
         Arrays.stream(sourceIds).mapToObj(oracle::computeDistances).toArray(long[][]::new);
@@ -176,7 +195,8 @@ public record IndexedJobs(
           graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
 
-    IndexedBatchReader reader = new IndexedBatchReader(batch, index, snapshot.layout());
+    IndexedBatchReader reader =
+        new IndexedBatchReader(batch, index.orientArcs(inbound), snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
           reader,
@@ -188,7 +208,7 @@ public record IndexedJobs(
         verifyStoredTable(reader, cellIndex, expected.length);
       }
     }
-    BatchReadAssertions.assertPartialReads(reader, index, snapshot, sourceIds);
+    BatchReadAssertions.assertPartialReads(reader, index.orientArcs(inbound), snapshot, sourceIds);
     verifyRoutes(reader, batch, sourceIds, oracle.getVertexIds());
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {

@@ -143,7 +143,9 @@ final class TestBuild {
             PartSource.class.getClassLoader(),
             new Class<?>[] {PartSource.class},
             (_, method, arguments) -> {
-              if (!method.getName().equals("hasLayer") && arguments[0] instanceof Integer partId) {
+              if (arguments != null
+                  && !method.getName().equals("hasLayer")
+                  && arguments[0] instanceof Integer partId) {
                 partIds.add(partId);
               }
               return method.invoke(parts, arguments);

@@ -11,6 +11,9 @@ public interface EntrySource {
   @Nullable EntryProgram requestEntry(
       int sourceCount, long memoryBudgetBytes, Runnable checkCancelled);
 
+  /** Returns the source of the reversed program, the same at each call. */
+  EntrySource reverseArcs();
+
   /** Includes the entry program, also before it exists. */
   long getMemoryBytes();
 }

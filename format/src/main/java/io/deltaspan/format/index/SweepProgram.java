@@ -63,6 +63,19 @@ public record SweepProgram(
         ownedCoreCount, inputCount, slotCount, localIndexes, slots, inArcs, outArcs, newEntry);
   }
 
+  /** Returns the program of the reversed graph. Positions and slots serve both sets of arcs. */
+  public SweepProgram reverseArcs() {
+    return new SweepProgram(
+        ownedCoreCount,
+        inputCount,
+        slotCount,
+        localIndexes,
+        slots,
+        /* inArcs= */ outArcs,
+        /* outArcs= */ inArcs,
+        entry == null ? null : entry.reverseArcs());
+  }
+
   public int getPositionCount() {
     return slots.length;
   }

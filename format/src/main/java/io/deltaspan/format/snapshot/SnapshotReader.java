@@ -13,6 +13,9 @@ import java.util.function.ToLongFunction;
  */
 public interface SnapshotReader {
   static SnapshotReader open(PartSource parts) {
+    if (parts.isReversed()) {
+      return new ReversedSnapshotReader(parts, open(parts.orientArcs(true)));
+    }
     return parts.hasLayer(SnapshotLayers.TOPOLOGY)
         ? new LayeredSnapshotReader(parts)
         : new ReleasedSnapshotReader(parts);

@@ -73,17 +73,17 @@ public final class IndexedBatchProgram implements TaskStageProgram {
 
   private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId) {
     List<NodeRecord> nodes = context.listParticipants();
+    SsspSpec.Search spec = SsspSpec.Search.decode(context.getJob());
     return new TaskStrategy.Input(
         LoadDetail.decodeLayout(context.getSnapshot()),
-        context.getReader().openArtifact(indexArtifactId),
+        context.getReader().openArtifact(indexArtifactId).orientArcs(spec.inbound()),
         nodes.stream().mapToInt(NodeRecord::threadCount).sum(),
         nodes.stream()
             .mapToLong(node -> node.memoryBytes() / node.threadCount())
             .min()
             .orElseThrow(),
         nodes.stream().mapToLong(NodeRecord::memoryBytes).min().orElseThrow(),
-        Objects.requireNonNullElse(
-            SsspSpec.Search.decode(context.getJob()).targetAddresses(), new long[0]));
+        Objects.requireNonNullElse(spec.targetAddresses(), new long[0]));
   }
 
   /** See {@link TaskStrategy.MemoryShares#own}. */

@@ -93,7 +93,8 @@ public final class SsspJob implements JobType<SsspRequest> {
             request.noIndex(),
             plan.lacksIndex(),
             plan,
-            targetAddresses);
+            targetAddresses,
+            request.direction() == SsspRequest.Direction.INBOUND);
     boolean interactive = sources.addresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1);
     return submission.createRequest(
         snapshot.name(),
@@ -214,6 +215,15 @@ public final class SsspJob implements JobType<SsspRequest> {
               spec.weightFormat().format(totals.maxDistance()),
               spec.weightFormat().formatSum(totals.distanceSum())));
     }
-    return new Job.Summary(sources, null, null, null, null, null);
+    return new Job.Summary(
+        sources,
+        null,
+        null,
+        null,
+        null,
+        null,
+        spec.inbound() ? SsspRequest.Direction.INBOUND : null,
+        null,
+        null);
   }
 }

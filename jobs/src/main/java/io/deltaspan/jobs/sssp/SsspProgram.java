@@ -24,12 +24,14 @@ public final class SsspProgram implements StageProgram {
 
   public SsspProgram(StageContext context) {
     batch = NextBatch.read(context);
-    snapshot = context.assignSnapshot();
-    interleavedSnapshot = context.assignSnapshot(CellAssigner.Order.INTERLEAVED);
+    boolean inbound = SsspSpec.Search.decode(context.getJob()).inbound();
+    snapshot = context.assignSnapshot().orientArcs(inbound);
+    interleavedSnapshot =
+        context.assignSnapshot(CellAssigner.Order.INTERLEAVED).orientArcs(inbound);
     indexParts =
         batch.indexArtifactId() == 0
             ? null
-            : context.getReader().openArtifact(batch.indexArtifactId());
+            : context.getReader().openArtifact(batch.indexArtifactId()).orientArcs(inbound);
   }
 
   /**

@@ -94,7 +94,7 @@ public final class VerifyProgram implements StageProgram {
     DistanceVerifier.Result result =
         DistanceVerifier.verifyDistances(
             worker,
-            snapshot,
+            snapshot.orientArcs(stored.getSpec().inbound()),
             Arrays.stream(indexes)
                 .mapToLong(index -> stored.getSpec().sourceAddresses()[index])
                 .toArray(),

@@ -21,6 +21,7 @@ import io.deltaspan.query.lookup.ColumnService.Source;
 import io.deltaspan.query.lookup.ColumnService.TraceLookup;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,7 +139,37 @@ public final class DistanceQuery {
                       : arithmetic.roundDistance(
                           Objects.requireNonNull(arcs.get(index + 1).tailDistance()), 0))));
     }
-    return new ShortestPath(source, vertex, formatDistance(result, route.distance()), edges);
+    ShortestPath path =
+        new ShortestPath(source, vertex, formatDistance(result, route.distance()), edges);
+    return result.requireDistances().getSpec().inbound() ? reversePath(path, format) : path;
+  }
+
+  /**
+   * Turns a path of the reversed graph into the direction of travel, with distances from its start.
+   */
+  private static ShortestPath reversePath(ShortestPath path, WeightFormat format) {
+    List<ShortestPath.Edge> edges = new ArrayList<>();
+    BigDecimal sum = BigDecimal.ZERO;
+    for (ShortestPath.Edge edge : path.edges().reversed()) {
+      sum =
+          sum.add(
+              format.float64()
+                  ? new BigDecimal(Double.parseDouble(edge.weight()))
+                  : new BigDecimal(edge.weight()));
+      // Sums that round at every addition depend on their order.
+      String distance =
+          edges.size() + 1 == path.edges().size()
+              ? Objects.requireNonNull(path.distance())
+              : format.formatSum(sum);
+      edges.add(
+          new ShortestPath.Edge(
+              edge.edgeId(),
+              /* source= */ edge.target(),
+              /* target= */ edge.source(),
+              edge.weight(),
+              distance));
+    }
+    return new ShortestPath(path.source(), path.vertex(), path.distance(), edges);
   }
 
   private List<String> nameTails(ResultCatalog.Result result, List<PathArc> arcs) {

@@ -57,7 +57,8 @@ public final class DistanceResult {
     int firstSource = 0;
     for (CommittedStage step : job.steps()) {
       StoredBatch wave =
-          new StoredBatch(step, artifacts, job.request().snapshotArtifactId(), layout);
+          new StoredBatch(
+              step, artifacts, job.request().snapshotArtifactId(), layout, spec.inbound());
       waveOfFirstSource.put(firstSource, wave);
       firstSource += wave.getSourceCount();
     }

@@ -314,16 +314,20 @@ public final class ResultCatalog {
     }
     LoadDetail load = LoadDetail.decode(snapshot);
     SnapshotLayout layout = load.layout();
+    DistanceResult distances =
+        job.request().kind() == JobKind.SSSP
+            ? new DistanceResult(job, layout, artifacts, decodedColumnCount)
+            : null;
     return new Result(
         job,
         snapshot,
         layout,
         survey.createWeightLength(snapshot.load().artifactId(), load),
-        artifacts.openArtifact(snapshot.load().artifactId()),
+        artifacts
+            .openArtifact(snapshot.load().artifactId())
+            .orientArcs(distances != null && distances.getSpec().inbound()),
         resolver.openNames(snapshot),
-        job.request().kind() == JobKind.SSSP
-            ? new DistanceResult(job, layout, artifacts, decodedColumnCount)
-            : null,
+        distances,
         DecodedJobCache.estimateBytes(job));
   }
 

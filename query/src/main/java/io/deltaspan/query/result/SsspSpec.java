@@ -1,6 +1,7 @@
 package io.deltaspan.query.result;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.format.WeightFormat;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param delta an encoded weight, or 0 for automatic
  * @param indexMissing whether the job was to start without an index that would have helped
  * @param plan at the submission; null in a job of release 0.1.0
+ * @param inbound whether the distances lead to the sources; all reads then see the graph reversed
  * @param targetAddresses ascending; the vertices whose table the job stores, if any
  */
 public record SsspSpec(
@@ -26,7 +28,8 @@ public record SsspSpec(
     boolean noIndex,
     boolean indexMissing,
     @Nullable SearchPlan plan,
-    long @Nullable [] targetAddresses) {
+    long @Nullable [] targetAddresses,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound) {
   /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
   @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
   public record Search(
@@ -35,7 +38,8 @@ public record SsspSpec(
       boolean noIndex,
       boolean indexMissing,
       @Nullable SearchPlan plan,
-      long @Nullable [] targetAddresses) {
+      long @Nullable [] targetAddresses,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound) {
     public static Search decode(JobRecord job) {
       return job.request().spec().unpackStrictly(Search.class);
     }

@@ -58,7 +58,8 @@ final class StoredBatch {
       CommittedStage step,
       ArtifactReader artifacts,
       long snapshotArtifactId,
-      SnapshotLayout layout) {
+      SnapshotLayout layout,
+      boolean inbound) {
     SsspDetail detail = StageOutput.decodeDetail(step, SsspDetail.class);
     sourceCount = detail.wave().sources().size();
     this.layout = layout;
@@ -69,8 +70,8 @@ final class StoredBatch {
         SearchPlanner.findStrategy(detail.findMethod())
             .openReader(
                 layout,
-                artifacts.openArtifact(snapshotArtifactId),
-                artifacts.openArtifact(detail.indexArtifactId()),
+                artifacts.openArtifact(snapshotArtifactId).orientArcs(inbound),
+                artifacts.openArtifact(detail.indexArtifactId()).orientArcs(inbound),
                 parts);
   }
 

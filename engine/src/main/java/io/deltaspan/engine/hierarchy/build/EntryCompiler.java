@@ -26,7 +26,8 @@ public final class EntryCompiler implements EntrySource {
   private static final int MIN_SOURCE_COUNT = 256;
 
   private final SweepProgram program;
-  private final SweepArcs coreArcs;
+  private final CoreCell core;
+  private @Nullable EntryCompiler reversed;
 
   /** Only the second batch compiles; concurrent ones continue without the entry program. */
   private final AtomicInteger batchCount = new AtomicInteger();
@@ -35,7 +36,7 @@ public final class EntryCompiler implements EntrySource {
 
   private EntryCompiler(SweepProgram program, CoreCell core) {
     this.program = program;
-    coreArcs = listCoreArcs(program, core);
+    this.core = core;
   }
 
   /** Integers are swept ten times faster than exact sums, and would repay it only after 50 runs. */
@@ -56,7 +57,8 @@ public final class EntryCompiler implements EntrySource {
         && sourceCount >= MIN_SOURCE_COUNT
         && batchCount.incrementAndGet() == 2) {
       try {
-        BitSet selectedArcs = EntryArcSelector.selectArcs(program, coreArcs, checkCancelled);
+        BitSet selectedArcs =
+            EntryArcSelector.selectArcs(program, listCoreArcs(program, core), checkCancelled);
         SweepProgram ordered = orderPositions(program, selectedArcs);
         entry =
             EntryProgram.create(
@@ -73,12 +75,20 @@ public final class EntryCompiler implements EntrySource {
     return entry;
   }
 
+  @Override
+  public synchronized EntrySource reverseArcs() {
+    if (reversed == null) {
+      reversed = new EntryCompiler(program.reverseArcs(), core.orientArcs(true));
+    }
+    return reversed;
+  }
+
   /** About 60% of the arcs are selected. */
   @Override
   public long getMemoryBytes() {
     SweepArcs arcs = program.inArcs();
     return 16L * program.getPositionCount()
-        + (arcs.getArcCount() * 2L / 3 + coreArcs.getArcCount())
+        + (arcs.getArcCount() * 2L / 3 + 2L * core.sources().length)
             * Long.BYTES
             * (1 + arcs.wordCount);
   }
