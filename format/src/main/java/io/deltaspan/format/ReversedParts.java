@@ -63,4 +63,9 @@ record ReversedParts(PartSource forward) implements PartSource {
   public <T> void putDerived(DerivedKey<T> key, T value, long sizeInBytes) {
     forward.putDerived(new Key<>(key), value, sizeInBytes);
   }
+
+  @Override
+  public <T> void putComposed(int partId, DerivedKey<T> key, T value, long sizeInBytes) {
+    forward.putComposed(partId, new Key<>(key), value, sizeInBytes);
+  }
 }
