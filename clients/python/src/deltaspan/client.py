@@ -473,20 +473,32 @@ class Client(ExportMethods, TokenMethods):
         """Wait for a shortest-path job, which any client may have submitted."""
         return SsspResult(self._session, *self._wait_for_result(job, "sssp", timeout))
 
-    def run_mst(self, snapshot: Snapshot | str, *, priority: Priority | None = None) -> MstResult:
-        """Compute the minimum spanning forest, and wait for it."""
-        return self.get_mst_result(self.submit_mst(snapshot, priority=priority))
+    def run_mst(
+        self,
+        snapshot: Snapshot | str,
+        *,
+        terminals: VertexIds | None = None,
+        priority: Priority | None = None,
+    ) -> MstResult:
+        """Compute the minimum spanning forest, and wait for it.
+
+        With ``terminals`` it connects only those vertices, and weighs at most twice the optimum.
+        """
+        job = self.submit_mst(snapshot, terminals=terminals, priority=priority)
+        return self.get_mst_result(job)
 
     def submit_mst(
         self,
         snapshot: Snapshot | str,
         *,
+        terminals: VertexIds | None = None,
         priority: Priority | None = None,
         idempotency_key: str | None = None,
     ) -> Job:
         body = {
             "snapshot": _get_name(snapshot),
             "snapshot_id": _get_id(snapshot),
+            "terminals": None if terminals is None else format_ids("terminals", terminals),
             "priority": priority,
         }
         return self._session.submit_job("mst", body, idempotency_key)

@@ -232,6 +232,11 @@ class MstResult(_Result):
     def total_weight(self) -> Weight:
         return values.parse_weight(self._summary.total_weight, self.snapshot.weight_type)
 
+    @property
+    def lower_bound(self) -> float | None:
+        """With terminals, no forest that connects them weighs less."""
+        return None if self._summary.lower_bound is None else float(self._summary.lower_bound)
+
     def select_rows(self) -> Rows:
         """Select the rows ``edge_id, source, target, weight``, one per edge of the forest."""
         return Rows(self._session, format_path("jobs", self.job_id), {})

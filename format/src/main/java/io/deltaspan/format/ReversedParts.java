@@ -68,4 +68,9 @@ record ReversedParts(PartSource forward) implements PartSource {
   public <T> void putComposed(int partId, DerivedKey<T> key, T value, long sizeInBytes) {
     forward.putComposed(partId, new Key<>(key), value, sizeInBytes);
   }
+
+  @Override
+  public <T> @Nullable T findComposed(int partId, DerivedKey<T> key) {
+    return forward.findComposed(partId, new Key<>(key));
+  }
 }

@@ -1,9 +1,9 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.format.ExactSum;
+import io.deltaspan.format.PartSink;
 import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.runtime.Worker;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,9 +34,9 @@ final class ForestMarks {
     edgeCount++;
   }
 
-  void writeParts(Worker worker) {
+  void writeParts(PartSink sink) {
     for (int slot = 0; slot < bitmaps.length; slot++) {
-      worker.writePart(cellIndexes[slot], ForestPart.encode(bitmaps[slot]));
+      sink.writePart(cellIndexes[slot], ForestPart.encode(bitmaps[slot]));
     }
   }
 

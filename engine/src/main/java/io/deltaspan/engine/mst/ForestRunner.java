@@ -93,7 +93,7 @@ public final class ForestRunner {
     } else {
       runPasses();
     }
-    marks.writeParts(worker);
+    marks.writeParts(worker::writePart);
     List<BigDecimal> totals =
         DecimalSums.sumAcrossWorkers(
             exchange, List.of(BigDecimal.valueOf(marks.getEdgeCount()), marks.getTotalWeight()));
@@ -102,7 +102,8 @@ public final class ForestRunner {
         edgeCount,
         totals.get(1),
         snapshot.layout().vertexCount() - edgeCount,
-        rounds.collectCounters(options.minMeasuredRoundBytes()));
+        rounds.collectCounters(options.minMeasuredRoundBytes()),
+        null);
   }
 
   private void runPasses() {

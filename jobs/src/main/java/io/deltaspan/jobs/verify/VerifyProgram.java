@@ -6,21 +6,26 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.mst.ForestOutput;
+import io.deltaspan.engine.mst.TerminalForest;
 import io.deltaspan.engine.verify.DistanceVerifier;
 import io.deltaspan.engine.verify.ForestVerifier;
 import io.deltaspan.engine.verify.StoredDistances;
 import io.deltaspan.engine.verify.Verdict;
+import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.TextIds;
+import io.deltaspan.jobs.mst.MstJob;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
@@ -58,6 +63,11 @@ public final class VerifyProgram implements StageProgram {
   private Outcome verifyForest(Worker worker) {
     CommittedStage step = inputJob.steps().getFirst();
     ForestOutput stored = StageOutput.decodeDetail(step, ForestOutput.class);
+    long[] terminals = MstJob.Spec.decode(inputJob).terminalAddresses();
+    if (terminals != null) {
+      return repeatTerminalForest(
+          worker, terminals, stored, context.getReader().openArtifact(step.artifactId()));
+    }
     ForestVerifier.Result result =
         ForestVerifier.verifyForest(
             worker, snapshot, context.getReader().openArtifact(step.artifactId()));
@@ -68,6 +78,30 @@ public final class VerifyProgram implements StageProgram {
     List<String> mismatches =
         summaryMatches ? List.of() : List.of("the summary does not match the stored forest");
     return createOutcome(worker, 0, result.verdict(), mismatches, true);
+  }
+
+  /** An approximation has no certificate, so it is computed again and compared. */
+  private Outcome repeatTerminalForest(
+      Worker worker, long[] terminals, ForestOutput stored, PartSource storedParts) {
+    BitSet differentCells = new BitSet();
+    ForestOutput repeated =
+        TerminalForest.runForest(
+            worker,
+            snapshot,
+            terminals,
+            (cell, content) ->
+                differentCells.set(cell, !Arrays.equals(content, storedParts.readPart(cell))));
+    boolean differs =
+        Reductions.matchAny(worker.getExchange(), !differentCells.isEmpty())
+            || stored.edgeCount() != repeated.edgeCount()
+            || stored.componentCount() != repeated.componentCount()
+            || stored.totalWeight().compareTo(repeated.totalWeight()) != 0;
+    return createOutcome(
+        worker,
+        0,
+        new Verdict(0, List.of()),
+        differs ? List.of("the stored forest differs from a new computation") : List.of(),
+        true);
   }
 
   /** The workers share one result, since its list of sources can take megabytes. */
