@@ -108,7 +108,8 @@ public record CoreCell(
   }
 
   static Optional<CoreCell> findCore(PartSource indexParts, int partIndex, int wordCount) {
-    return Part.readSection(indexParts, partIndex, GRAPH).map(graph -> readCore(graph, wordCount));
+    return Part.readSection(indexParts, partIndex, GRAPH)
+        .map(graph -> readCore(graph, wordCount).orientArcs(indexParts.isReversed()));
   }
 
   /** A cell's part from an early release has none. */

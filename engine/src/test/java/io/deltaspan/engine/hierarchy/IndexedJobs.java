@@ -228,6 +228,7 @@ public record IndexedJobs(
             sourceIds[source],
             () -> reader.openSource(source, sourceCell, batch::getDerived),
             cell -> SourceBatchPart.readMinima(batch, cell, sourceIds.length)[source]);
+    cells.inbound = inbound;
     SequentialPaths oracle = new SequentialPaths(graph, sourceIds[source]);
     LongStream hubIds =
         Arrays.stream(vertexIds)

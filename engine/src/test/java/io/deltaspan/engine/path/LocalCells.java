@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 /** Serves a path search in one process, and records what it asks for. */
 public final class LocalCells implements PathCells {
   final TestSnapshot snapshot;
+  public boolean inbound;
   int cellsPerNode = 1;
   int callCount;
   int arcCount;
@@ -39,7 +40,7 @@ public final class LocalCells implements PathCells {
     callCount++;
     return new CellTracer(
         snapshot.layout(),
-        snapshot.parts(),
+        snapshot.parts().orientArcs(inbound),
         distances.get(),
         cell -> cell / cellsPerNode == firstCell / cellsPerNode,
         minHubKey);
