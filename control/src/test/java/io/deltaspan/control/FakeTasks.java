@@ -9,6 +9,7 @@ import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -21,6 +22,10 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
   /** Runs in each task. It may throw, or block until the task is cancelled. */
   interface Hook {
     void interceptTask(StageAssignment assignment, int nodeIndex, int task, TaskContext context);
+
+    default CompletableFuture<?> fetchInputs(int task) {
+      return CompletableFuture.completedFuture(true);
+    }
 
     default void interceptClose(StageNode node) {}
 
@@ -56,6 +61,11 @@ record FakeTasks(StageAssignment assignment, String address, Supplier<Hook> hook
       @Override
       public long estimateMemoryBytes(int taskIndex) {
         return 0;
+      }
+
+      @Override
+      public CompletableFuture<?> prepareTask(int taskIndex) {
+        return hook.get().fetchInputs(taskIndex);
       }
 
       @Override

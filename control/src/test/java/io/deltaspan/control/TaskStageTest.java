@@ -208,6 +208,36 @@ class TaskStageTest {
   }
 
   @Test
+  void passesATaskThatAwaitsItsInputsAmongIdleNodesOnlyRarely() throws InterruptedException {
+    CompletableFuture<Boolean> inputs = new CompletableFuture<>();
+    AtomicInteger fetchCount = new AtomicInteger();
+    cluster.setTaskHook(
+        new FakeTasks.Hook() {
+          @Override
+          public void interceptTask(
+              StageAssignment assignment, int node, int task, TaskContext context) {}
+
+          @Override
+          public CompletableFuture<?> fetchInputs(int task) {
+            if (task > 0) {
+              return CompletableFuture.completedFuture(true);
+            }
+            fetchCount.incrementAndGet();
+            return inputs;
+          }
+        });
+    JobRecord job = submitJob();
+    waitUntil("the task has moved", () -> fetchCount.get() > 1);
+    long startNanos = System.nanoTime();
+    Thread.sleep(Duration.ofSeconds(3));
+    // Per preparation timeout of 2 s: to another node, and back to the owner.
+    long timeoutCount = 1 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() / 2;
+    assertThat((long) fetchCount.get()).isLessThanOrEqualTo(3 + 2 * timeoutCount);
+    inputs.complete(true);
+    assertCompleteInOneStage(job, Set.of());
+  }
+
+  @Test
   void releasesAStageThatExhaustsTheHeapWithoutTheLeader() {
     int exhausted = selectFollower();
     CompletableFuture<StageNode> closedNode = new CompletableFuture<>();

@@ -31,6 +31,11 @@ public interface StageNode {
 
   ResponseDelays getResponseDelays();
 
+  /** Returns whether this node has taken over the tasks of {@code nodeId}, which is silent. */
+  default boolean isSuspected(int nodeId) {
+    return false;
+  }
+
   /** Adds a step that ends now to the job's trace. {@code startNanos} is a system time. */
   default void recordPhase(String name, long startNanos) {}
 

@@ -3,7 +3,7 @@ package io.deltaspan.runtime;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 
 /**
  * Fetches the intermediate values of a task stage from the nodes that compute them. Values are
@@ -182,16 +183,14 @@ public final class ValueFetcher {
       this.key = key;
       int[] ids = values.listOwnerIds(key);
       preferredId = ids[0];
-      Set<Integer> lateIds = Set.copyOf(lateNodeIds);
-      ownerIds =
-          lateIds.isEmpty()
-              ? ids
-              : Arrays.stream(ids)
-                  .boxed()
-                  .sorted(
-                      Comparator.comparing(id -> id != node.getNodeId() && lateIds.contains(id)))
-                  .mapToInt(id -> id)
-                  .toArray();
+      IntPredicate isLate =
+          id -> id != node.getNodeId() && (lateNodeIds.contains(id) || node.isSuspected(id));
+      List<Integer> ordered = new ArrayList<>();
+      int promptCount = 0;
+      for (int id : ids) {
+        ordered.add(isLate.test(id) ? ordered.size() : promptCount++, id);
+      }
+      ownerIds = ordered.stream().mapToInt(id -> id).toArray();
     }
 
     void requestFromNextOwner() {

@@ -82,7 +82,7 @@ final class RunningTaskStage {
     output = new StagePartWriter(services, assignment, taskSet);
     Executor events = this::postEvent;
     runner = new TaskRunner(taskSet, tasks, node, output, events, this::finishTask);
-    stealer = new TaskStealer(services, artifactId, generation, selfId, layout, runner, events);
+    stealer = new TaskStealer(services, artifactId, generation, node, layout, runner, events);
     int[] unfinishedTasks =
         IntStream.range(0, tasks.size())
             .filter(

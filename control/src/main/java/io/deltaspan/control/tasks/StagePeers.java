@@ -52,6 +52,9 @@ final class StagePeers implements StageNode {
   /** The stage has such nodes only if it cannot do without them. */
   private final Set<String> initiallyExcluded;
 
+  /** Only the {@link TaskStealer} changes it. */
+  final Set<Integer> suspectedIds = ConcurrentHashMap.newKeySet();
+
   private final LongAdder busyNanos = new LongAdder();
   private final LongAdder bytesSent = new LongAdder();
   private final LongAdder messageCount = new LongAdder();
@@ -135,6 +138,11 @@ final class StagePeers implements StageNode {
   @Override
   public ResponseDelays getResponseDelays() {
     return services.executor().getResponseDelays();
+  }
+
+  @Override
+  public boolean isSuspected(int nodeId) {
+    return suspectedIds.contains(nodeId);
   }
 
   @Override

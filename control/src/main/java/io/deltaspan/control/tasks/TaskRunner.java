@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,8 +79,13 @@ final class TaskRunner {
     }
   }
 
-  /** Returns false if the task is not in the queue. */
-  boolean removeQueuedTask(int taskIndex) {
+  /** Returns false unless the task was queued or waited for its inputs. */
+  boolean removeUnpreparedTask(int taskIndex) {
+    Run run = runs.get(taskIndex);
+    if (run != null && !run.isPrepared) {
+      run.cancel();
+      return true;
+    }
     return queue.remove(taskIndex);
   }
 
@@ -145,9 +151,11 @@ final class TaskRunner {
   /**
    * Gives up the last task of {@code offered} that has not started, or returns null. Unless {@code
    * isOverdue}, it keeps a short backlog, and a task for each thread beyond the running ones: those
-   * finish sooner here, where their inputs are cached.
+   * finish sooner here, where their inputs are cached. A task that waits for its inputs stays for
+   * the nanoseconds of its {@code preparationTimeout}.
    */
-  @Nullable Integer withdrawTask(IntPredicate offered, boolean isOverdue) {
+  @Nullable Integer withdrawTask(
+      IntPredicate offered, boolean isOverdue, IntToLongFunction preparationTimeout) {
     if (!isOverdue && estimateBacklogNanos() < MIN_SHARED_BACKLOG_NANOS) {
       return null;
     }
@@ -160,7 +168,11 @@ final class TaskRunner {
     boolean hasSurplus = countUncomputedRuns() > PREPARED_TASKS_PER_THREAD * node.countThreads();
     for (Run run :
         isOverdue || hasSurplus ? List.copyOf(runs.values()).reversed() : List.<Run>of()) {
-      if (offered.test(run.taskIndex) && run.startNanos == 0) {
+      if (offered.test(run.taskIndex)
+          && run.startNanos == 0
+          && (run.isPrepared
+              || System.nanoTime() - run.createdNanos
+                  >= preparationTimeout.applyAsLong(run.taskIndex))) {
         run.cancel();
         return run.taskIndex;
       }

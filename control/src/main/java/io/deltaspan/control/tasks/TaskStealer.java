@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,9 @@ final class TaskStealer {
   /** The timeout while the other nodes may still be starting. */
   private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** How long a task that has moved waits for its inputs before any but its owner takes it. */
+  private static final Duration PREPARATION_TIMEOUT = Duration.ofSeconds(2);
+
   /** An answer that comes after the timeout still returns the tasks that have not started here. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
@@ -82,7 +86,7 @@ final class TaskStealer {
   /** The unfinished tasks of which this node is a candidate. */
   private final NavigableMap<Integer, Candidacy> candidacies = new TreeMap<>();
 
-  private final Set<Integer> suspectedIds = new HashSet<>();
+  private final Set<Integer> suspectedIds;
 
   /** When each unanswered query was sent. */
   private final Map<Integer, Long> sentNanosById = new HashMap<>();
@@ -111,6 +115,7 @@ final class TaskStealer {
     final TaskSet.Task task;
     final int[] candidateIds;
     int runnerId;
+    boolean hasMoved;
 
     Candidacy(TaskSet.Task task, int[] candidateIds) {
       this.task = task;
@@ -123,7 +128,7 @@ final class TaskStealer {
       NodeServices services,
       long artifactId,
       NodeProtocol.Epoch generation,
-      int selfId,
+      StagePeers node,
       StageLayout layout,
       TaskRunner runner,
       Executor events) {
@@ -131,7 +136,8 @@ final class TaskStealer {
     delays = services.executor().getResponseDelays();
     this.artifactId = artifactId;
     this.generation = generation;
-    this.selfId = selfId;
+    selfId = node.getNodeId();
+    suspectedIds = node.suspectedIds;
     this.layout = layout;
     this.runner = runner;
     this.events = events;
@@ -238,7 +244,7 @@ final class TaskStealer {
     for (int index = 0; index < tasks.length; index++) {
       Candidacy candidacy = candidacies.get(tasks[index]);
       if (candidacy == null
-          || (candidacy.runnerId == selfId && !runner.removeQueuedTask(tasks[index]))) {
+          || (candidacy.runnerId == selfId && !runner.removeUnpreparedTask(tasks[index]))) {
         continue;
       }
       if (runnerIds[index] == FINISHED) {
@@ -300,7 +306,15 @@ final class TaskStealer {
 
   private @Nullable Integer giveTask(Query query, Offer offer) {
     IntPredicate isOffered = taskIndex -> Arrays.binarySearch(query.tasks(), taskIndex) >= 0;
-    Integer taskIndex = runner.withdrawTask(isOffered, offer.isOverdue());
+    // The owner has or computes a task's inputs, and each other runner would fetch them from there.
+    IntToLongFunction preparationTimeout =
+        index -> {
+          Candidacy candidacy = Objects.requireNonNull(candidacies.get(index));
+          return !candidacy.hasMoved || candidacy.candidateIds[0] == query.callerId()
+              ? 0
+              : scaleTimeout(PREPARATION_TIMEOUT);
+        };
+    Integer taskIndex = runner.withdrawTask(isOffered, offer.isOverdue(), preparationTimeout);
     if (taskIndex != null) {
       setRunner(taskIndex, query.callerId());
     } else if (offer.isOverdue()) {
@@ -312,7 +326,9 @@ final class TaskStealer {
   }
 
   private void setRunner(int taskIndex, int runnerId) {
-    Objects.requireNonNull(candidacies.get(taskIndex)).runnerId = runnerId;
+    Candidacy candidacy = Objects.requireNonNull(candidacies.get(taskIndex));
+    candidacy.hasMoved |= candidacy.runnerId != runnerId;
+    candidacy.runnerId = runnerId;
     if (runnerId == selfId) {
       runner.addTask(taskIndex);
     }

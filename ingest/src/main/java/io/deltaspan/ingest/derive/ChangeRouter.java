@@ -3,6 +3,7 @@ package io.deltaspan.ingest.derive;
 import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 
 import io.deltaspan.api.Change;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.Hashing;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.snapshot.EdgeDirectory;
@@ -16,9 +17,14 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -82,7 +88,14 @@ final class ChangeRouter implements ChangeTable.Router {
     RowPartitions rows =
         new RowPartitions(memory.store(), hasReverseWeights(table) ? 3 : 2, batchLength);
     rows.shuffleRows(
-        exchange, this::findRank, sender -> producer.accept(columns -> sendChunk(sender, columns)));
+        exchange,
+        this::findRank,
+        sender -> {
+          LookupWindow window = new LookupWindow(sender, batchLength / 2);
+          producer.accept(
+              chunk -> window.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk)));
+          window.finishLookups(0);
+        });
     worker.reportProgress("finding the changed edges", 0.5);
     int minLength = Math.max(CACHED_BATCH_LENGTH, BATCH_ROWS_PER_CELL * cellCount);
     rows.shuffleRows(
@@ -95,7 +108,11 @@ final class ChangeRouter implements ChangeTable.Router {
               rows.readBatches(
                   partition,
                   minLength,
-                  columns -> sendToCells(sender, partition - cellCount, columns));
+                  columns ->
+                      sendToCells(
+                          sender,
+                          columns,
+                          directory.findEntries(partition - cellCount, columns[EDGE_ID])));
               rows.releasePartition(partition);
             }
           }
@@ -109,26 +126,65 @@ final class ChangeRouter implements ChangeTable.Router {
         : base.rankOfEdgeShard()[partition - cellCount];
   }
 
-  private void sendChunk(RowPartitions.Sender sender, long[][] chunk) {
-    RowPartitions.Sender dispatcher =
-        (shard, columns, start, end) -> {
-          long[] ids = columns[EDGE_ID];
-          if (end - start < MIN_BATCH_LENGTH
-              || end - start
-                  < MIN_PAGE_FILL * directory.countPageEntries(shard, ids[start], ids[end - 1])) {
-            sender.sendRows(cellCount + shard, columns, start, end);
-          } else {
-            sendToCells(
-                sender,
-                shard,
-                end - start == ids.length
-                    ? columns
-                    : Arrays.stream(columns)
-                        .map(column -> Arrays.copyOfRange(column, start, end))
-                        .toArray(long[][]::new));
-          }
-        };
-    dispatcher.sendRanges(directory.shardFirstIds(), RowPartitions.sortRows(chunk));
+  /**
+   * Looks up a parser's rows ahead of sending them, since its pages of the directory are on other
+   * nodes. A lookup takes three round trips, behind the frames of all workers.
+   */
+  private final class LookupWindow implements RowPartitions.Sender {
+    /** {@code entries} are empty if the rows fill too little of their pages. */
+    private record Lookup(int shard, long[][] columns, Future<Optional<EdgeEntries>> entries) {}
+
+    private final RowPartitions.Sender sender;
+    private final long maxRowCount;
+    private final Queue<Lookup> lookups = new ArrayDeque<>();
+    private long rowCount;
+
+    LookupWindow(RowPartitions.Sender sender, long maxRowCount) {
+      this.sender = sender;
+      this.maxRowCount = maxRowCount;
+    }
+
+    @Override
+    public void sendRows(int shard, long[][] chunk, int start, int end) {
+      if (end - start < MIN_BATCH_LENGTH) {
+        sender.sendRows(cellCount + shard, chunk, start, end);
+        return;
+      }
+      long[][] columns =
+          end - start == chunk[EDGE_ID].length
+              ? chunk
+              : Arrays.stream(chunk)
+                  .map(column -> Arrays.copyOfRange(column, start, end))
+                  .toArray(long[][]::new);
+      lookups.add(
+          new Lookup(
+              shard,
+              columns,
+              CompletableFuture.supplyAsync(
+                  () -> findDenseEntries(shard, columns[EDGE_ID]), Thread::startVirtualThread)));
+      rowCount += end - start;
+      finishLookups(maxRowCount);
+    }
+
+    private Optional<EdgeEntries> findDenseEntries(int shard, long[] ids) {
+      return ids.length
+              < MIN_PAGE_FILL * directory.countPageEntries(shard, ids[0], ids[ids.length - 1])
+          ? Optional.empty()
+          : Optional.of(directory.findEntries(shard, ids));
+    }
+
+    /** Sends the rows of the oldest lookups, until at most {@code keptRowCount} are left. */
+    void finishLookups(long keptRowCount) {
+      while (rowCount > keptRowCount) {
+        Lookup lookup = lookups.remove();
+        int length = lookup.columns[EDGE_ID].length;
+        rowCount -= length;
+        Futures.awaitResult(lookup.entries)
+            .ifPresentOrElse(
+                entries -> sendToCells(sender, lookup.columns, entries),
+                () -> sender.sendRows(cellCount + lookup.shard, lookup.columns, 0, length));
+      }
+    }
   }
 
   private boolean hasReverseWeights(ChangeTable table) {
@@ -137,10 +193,9 @@ final class ChangeRouter implements ChangeTable.Router {
         && table.columnNames.containsKey(ColumnRole.REVERSE_WEIGHT);
   }
 
-  /** Groups the ascending rows of {@code shard} by cell, with a counting sort. */
-  private void sendToCells(RowPartitions.Sender sender, int shard, long[][] columns) {
+  /** Groups the ascending rows by cell, with a counting sort. */
+  private void sendToCells(RowPartitions.Sender sender, long[][] columns, EdgeEntries entries) {
     long[] ids = columns[EDGE_ID];
-    EdgeEntries entries = directory.findEntries(shard, ids);
     int[] firstCells = entries.firstCells();
     int[] secondCells = entries.secondCells();
     int[] offsets = new int[cellCount + 1];

@@ -71,6 +71,7 @@ public final class RowPartitions {
   public void shuffleRows(
       Exchange exchange, IntUnaryOperator rankOfPartition, Consumer<Sender> producer) {
     ByteWriter block = new ByteWriter();
+    ByteWriter stored = new ByteWriter();
     exchange.exchangeRecords(
         outbox ->
             producer.accept(
@@ -89,16 +90,17 @@ public final class RowPartitions {
                         .beginRecord(rankOfPartition.applyAsInt(partition))
                         .putVarLong(partition)
                         .putVarLong(to - (long) from)
-                        .putInt(Integer.BYTES + block.getSize())
-                        .putInt(block.getSize())
+                        .putVarLong(block.getSize())
                         .putBytes(block.getArray(), 0, block.getSize());
                   }
                 }),
         (_, records) -> {
           while (records.hasRemaining()) {
             Segment segment = reserveRows(records.getVarInt(), records.getVarInt());
-            byte[] bytes = records.getBytes(records.getInt());
-            segment.blocks.appendBytes(bytes, 0, bytes.length);
+            int length = records.getVarInt();
+            stored.clear();
+            stored.putInt(length).putBytes(records.getBytes(length), 0, length);
+            segment.blocks.appendBytes(stored.getArray(), 0, stored.getSize());
           }
         });
   }
