@@ -44,6 +44,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Reproducing F1 and F2](scale-failures.md)
 - [Storing a plain wave](plain-results.md)
 - [Pruning small-world graphs](landmark-pruning.md)
+- [Restricting a power-law graph to a batch](batch-restriction.md)
 - [Sources as lanes on power-law graphs](source-lanes.md)
 - [Frames and supersteps of a plain run](plain-frames.md)
 - [A sliding window of sources](source-window.md)

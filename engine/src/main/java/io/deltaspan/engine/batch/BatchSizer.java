@@ -38,6 +38,9 @@ public record BatchSizer(
   /** Bounds the barrier's operand, which has six words per source. */
   public static final int MAX_WIDTH = 1024;
 
+  /** A part of incompressible columns must fit one request. Most are a third of that or less. */
+  private static final long MAX_PART_BYTES = 240 << 20;
+
   private record Limit(long width, long neededBytes, long budgetBytes) {}
 
   /** Like {@link #chooseWidth}, but returns 0 if one source exceeds any worker's memory budget. */
@@ -71,7 +74,7 @@ public record BatchSizer(
         widthStep
             * (long)
                 Math.clamp(MAX_NANOS / estimateNanosPerSource(request) / widthStep, 1, MAX_WIDTH);
-    long partWidth = Math.max(1, SourceBatchPart.MAX_BYTES / columnBytes);
+    long partWidth = Math.max(1, MAX_PART_BYTES / columnBytes);
     long timeWidth = Math.max(minWidth, (long) (TARGET_NANOS / estimateNanosPerSource(request)));
     long width =
         Math.min(

@@ -84,7 +84,7 @@ class SourceBatchSearchTest {
               usesRowTable
                   ? new MultiSourceSearch(
                       exchange,
-                      new MultiSourceGraph(exchange, ranks, own, arithmetic.getWordCount(), null),
+                      MultiSourceGraph.build(exchange, ranks, own, arithmetic.getWordCount(), null),
                       format,
                       new SplittableRandom(randomSeed).longs(seeds.size()).toArray())
                   : new CellTable(exchange, ranks, own, format, seeds.size(), options);

@@ -5,31 +5,31 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.legacy.RankedSavings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The stored result of one batch in one cell: a column of distances per source, behind an offset
  * table. A column has all owned vertices, or far fewer from which a read restores them, and the
  * {@link DistanceChecksum} of all owned vertices. The layout is in docs/formats.md.
  *
- * <p>A part may have a reference column. Columns that differ little from it, apart from an offset,
- * then store only the differences.
+ * <p>A part may have a preamble. If that is a {@link SavingReference}, its columns store only their
+ * differences from it.
  */
 public final class SourceBatchPart {
-  /** The size that a batch's width keeps every part below. */
+  /** The size to which parts are planned. */
   public static final int MAX_BYTES = 128 << 20;
 
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private static final int DISTANCES = 0;
-  private static final int SAVINGS = 1;
+  private static final int RANKED_SAVINGS = 1;
   private static final int WORDS = 2;
+  private static final int SAVINGS = 3;
 
   /** The offset table is cached in multiples of this size, which saves a read per column. */
   private static final int TABLE_BYTES = 4096;
@@ -57,28 +57,19 @@ public final class SourceBatchPart {
 
   /** Starts a part, to which the caller appends {@code sourceCount} columns in order. */
   public SourceBatchPart(int sourceCount) {
-    this(sourceCount, null);
+    this(sourceCount, new byte[0]);
   }
 
-  /** Starts a part with the {@code reference} distances that {@link #appendSavings} needs. */
-  public SourceBatchPart(int sourceCount, long @Nullable [] reference) {
+  private SourceBatchPart(int sourceCount, byte[] preamble) {
     this.sourceCount = sourceCount;
-    if (reference != null) {
-      DistanceCodec.writeDistances(columns, reference, 0, reference.length);
-    }
+    columns.putBytes(preamble, 0, preamble.length);
     header.putByte(FORMAT_VERSION).putInt(sourceCount);
     appendOffset();
   }
 
-  /** Starts a part that has {@code preamble} in the position of a reference column. */
+  /** Starts a part that has {@code preamble} before its first column. */
   public static SourceBatchPart createWithPreamble(int sourceCount, byte[] preamble) {
-    SourceBatchPart part = new SourceBatchPart(sourceCount);
-    part.columns.putBytes(preamble, 0, preamble.length);
-    part.header.clear();
-    part.header.putByte(FORMAT_VERSION).putInt(sourceCount);
-    part.appendOffset();
-
-    return part;
+    return new SourceBatchPart(sourceCount, preamble);
   }
 
   /** Reads at most {@code maxLength} bytes of what precedes the first column. */
@@ -126,14 +117,10 @@ public final class SourceBatchPart {
     appendOffset();
   }
 
-  /**
-   * Appends the column that {@link SavingCodec#applySavings} derives from the reference. {@code
-   * savingsWriter} writes what {@link SavingCodec#writeSavings} would.
-   */
-  public void appendSavings(
-      long offset, Consumer<ByteWriter> savingsWriter, int checksum, long minDistance) {
+  /** Appends a {@code column} for {@link SavingReference#readDistances}. */
+  public void appendSavings(ByteWriter column, int checksum, long minDistance) {
     minima.putLong(minDistance);
-    savingsWriter.accept(columns.putInt(checksum).putByte(SAVINGS).putVarLong(offset));
+    columns.putInt(checksum).putByte(SAVINGS).putBytes(column.getArray(), 0, column.getSize());
     appendOffset();
   }
 
@@ -224,16 +211,16 @@ public final class SourceBatchPart {
     ByteReader input = part.readRange(start, readOffset(table, sourceIndex + 1) - start);
     int checksum = input.getInt();
     int kind = input.getByte();
-    if (kind != SAVINGS) {
+    if (kind == DISTANCES || kind == WORDS) {
       int wordCount = kind == WORDS ? input.getByte() : 1;
       return new Column(DistanceCodec.readDistances(input, wordCount), checksum);
     }
     int tableEnd = getColumnsPosition(sourceCount);
-    long[] reference =
-        DistanceCodec.readDistances(part.readRange(tableEnd, readOffset(table, 0) - tableEnd));
-    long offset = input.getVarLong();
-    long[] values = SavingCodec.readSavings(input);
-    SavingCodec.applySavings(reference, offset, values, values);
+    ByteReader preamble = part.readRange(tableEnd, readOffset(table, 0) - tableEnd);
+    long[] values =
+        kind == RANKED_SAVINGS
+            ? RankedSavings.readDistances(input, DistanceCodec.readDistances(preamble))
+            : SavingReference.read(preamble).readDistances(input);
     return new Column(values, checksum);
   }
 

@@ -1,148 +1,164 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
-import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+import static io.deltaspan.format.result.SavingReference.CHUNK_LENGTH;
 
+import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.batch.ColumnSummary;
 import io.deltaspan.engine.batch.SourceBatchTotals;
+import io.deltaspan.engine.deltastepping.multisource.SourceBlock;
+import io.deltaspan.engine.deltastepping.multisource.rows.LanePacker;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.format.result.SavingCodec;
+import io.deltaspan.format.result.SavingReference;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Worker;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes one worker's lanes as a part per cell: the potentials once, and the savings per source.
+ * Encodes one worker's lanes as a part per cell: a {@link SavingReference}, and the savings per
+ * source. It transposes one chunk of slots at a time.
  */
 final class LandmarkEncoder {
+  private static final int MASK_COUNT = CHUNK_LENGTH / Long.SIZE;
+
   final SourceBatchTotals totals;
+
   private final Worker worker;
-  private final LandmarkGraph graph;
+  private final Map<Integer, CellSavings> cells;
   private final long[] sourceOffsets;
+  private final long detachedOffset;
   private final long ceiling;
+  private final boolean isFloat64;
   private final Map<Integer, SourceBatchPart> openParts = new HashMap<>();
-  private final long[] distances;
-  private final @Nullable NarrowColumn narrowColumn;
 
-  /**
-   * The cell of the last column, the vertices there that the landmark does not reach, and its
-   * savings.
-   */
-  private int cellIndex = -1;
+  /** By lane. */
+  private final ByteWriter[] columns = new ByteWriter[Long.SIZE];
 
-  private int[] detachedIndexes = new int[0];
-  private long[] savings = new long[0];
+  private final int[] chunkRows = new int[CHUNK_LENGTH];
+
+  /** One source's lanes in a chunk: all of them, those below the ceiling, and those packed. */
+  private final int[] lanes = new int[CHUNK_LENGTH];
+
+  private final byte[] lowerLanes =
+      new byte[CHUNK_LENGTH * Long.BYTES + RowStore.PACKING_SLACK_BYTES];
+  private final byte[] packedLanes = new byte[lowerLanes.length];
 
   LandmarkEncoder(
-      Worker worker, LandmarkGraph graph, long[] sourceOffsets, long ceiling, WeightFormat format) {
+      Worker worker,
+      Map<Integer, CellSavings> cells,
+      long[] sourceOffsets,
+      long detachedOffset,
+      long ceiling,
+      WeightFormat format) {
     this.worker = worker;
-    this.graph = graph;
+    this.cells = cells;
     this.sourceOffsets = sourceOffsets;
+    this.detachedOffset = detachedOffset;
     this.ceiling = ceiling;
+    isFloat64 = format.float64();
     totals = new SourceBatchTotals(format, sourceOffsets.length);
-    distances = new long[graph.rows().findLargestCell()];
-    // A single source stores distances, and the sum of a float64 snapshot has another unit.
-    narrowColumn =
-        NarrowColumn.IS_SUPPORTED
-                && ceiling < Integer.MAX_VALUE
-                && sourceOffsets.length > 1
-                && !format.float64()
-            ? new NarrowColumn(distances.length)
-            : null;
+    Arrays.setAll(columns, _ -> new ByteWriter());
   }
 
-  /** Each cell takes the sources in order, and its part is written after the last. */
-  void appendColumn(int source, CellLayout cell, RowStore columns, int lane) {
-    long[] potentials = Objects.requireNonNull(graph.cells().get(cell.cellIndex())).potentials();
-    if (cellIndex != cell.cellIndex()) {
-      cellIndex = cell.cellIndex();
-      detachedIndexes =
-          IntStream.range(0, potentials.length)
-              .filter(index -> potentials[index] == graph.detachedPotential())
-              .toArray();
-      if (narrowColumn != null) {
-        narrowColumn.setPotentials(potentials, detachedIndexes);
+  /** Takes the blocks in the order of their sources, and writes the parts after the last. */
+  void appendBlock(SourceBlock block) {
+    RowFormat format = block.store.format;
+    // Each row of this store has the lanes of one source in 64 slots.
+    RowStore tile =
+        RowStore.create(new RowFormat(format.layout(), Long.SIZE, format.laneBits()), CHUNK_LENGTH);
+    LanePacker packer = new LanePacker(format.laneBits(), ceiling);
+    cells.forEach((cellIndex, cell) -> appendCell(block, cellIndex, cell, tile, packer));
+  }
+
+  private void appendCell(
+      SourceBlock block, int cellIndex, CellSavings cell, RowStore tile, LanePacker packer) {
+    worker.getExchange().checkAborted();
+    int[] sources = block.sources;
+    CellSavings.Summarizer[] summarizers = new CellSavings.Summarizer[sources.length];
+    for (int lane = 0; lane < sources.length; lane++) {
+
+      long offset = sourceOffsets[sources[lane]];
+      summarizers[lane] = cell.new Summarizer(offset, offset == detachedOffset, ceiling);
+      columns[lane].clear();
+      SavingReference.writeHeader(columns[lane], offset, offset == detachedOffset);
+    }
+
+    for (int first = 0; first < cell.rows.length; first += CHUNK_LENGTH) {
+      System.arraycopy(cell.rows, first, chunkRows, 0, CHUNK_LENGTH);
+      block.store.transposeRows(chunkRows, tile);
+      for (int lane = 0; lane < sources.length; lane++) {
+        appendChunk(tile, packer, lane, first, summarizers[lane]);
       }
     }
-    SourceBatchPart part = openParts.computeIfAbsent(cellIndex, _ -> createPart(potentials));
-    if (!appendNarrowColumn(part, source, cell, columns, lane)) {
-      columns.copyColumn(lane, cell.getFirstGhost(), distances);
-      appendWideColumn(part, source, potentials);
+
+    // A reference takes more space than one column of distances.
+    SourceBatchPart part =
+        openParts.computeIfAbsent(
+            cellIndex,
+            _ ->
+                SourceBatchPart.createWithPreamble(
+                    sourceOffsets.length,
+                    sourceOffsets.length == 1 ? new byte[0] : cell.reference.toByteArray()));
+    for (int lane = 0; lane < sources.length; lane++) {
+      appendColumn(part, sources[lane], cell.reference, summarizers[lane], columns[lane]);
     }
-    if (source == sourceOffsets.length - 1) {
-      worker.writePart(cellIndex, part.toByteArray());
-      openParts.remove(cellIndex);
+    if (sources[sources.length - 1] == sourceOffsets.length - 1) {
+      worker.writePart(cellIndex, openParts.remove(cellIndex).toByteArray());
     }
   }
 
-  /** Returns false unless the column consists of savings and fits a {@link NarrowColumn}. */
-  private boolean appendNarrowColumn(
-      SourceBatchPart part, int source, CellLayout cell, RowStore columns, int lane) {
-    long offset = sourceOffsets[source];
-    if (narrowColumn == null || offset == graph.detachedOffset()) {
-      return false;
+  private void appendChunk(
+      RowStore tile,
+      LanePacker packer,
+      int lane,
+      int firstSlot,
+      CellSavings.Summarizer summarizer) {
+    int laneBytes = tile.format.countDistanceBytes();
+    int count = 0;
+    for (int word = 0; word < MASK_COUNT; word++) {
+      long mask = tile.findLanesBelow(lane * MASK_COUNT + word, ceiling);
+      tile.packLanes(lane * MASK_COUNT + word, mask, lowerLanes, count * laneBytes);
+      count += Long.bitCount(mask);
+      columns[lane].putLong(mask);
+      summarizer.addMask(firstSlot + word * Long.SIZE, mask);
     }
-    columns.copyNarrowColumn(lane, cell.getFirstGhost(), narrowColumn.values);
-    ColumnSummary summary = narrowColumn.convertLanes((int) ceiling, offset);
+    columns[lane].putBytes(packedLanes, 0, packer.packLanes(lowerLanes, count, packedLanes));
+
+    if (summarizer.isValid) {
+      tile.copyNarrowColumn(lane, CHUNK_LENGTH, lanes);
+      summarizer.addChunk(firstSlot, lanes);
+    }
+  }
+
+  private void appendColumn(
+      SourceBatchPart part,
+      int source,
+      SavingReference reference,
+      CellSavings.Summarizer summarizer,
+      ByteWriter column) {
+    // The sum of a float64 snapshot has another unit.
+    ColumnSummary summary =
+        isFloat64 || sourceOffsets.length == 1 ? null : summarizer.summarizeColumn();
     if (summary == null) {
-      return false;
-    }
-    totals.addAggregate(
-        source,
-        summary.reachedCount(),
-        summary.maximum(),
-        BigInteger.valueOf(summary.wrappingSum()));
-    part.appendSavings(offset, narrowColumn::writeSavings, summary.checksum(), summary.minimum());
-    return true;
-  }
-
-  /** Converts the lanes in {@link #distances} in place. */
-  private void appendWideColumn(SourceBatchPart part, int source, long[] potentials) {
-    long offset = sourceOffsets[source];
-    if (savings.length != potentials.length) {
-      savings = new long[potentials.length];
-    }
-    convertLanes(potentials, offset);
-    boolean isDetached = offset == graph.detachedOffset();
-    // A detached source or vertex has no path over the landmark, so only a saving reaches it.
-    for (int index = 0; isDetached && index < savings.length; index++) {
-      distances[index] = savings[index] == 0 ? UNREACHABLE : distances[index];
-    }
-    for (int index : detachedIndexes) {
-      distances[index] = savings[index] == 0 ? UNREACHABLE : distances[index];
-      savings[index] = (distances[index] + 1) & UNREACHABLE;
-    }
-    ColumnSummary summary = totals.addDistances(source, distances, savings.length);
-    if (isDetached || sourceOffsets.length == 1) {
-      part.appendColumn(distances, savings.length, summary.checksum(), summary.minimum());
+      long[] distances =
+          reference.readDistances(new ByteReader(column.getArray(), 0, column.getSize()));
+      summary = totals.addDistances(source, distances, distances.length);
+      if (sourceOffsets.length == 1) {
+        part.appendColumn(distances, distances.length, summary.checksum(), summary.minimum());
+        return;
+      }
     } else {
-      part.appendSavings(
-          offset,
-          output -> SavingCodec.writeSavings(output, savings),
-          summary.checksum(),
-          summary.minimum());
+      totals.addAggregate(
+          source,
+          summary.reachedCount(),
+          summary.maximum(),
+          BigInteger.valueOf(summary.wrappingSum()));
     }
-  }
-
-  /** A reference takes as much space as one column, so a single source has none. */
-  private SourceBatchPart createPart(long[] potentials) {
-    long[] reference = potentials.clone();
-    Arrays.stream(detachedIndexes).forEach(index -> reference[index] = UNREACHABLE);
-    return new SourceBatchPart(sourceOffsets.length, sourceOffsets.length > 1 ? reference : null);
-  }
-
-  private void convertLanes(long[] potentials, long offset) {
-    for (int index = 0; index < savings.length; index++) {
-      long saving = ceiling - distances[index];
-      savings[index] = saving;
-      distances[index] = offset + potentials[index] - saving;
-    }
+    part.appendSavings(column, summary.checksum(), summary.minimum());
   }
 }

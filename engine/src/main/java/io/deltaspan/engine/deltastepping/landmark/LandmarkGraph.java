@@ -84,7 +84,7 @@ record LandmarkGraph(
                   : potentials));
     }
     return new LandmarkGraph(
-        new MultiSourceGraph(exchange, snapshot.rankOfCell(), graphs, 1, potentialsOfCell),
+        MultiSourceGraph.build(exchange, snapshot.rankOfCell(), graphs, 1, potentialsOfCell),
         cells,
         detachedPotential,
         detachedOffset);

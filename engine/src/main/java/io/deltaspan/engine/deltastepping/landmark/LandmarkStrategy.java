@@ -6,7 +6,9 @@ import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceBatch;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.strategy.SearchMethod;
@@ -20,8 +22,12 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +44,7 @@ public final class LandmarkStrategy extends PlainStrategy {
   private static final double BYTES_PER_DISTANCE = 0.25;
 
   /** Sizes the first batch; later ones follow the measured time. */
-  private static final double ESTIMATED_NANOS_PER_VERTEX = 15;
+  private static final double ESTIMATED_NANOS_PER_SLOT = 15;
 
   /** A narrower batch costs as much as one of this many sources. */
   private static final int MIN_WIDTH = 16;
@@ -129,62 +135,100 @@ public final class LandmarkStrategy extends PlainStrategy {
     WeightFormat format = snapshot.layout().weightFormat();
     long[] addresses =
         Arrays.stream(request.sourceAddresses()).limit(BatchSizer.MAX_WIDTH).toArray();
-    long[] allOffsets = collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::offsets);
-    long[] potentials =
-        collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::potentials);
-    long ceiling =
-        IntStream.range(0, addresses.length)
-            .mapToLong(source -> allOffsets[source] + potentials[source])
-            .max()
-            .orElse(0);
+    long[] offsets = collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::offsets);
+    long[] savings = collectValues(exchange, graph, addresses, LandmarkGraph.OwnedCell::potentials);
+    Arrays.setAll(savings, source -> offsets[source] + savings[source]);
+    long ceiling = Arrays.stream(savings).max().orElse(0);
+    BiFunction<MultiSourceGraph, Integer, MultiSourceSearch> createSearch =
+        (rows, laneCount) -> {
+          MultiSourceSearch search =
+              new MultiSourceSearch(exchange, rows, format, new long[laneCount]);
+          search.setOptions(SearchOptions.withInitialDelta(request.delta()));
+          search.setCeiling(ceiling);
+          return search;
+        };
+    long[] seeds = Arrays.stream(savings).map(saving -> ceiling - saving).toArray();
 
-    // A saving is narrower than the 64-bit distance that a column's length stands for.
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(ceiling | 1);
-    int[] columnLengths =
-        graph.cells().values().stream()
-            .mapToInt(
-                cell -> (int) Math.ceilDiv((long) cell.potentials().length * bitCount, Long.SIZE))
-            .toArray();
-    long vertexCount =
-        graph.cells().values().stream().mapToLong(cell -> cell.potentials().length).sum();
+    MultiSourceSearch.Restriction restriction =
+        new MultiSourceSearch.Restriction(graph.rows(), WorkCounters.ZERO);
+    long fixedBytes = graph.getMemoryBytes();
+    if (addresses.length > RowFormat.MAX_LANE_COUNT) {
+      MultiSourceSearch boundSearch = createSearch.apply(graph.rows(), 1);
+      addSeeds(boundSearch, graph, addresses, seeds, _ -> 0);
+      restriction = boundSearch.restrictGraph();
+      fixedBytes += restriction.graph().getMemoryBytes();
+    }
+    MultiSourceGraph rows = restriction.graph();
+    WorkCounters setupWork = pruningWork.add(restriction.work());
+    Map<Integer, CellSavings> cells = new TreeMap<>();
+    graph
+        .cells()
+        .forEach(
+            (index, cell) ->
+                cells.put(
+                    index,
+                    new CellSavings(
+                        rows.getRows(index),
+                        rows.rowCount,
+                        cell.potentials(),
+                        graph.detachedPotential())));
+
+    // A saving and its bit are narrower than the 64-bit distance that a column's length stands for.
+    int bitCount = 1 + Long.SIZE - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
+    long slotCount = cells.values().stream().mapToLong(cell -> cell.rows.length).sum();
     MultiSourceBatch batch =
         MultiSourceBatch.planBatch(
             worker,
             request,
-            graph.rows(),
-            graph.getMemoryBytes()
-                + MultiSourceBatch.estimateEncoderBytes(graph.rows().findLargestCell(), 1),
-            columnLengths,
-            ESTIMATED_NANOS_PER_VERTEX * (double) vertexCount,
-            MIN_WIDTH);
+            rows,
+            fixedBytes
+                + slotCount * CellSavings.BYTES_PER_SLOT
+                + MultiSourceBatch.estimateEncoderBytes(rows.findLargestCell(), 1),
+            cells.values().stream()
+                .mapToInt(cell -> (int) Math.ceilDiv((long) cell.rows.length * bitCount, Long.SIZE))
+                .toArray(),
+            ESTIMATED_NANOS_PER_SLOT * (double) slotCount);
     if (batch.width() == 0) {
       return Optional.empty();
     }
-    long[] offsets = Arrays.copyOf(allOffsets, batch.width());
-    MultiSourceSearch search =
-        new MultiSourceSearch(exchange, graph.rows(), format, new long[offsets.length]);
-    search.setOptions(SearchOptions.withInitialDelta(request.delta()));
-    search.setCeiling(ceiling);
-    for (int source = 0; source < offsets.length; source++) {
-      int cellIndex = VertexAddress.getCellIndex(addresses[source]);
-      if (graph.cells().containsKey(cellIndex)) {
-        search.addSeed(
-            source,
-            cellIndex,
-            VertexAddress.getLocalIndex(addresses[source]),
-            new long[] {ceiling - offsets[source] - potentials[source]});
-      }
-    }
-    LandmarkEncoder encoder = new LandmarkEncoder(worker, graph, offsets, ceiling, format);
+
+    MultiSourceSearch search = createSearch.apply(rows, batch.width());
+    addSeeds(search, graph, Arrays.copyOf(addresses, batch.width()), seeds, source -> source);
+    LandmarkEncoder encoder =
+        new LandmarkEncoder(
+            worker,
+            cells,
+            Arrays.copyOf(offsets, batch.width()),
+            graph.detachedOffset(),
+            ceiling,
+            format);
     return search
         .streamBlocks(
             batch.windowBytes(),
-            block -> block.visitLanes(encoder::appendColumn, exchange),
+            encoder::appendBlock,
             share -> worker.reportProgress("search", share))
         .map(
             work ->
-                new SourceBatchOutput(
-                    encoder.totals.collectTotals(exchange), work.add(pruningWork)));
+                new SourceBatchOutput(encoder.totals.collectTotals(exchange), work.add(setupWork)));
+  }
+
+  /** Starts each of this worker's {@code addresses} with its element of {@code seeds}. */
+  private static void addSeeds(
+      MultiSourceSearch search,
+      LandmarkGraph graph,
+      long[] addresses,
+      long[] seeds,
+      IntUnaryOperator findSource) {
+    for (int index = 0; index < addresses.length; index++) {
+      int cellIndex = VertexAddress.getCellIndex(addresses[index]);
+      if (graph.cells().containsKey(cellIndex)) {
+        search.addSeed(
+            findSource.applyAsInt(index),
+            cellIndex,
+            VertexAddress.getLocalIndex(addresses[index]),
+            new long[] {seeds[index]});
+      }
+    }
   }
 
   /** Collective: returns the value of each vertex at {@code addresses}. */

@@ -14,6 +14,9 @@ import java.util.Arrays;
  * @param windowBytes the memory of the blocks that are searched at a time
  */
 public record MultiSourceBatch(int width, long windowBytes) {
+  /** A batch's sources share its setup, and the more it has, the nearer are those of a block. */
+  static final int MIN_WIDTH = 512;
+
   /** The share of the free memory that is planned. */
   static final double MEMORY_SHARE = 0.9;
 
@@ -35,8 +38,7 @@ public record MultiSourceBatch(int width, long windowBytes) {
       MultiSourceGraph graph,
       long fixedBytes,
       int[] columnLengths,
-      double nanosPerSource,
-      int minWidth) {
+      double nanosPerSource) {
     long columnBytes =
         Arrays.stream(columnLengths).mapToLong(SourceBatchPart::getMaxColumnBytes).sum();
     long freeBytes = (long) (MEMORY_SHARE * (double) (worker.getMemoryBudgetBytes() - fixedBytes));
@@ -53,7 +55,7 @@ public record MultiSourceBatch(int width, long windowBytes) {
             columnBytes,
             Arrays.stream(columnLengths).max().orElse(0),
             nanosPerSource,
-            Math.max(1, minWidth >> Math.min(request.halvingCount(), 16)),
+            Math.max(1, MIN_WIDTH >> Math.min(request.halvingCount(), 16)),
             MultiSourceSearch.getPreferredLaneCount(graph));
     return new MultiSourceBatch(
         sizer.findWidth(worker, request), windowBytes >> request.backoff().halvingCount());

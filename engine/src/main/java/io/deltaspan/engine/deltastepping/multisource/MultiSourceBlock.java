@@ -25,6 +25,9 @@ final class MultiSourceBlock {
   /** The smallest priority of the rows that were sent in this superstep. */
   long sentMinimum;
 
+  /** The changed lanes of the rows that {@link #listArcs} has listed. */
+  private long listedLanes;
+
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
@@ -33,14 +36,14 @@ final class MultiSourceBlock {
   private final boolean prefetchesHeads;
 
   /** The initial value of every lane. */
-  private final long ceiling;
+  final long ceiling;
 
   MultiSourceBlock(MultiSourceGraph graph, RowFormat format, long ceiling) {
     this.ceiling = ceiling;
     prefetchesHeads = MultiSourceSearch.getPreferredLaneCount(graph) == RowFormat.MAX_LANE_COUNT;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
-    queue = new RowQueue(graph.rowCount);
+    queue = new RowQueue(graph.tailCount);
     tileBudgets = new long[queue.tileMinima.length];
   }
 
@@ -72,6 +75,29 @@ final class MultiSourceBlock {
   }
 
   /**
+   * Appends the {@code arcs} of {@code row} from {@code from} to {@code to}, which {@link
+   * #relaxList} will relax in at least {@code lanes}. Relaxes {@code list} whenever it is full.
+   */
+  void listArcs(RelaxationList list, RowArcs arcs, int row, int from, int to, long lanes) {
+    boolean readsWords = store.format.laneBits() == Long.SIZE;
+    int arc = from;
+    listedLanes |= lanes;
+    while (to - arc > RelaxationList.CAPACITY - list.size) {
+      int count = RelaxationList.CAPACITY - list.size;
+      arcs.appendArcs(row, arc, count, list, readsWords);
+      arc += count;
+      relaxList(list);
+      listedLanes = lanes;
+    }
+    arcs.appendArcs(row, arc, to - arc, list, readsWords);
+  }
+
+  void relaxList(RelaxationList list) {
+    relaxArcs(list, listedLanes & -1L >>> -store.format.laneCount());
+    listedLanes = 0;
+  }
+
+  /**
    * Relaxes and removes the arcs of {@code list} in at least {@code lanes}, and queues the heads.
    */
   void relaxArcs(RelaxationList list, long lanes) {
@@ -79,6 +105,7 @@ final class MultiSourceBlock {
       int lane = Long.numberOfTrailingZeros(columns);
       prefetchSink += prefetchesHeads ? store.prefetchHeads(list, lane) : 0;
       int count = store.relaxColumn(list, lane);
+      count = graph.tailCount < graph.rowCount ? list.keepRowsBelow(graph.tailCount, count) : count;
       store.findPriorities(list, count, lane);
       count = graph.hasPotentials() ? addPotentials(list, count) : count;
       prefetchSink += prefetchPairs(queue.states, list, count);

@@ -4,16 +4,17 @@ import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LE
 
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * weight w.
  */
 public final class MultiSourceGraph {
-  private interface ArcConsumer {
+  interface ArcConsumer {
     void acceptArc(int row, int targetRank, int targetRow, long[] weight);
   }
 
@@ -37,7 +38,15 @@ public final class MultiSourceGraph {
   record Totals(
       long maxRowCount, long arcCount, long crossingCount, long maxCellSize, long maxArcCount) {}
 
-  final int rowCount;
+  /** {@code seedRowFinder} implements {@link #findSeedRow}. */
+  record Rows(int count, Int2ObjectMap<int[]> rowsOfCell, IntBinaryOperator seedRowFinder) {}
+
+  public final int rowCount;
+
+  /** The rows that are searched. The {@link #sweep} yields any later ones. */
+  final int tailCount;
+
+  final @Nullable RowSweep sweep;
   final RowArcs localArcs;
 
   /** The arcs to rows of other workers. */
@@ -46,7 +55,10 @@ public final class MultiSourceGraph {
   /** Per tile, the arcs that leave it. */
   final int[] crossingCounts;
 
-  /** Per row, its potential and its smallest weight; empty without potentials. */
+  /**
+   * Per row below {@link #tailCount}, its potential and its smallest weight; empty without
+   * potentials.
+   */
   final long[] potentials;
 
   final Totals totals;
@@ -54,59 +66,43 @@ public final class MultiSourceGraph {
   /** Narrower lanes have saturated in a search of this graph. */
   volatile int minLaneBits;
 
-  private final RowNumbering numbering;
+  private final Rows rows;
   private final List<CellLayout> layouts;
 
-  /**
-   * Collective: {@code graphs} are the cells that {@code rankOfCell} assigns to this worker.
-   *
-   * @param potentialsOfCell by local index, or null on all workers
-   */
-  public MultiSourceGraph(
+  /** Collective: sets the smallest weights in {@code potentials}. */
+  MultiSourceGraph(
       Exchange exchange,
-      int[] rankOfCell,
-      List<SearchGraph> graphs,
-      int wordCount,
-      @Nullable Map<Integer, long[]> potentialsOfCell) {
-    layouts = graphs.stream().map(SearchGraph::getLayout).toList();
-    numbering = new RowNumbering(exchange, graphs, potentialsOfCell);
-    rowCount = numbering.rowCount;
-    Map<Integer, long[]> targetRows = fetchTargetRows(exchange, rankOfCell);
-    int rank = exchange.getRank();
-    localArcs = new RowArcs(rowCount, wordCount);
-    cutArcs = new RowArcs(rowCount, wordCount);
-    crossingCounts = new int[Math.ceilDiv(rowCount, TILE_LENGTH)];
-    visitArcs(
-        graphs,
-        wordCount,
-        targetRows,
-        exchange,
-        (row, targetRank, targetRow, weight) -> {
-          (targetRank == rank ? localArcs : cutArcs).countArc(row, weight[0]);
-          crossingCounts[row / TILE_LENGTH] +=
-              targetRank != rank || (row ^ targetRow) >= TILE_LENGTH ? 1 : 0;
-        });
-    localArcs.allocateArcs(false);
-    cutArcs.allocateArcs(true);
-    visitArcs(
-        graphs,
-        wordCount,
-        targetRows,
-        exchange,
-        (row, targetRank, targetRow, weight) ->
-            (targetRank == rank ? localArcs : cutArcs).addArc(row, targetRank, targetRow, weight));
-    cutArcs.sortRows(0, rowCount);
-    potentials =
-        potentialsOfCell == null ? new long[0] : collectPotentials(exchange, potentialsOfCell);
+      List<CellLayout> layouts,
+      Rows rows,
+      RowArcs.Pair arcs,
+      long[] potentials,
+      @Nullable RowSweep sweep) {
+    this.layouts = layouts;
+    this.rows = rows;
+    this.potentials = potentials;
+    this.sweep = sweep;
+    rowCount = rows.count();
+    localArcs = arcs.local();
+    cutArcs = arcs.cut();
+    crossingCounts = arcs.crossingCounts();
+    tailCount = localArcs.starts.length - 2;
+    if (hasPotentials()) {
+      localArcs.sortRows();
+      for (int row = 0; row < tailCount; row++) {
+        potentials[2 * row + 1] =
+            Math.min(localArcs.findMinWeight(row), cutArcs.findMinWeight(row));
+      }
+    }
+
     totals =
         Reductions.reduceRecord(
             exchange,
             new Totals(
                 rowCount,
-                countArcs(0, rowCount),
+                countArcs(0, tailCount),
                 Arrays.stream(crossingCounts).asLongStream().sum(),
                 findLargestCell(),
-                countArcs(0, rowCount)),
+                countArcs(0, tailCount)),
             (left, right) ->
                 new long[] {
                   Math.max(left[0], right[0]),
@@ -117,9 +113,41 @@ public final class MultiSourceGraph {
                 });
   }
 
+  /**
+   * Collective: {@code graphs} are the cells that {@code rankOfCell} assigns to this worker.
+   *
+   * @param potentialsOfCell by local index, or null on all workers
+   */
+  public static MultiSourceGraph build(
+      Exchange exchange,
+      int[] rankOfCell,
+      List<SearchGraph> graphs,
+      int wordCount,
+      @Nullable Map<Integer, long[]> potentialsOfCell) {
+    List<CellLayout> layouts = graphs.stream().map(SearchGraph::getLayout).toList();
+    RowNumbering numbering = new RowNumbering(exchange, graphs, potentialsOfCell);
+    Map<Integer, long[]> targetRows = fetchTargetRows(exchange, rankOfCell, layouts, numbering);
+    return new MultiSourceGraph(
+        exchange,
+        layouts,
+        new Rows(
+            numbering.rowCount,
+            numbering.rowsOfCell,
+            (cell, vertex) -> numbering.findTargetRow(numbering.rowsOfCell.get(cell)[vertex])),
+        RowArcs.Pair.build(
+            exchange.getRank(),
+            numbering.rowCount,
+            wordCount,
+            consumer -> visitArcs(graphs, numbering, wordCount, targetRows, exchange, consumer)),
+        potentialsOfCell == null
+            ? new long[0]
+            : collectPotentials(exchange, numbering, potentialsOfCell),
+        null);
+  }
+
   /** Returns the graph of one worker that has all {@code cells}, in the order of their indexes. */
   public static MultiSourceGraph mergeCells(List<SearchGraph> cells) {
-    return new MultiSourceGraph(
+    return build(
         new SingleWorkerExchange(() -> {}),
         new int[cells.size()],
         cells,
@@ -145,13 +173,13 @@ public final class MultiSourceGraph {
   }
 
   /** Returns the row of each owned vertex and mirror of one of this worker's cells. */
-  int[] getRows(int cellIndex) {
-    return numbering.rowsOfCell.get(cellIndex);
+  public int[] getRows(int cellIndex) {
+    return rows.rowsOfCell().get(cellIndex);
   }
 
   /** Returns the row that a seed at an owned vertex or a mirror starts in. */
   int findSeedRow(int cellIndex, int localIndex) {
-    return numbering.findTargetRow(getRows(cellIndex)[localIndex]);
+    return rows.seedRowFinder().applyAsInt(cellIndex, localIndex);
   }
 
   /** Returns the arcs of all workers. */
@@ -160,7 +188,7 @@ public final class MultiSourceGraph {
   }
 
   boolean hasCell(int cellIndex) {
-    return numbering.rowsOfCell.containsKey(cellIndex);
+    return rows.rowsOfCell().containsKey(cellIndex);
   }
 
   boolean hasPotentials() {
@@ -168,7 +196,7 @@ public final class MultiSourceGraph {
   }
 
   long countTileArcs(int tile) {
-    return countArcs(tile * TILE_LENGTH, Math.min(rowCount, (tile + 1) * TILE_LENGTH));
+    return countArcs(tile * TILE_LENGTH, Math.min(tailCount, (tile + 1) * TILE_LENGTH));
   }
 
   long countArcs(int fromRow, int toRow) {
@@ -178,6 +206,7 @@ public final class MultiSourceGraph {
   public long getMemoryBytes() {
     return localArcs.getMemoryBytes()
         + cutArcs.getMemoryBytes()
+        + (sweep == null ? 0 : sweep.getMemoryBytes())
         + 4L * rowCount
         + 8L * potentials.length
         + layouts.stream()
@@ -186,11 +215,12 @@ public final class MultiSourceGraph {
   }
 
   /** Collective: returns, by cell and local index, each arc target's rank above its row. */
-  private Map<Integer, long[]> fetchTargetRows(Exchange exchange, int[] rankOfCell) {
+  private static Map<Integer, long[]> fetchTargetRows(
+      Exchange exchange, int[] rankOfCell, List<CellLayout> layouts, RowNumbering numbering) {
     Map<Integer, long[]> targetRows = new HashMap<>();
     for (CellLayout layout : layouts) {
       long[] targets = new long[layout.getLocalCount()];
-      int[] rows = getRows(layout.cellIndex());
+      int[] rows = numbering.rowsOfCell.get(layout.cellIndex());
       for (int vertex = 0; vertex < rows.length; vertex++) {
         targets[vertex] =
             (long) exchange.getRank() << Integer.SIZE | numbering.findTargetRow(rows[vertex]);
@@ -201,8 +231,9 @@ public final class MultiSourceGraph {
     return targetRows;
   }
 
-  private void visitArcs(
+  private static void visitArcs(
       List<SearchGraph> graphs,
+      RowNumbering numbering,
       int wordCount,
       Map<Integer, long[]> targetRows,
       Exchange exchange,
@@ -215,7 +246,7 @@ public final class MultiSourceGraph {
     }
     for (SearchGraph graph : graphs) {
       exchange.checkAborted();
-      int[] rows = getRows(graph.layout.cellIndex());
+      int[] rows = numbering.rowsOfCell.get(graph.layout.cellIndex());
       long[] targets = Objects.requireNonNull(targetRows.get(graph.layout.cellIndex()));
       for (int vertex = 0; vertex < rows.length; vertex++) {
         for (int arc = graph.rowStarts[vertex]; arc < graph.rowStarts[vertex + 1]; arc++) {
@@ -228,12 +259,13 @@ public final class MultiSourceGraph {
   }
 
   /** Collective: a hub's home gets its potential over the combiners' arcs. */
-  private long[] collectPotentials(Exchange exchange, Map<Integer, long[]> potentialsOfCell) {
+  private static long[] collectPotentials(
+      Exchange exchange, RowNumbering numbering, Map<Integer, long[]> potentialsOfCell) {
     // The last pair keeps the array of a worker without rows from being empty.
-    long[] values = new long[2 * rowCount + 2];
+    long[] values = new long[2 * numbering.rowCount + 2];
     potentialsOfCell.forEach(
         (cell, cellPotentials) -> {
-          int[] rows = getRows(cell);
+          int[] rows = numbering.rowsOfCell.get((int) cell);
           for (int vertex = 0; vertex < rows.length; vertex++) {
             values[2 * rows[vertex]] = cellPotentials[vertex];
             values[2 * numbering.findTargetRow(rows[vertex])] = cellPotentials[vertex];
@@ -256,17 +288,6 @@ public final class MultiSourceGraph {
             values[2 * records.getInt()] = records.getLong();
           }
         });
-    localArcs.sortRows(0, numbering.hubRowCount);
-    for (int row = 0; row < rowCount; row++) {
-      long minimum =
-          localArcs.countArcs(row, row + 1) == 0
-              ? WeightFormat.OVERFLOW
-              : localArcs.arcs[localArcs.starts[row]] >>> Integer.SIZE;
-      for (int arc = cutArcs.starts[row]; arc < cutArcs.starts[row + 1]; arc++) {
-        minimum = Math.min(minimum, cutArcs.getWeightWord(arc, 0));
-      }
-      values[2 * row + 1] = minimum;
-    }
     return values;
   }
 }

@@ -142,6 +142,24 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     return searchBlocks(Long.MAX_VALUE, true, retainedBlocks::add, progressListener).orElseThrow();
   }
 
+  /** A restricted graph, and the work of finding its bounds. */
+  public record Restriction(MultiSourceGraph graph, WorkCounters work) {}
+
+  /**
+   * Collective: runs this search, whose one source has the seeds of a whole batch, and returns the
+   * {@link GraphRestriction} for them.
+   */
+  public Restriction restrictGraph() {
+    WorkCounters work = runSearch(_ -> {});
+    long[] bounds = new long[graph.rowCount];
+    int[] rows = IntStream.range(0, bounds.length).toArray();
+    retainedBlocks.removeFirst().store.copyLane(0, rows, 0, rows.length, bounds, 1, 0);
+    Arrays.setAll(bounds, row -> ceiling - bounds[row]);
+    int[] seedRows = seedsOfSource.getFirst().stream().mapToInt(Seed::row).toArray();
+    return new Restriction(
+        new GraphRestriction(exchange, graph, bounds).buildGraph(seedRows), work);
+  }
+
   @Override
   public void takeRows(int cellIndex, int firstSource, int width, long[] output) {
     retainedBlocks.forEach(block -> block.copyRows(cellIndex, firstSource, width, output));
@@ -270,7 +288,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
           for (int block = firstBlock; block <= lastBlock && !table.isCancelled; block++) {
             int position = block % windowSize;
             int[] sources = listSources.apply(block);
-            consumer.accept(new SourceBlock(graph, table.blocks[position].store, sources));
+            consumer.accept(table.finishBlock(position, sources));
             finishedCount += sources.length;
             table.oldestPosition = (position + 1) % windowSize;
             if (block + windowSize < blockCount) {

@@ -28,9 +28,6 @@ import java.util.Optional;
  * fit the memory, if the search gives up, or if the previous batch has scanned too many arcs.
  */
 public final class MultiSourceStrategy extends PlainStrategy {
-  /** The more sources a batch has, the nearer to each other are those of a block. */
-  private static final int MIN_WIDTH = 512;
-
   /** With more scans per arc than this share of the lanes, separate searches are faster. */
   private static final double MAX_SCANS_PER_LANE = 0.6;
 
@@ -87,7 +84,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
       return Optional.empty();
     }
     MultiSourceGraph graph =
-        new MultiSourceGraph(
+        MultiSourceGraph.build(
             exchange, snapshot.rankOfCell(), cells, GraphShape.countWords(snapshot.layout()), null);
     snapshot.parts().putDerived(key, graph, graph.getMemoryBytes());
     return Optional.of(graph);
@@ -119,10 +116,10 @@ public final class MultiSourceStrategy extends PlainStrategy {
             graph.getLayouts().stream()
                 .mapToInt(cell -> PlainBatchWriter.countStoredWords(cell, wordCount))
                 .toArray(),
-            MultiSourceCosts.forSnapshot(layout).estimatePartitionedNanos(MIN_WIDTH)
-                / MIN_WIDTH
-                / exchange.getWorkerCount(),
-            MIN_WIDTH);
+            MultiSourceCosts.forSnapshot(layout)
+                    .estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
+                / MultiSourceBatch.MIN_WIDTH
+                / exchange.getWorkerCount());
     if (batch.width() == 0) {
       return Optional.empty();
     }

@@ -33,6 +33,7 @@ final class MultiSourceTable implements DistanceTable {
 
   final MultiSourceBlock[] blocks;
   final RelaxationList list;
+  final RowUpdates updates;
 
   /** The position of the block that started first. */
   int oldestPosition;
@@ -47,7 +48,7 @@ final class MultiSourceTable implements DistanceTable {
 
   private final Exchange exchange;
   private final MultiSourceGraph graph;
-  private final RowUpdates updates;
+
   private final TileScanner scanner;
   private final long[] tileBudgets;
   private final double scansPerArc;
@@ -80,8 +81,8 @@ final class MultiSourceTable implements DistanceTable {
     Arrays.setAll(blocks, _ -> new MultiSourceBlock(graph, format, ceiling));
     scannedArcCounts = new long[windowSize];
     list = new RelaxationList(format.layout().getWordCount());
-    updates = new RowUpdates(graph, format, list);
-    scanner = new TileScanner(exchange, graph, format, list, updates);
+    updates = new RowUpdates(graph, format, ceiling, list);
+    scanner = new TileScanner(exchange, graph, list, updates);
     capacity =
         graph.hasPotentials() || format.laneBits() == Long.SIZE
             ? UNREACHABLE
@@ -99,6 +100,16 @@ final class MultiSourceTable implements DistanceTable {
     return MIN_TILE_ARC_COUNT + (long) (TILE_SHARE * arcCount * locality * Math.sqrt(locality));
   }
 
+  /** Collective: returns the rows of the finished block at {@code position}. */
+  SourceBlock finishBlock(int position, int[] sources) {
+    MultiSourceBlock block = blocks[position];
+    if (graph.sweep != null) {
+      graph.sweep.sweepBlock(exchange, this, position);
+    }
+    block.store.fillLanes(graph.rowCount, graph.rowCount + 1, block.ceiling);
+    return new SourceBlock(graph, block.store, sources);
+  }
+
   /** Returns the block at {@code position}, prepared for new sources. */
   MultiSourceBlock startBlock(int position) {
     blocks[position].reset();
@@ -113,7 +124,7 @@ final class MultiSourceTable implements DistanceTable {
 
   @Override
   public long getArcCount() {
-    return (long) (scansPerArc * (double) graph.countArcs(0, graph.rowCount));
+    return (long) (scansPerArc * (double) graph.countArcs(0, graph.tailCount));
   }
 
   /** The graph has these totals, so they need no barrier. */

@@ -1,12 +1,16 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
+
 import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
+import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.Swapper;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -20,6 +24,36 @@ final class RowArcs {
       VectorSpecies.of(long.class, VectorSupport.SHAPE);
   private static final VectorSpecies<Integer> INTS =
       VectorSpecies.of(int.class, VectorSupport.SHAPE);
+
+  /**
+   * The arcs of one worker's rows.
+   *
+   * @param cut those to other workers
+   * @param crossingCounts per tile, the arcs that leave it
+   */
+  record Pair(RowArcs local, RowArcs cut, int[] crossingCounts) {
+    /** {@code arcs} passes all arcs to its argument, and is called twice. */
+    static Pair build(
+        int rank, int rowCount, int wordCount, Consumer<MultiSourceGraph.ArcConsumer> arcs) {
+      RowArcs local = new RowArcs(rowCount, wordCount);
+      RowArcs cut = new RowArcs(rowCount, wordCount);
+      int[] crossingCounts = new int[Math.ceilDiv(rowCount, TILE_LENGTH)];
+      arcs.accept(
+          (row, targetRank, targetRow, weight) -> {
+            (targetRank == rank ? local : cut).countArc(row, weight[0]);
+            crossingCounts[row / TILE_LENGTH] +=
+                targetRank != rank || (row ^ targetRow) >= TILE_LENGTH ? 1 : 0;
+          });
+
+      local.allocateArcs(false);
+      cut.allocateArcs(true);
+      arcs.accept(
+          (row, targetRank, targetRow, weight) ->
+              (targetRank == rank ? local : cut).addArc(row, targetRank, targetRow, weight));
+      cut.sortRows();
+      return new Pair(local, cut, crossingCounts);
+    }
+  }
 
   /** The first arc of row r is element r; until all arcs are added, the offsets are one later. */
   final int[] starts;
@@ -68,17 +102,15 @@ final class RowArcs {
     }
   }
 
-  /**
-   * Sorts the arcs of each row from {@code fromRow} to {@code toRow} by rank, and then by weight.
-   */
-  void sortRows(int fromRow, int toRow) {
+  /** Sorts the arcs of each row by rank, and then by weight. */
+  void sortRows() {
     IntComparator order =
         (left, right) ->
             ranks.length > 0 && ranks[left] != ranks[right]
                 ? ranks[left] - ranks[right]
                 : Long.compare(arcs[left], arcs[right]);
     Swapper swapper = this::swapArcs;
-    for (int row = fromRow; row < toRow; row++) {
+    for (int row = 0; row < starts.length - 2; row++) {
       it.unimi.dsi.fastutil.Arrays.quickSort(starts[row], starts[row + 1], order, swapper);
     }
   }
@@ -95,6 +127,14 @@ final class RowArcs {
 
   int countArcs(int fromRow, int toRow) {
     return starts[toRow] - starts[fromRow];
+  }
+
+  long findMinWeight(int row) {
+    long minimum = WeightFormat.OVERFLOW;
+    for (int arc = starts[row]; arc < starts[row + 1]; arc++) {
+      minimum = Math.min(minimum, getWeightWord(arc, 0));
+    }
+    return minimum;
   }
 
   int countLightArcs(int row, long weightLimit) {

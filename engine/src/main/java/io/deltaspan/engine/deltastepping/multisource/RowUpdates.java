@@ -5,6 +5,7 @@ import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LE
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.engine.deltastepping.multisource.rows.LanePacker;
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
@@ -17,7 +18,8 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
  *
  * <p>A record is the block's position in the window as a byte, a bit per lane, the distances of the
  * changed lanes, and a varint count of arcs. Each arc is a target row of 4 bytes and a weight.
- * Distances and weights are in the lane type.
+ * Distances and weights are in the lane type. With potentials, a {@link LanePacker} packs the
+ * distances.
  */
 final class RowUpdates {
   static final int MAX_WINDOW_SIZE = 1 << Byte.SIZE;
@@ -38,6 +40,12 @@ final class RowUpdates {
   private final long[] unsentPriorities = new long[TILE_LENGTH];
   private int unsentCount;
   private final byte[] packedLanes;
+  private final byte[] narrowedLanes;
+
+  /** Not {@link #packedLanes}, since sending under back pressure receives. */
+  private final byte[] widenedLanes;
+
+  private final LanePacker packer;
 
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
@@ -46,7 +54,7 @@ final class RowUpdates {
   /** A padded copy of the frame that is being received. */
   private byte[] frame = new byte[0];
 
-  RowUpdates(MultiSourceGraph graph, RowFormat format, RelaxationList list) {
+  RowUpdates(MultiSourceGraph graph, RowFormat format, long ceiling, RelaxationList list) {
     this.graph = graph;
     this.format = format;
     this.list = list;
@@ -56,6 +64,9 @@ final class RowUpdates {
     distanceBytes = format.countDistanceBytes();
     saturation = format.getSaturation();
     packedLanes = new byte[format.countRowBytes() + RowStore.PACKING_SLACK_BYTES];
+    narrowedLanes = new byte[packedLanes.length];
+    widenedLanes = new byte[packedLanes.length];
+    packer = new LanePacker(format.laneBits(), ceiling);
   }
 
   void addRow(int row, long lanes, long priority) {
@@ -72,41 +83,43 @@ final class RowUpdates {
    * Sends the added rows. {@link #list} must be empty, since sending under back pressure receives.
    */
   void sendRows(Exchange.Outbox outbox, MultiSourceBlock block, int position) {
-    long sum = 0;
+    RowArcs arcs = graph.cutArcs;
+    long sum = block.store.prefetchRows(unsentRows, 0, unsentCount);
     for (int index = 0; index < unsentCount; index++) {
-      int arc = graph.cutArcs.starts[unsentRows[index]];
-      sum +=
-          graph.cutArcs.arcs[arc]
-              + graph.cutArcs.ranks[arc]
-              + block.store.prefetchRow(unsentRows[index]);
+      int arc = arcs.starts[unsentRows[index]];
+      sum += arcs.arcs[arc] + arcs.ranks[arc];
     }
     prefetchSink += sum;
+
     for (int index = 0; index < unsentCount; index++) {
-      int offset = unsentRows[index] % TILE_LENGTH;
-      sendRow(
-          outbox,
-          block,
-          position,
-          unsentRows[index],
-          unsentLanes[offset],
-          unsentPriorities[offset]);
+      int row = unsentRows[index];
+      int offset = row % TILE_LENGTH;
+      long priority = unsentPriorities[offset];
+      block.sentMinimum = Math.min(block.sentMinimum, priority);
+      long weightLimit =
+          graph.hasPotentials() ? block.findWeightLimit(row, priority) : Long.MAX_VALUE;
+      sendRow(outbox, block, position, arcs, row, unsentLanes[offset], weightLimit);
       unsentLanes[offset] = 0;
     }
     unsentCount = 0;
   }
 
-  private void sendRow(
+  /**
+   * Sends {@code lanes} of {@code row} with those of its {@code arcs} below {@code weightLimit}.
+   */
+  void sendRow(
       Exchange.Outbox outbox,
       MultiSourceBlock block,
       int position,
+      RowArcs arcs,
       int row,
       long lanes,
-      long priority) {
-    RowArcs arcs = graph.cutArcs;
-    long weightLimit =
-        graph.hasPotentials() ? block.findWeightLimit(row, priority) : Long.MAX_VALUE;
-    block.store.packLanes(row, lanes, packedLanes);
-    block.sentMinimum = Math.min(block.sentMinimum, priority);
+      long weightLimit) {
+    block.store.packLanes(row, lanes, packedLanes, 0);
+    int length =
+        graph.hasPotentials()
+            ? packer.packLanes(packedLanes, Long.bitCount(lanes), narrowedLanes)
+            : Long.bitCount(lanes) * distanceBytes;
     for (int from = arcs.starts[row], to = from, end = arcs.starts[row + 1];
         from < end;
         from = to) {
@@ -119,7 +132,7 @@ final class RowUpdates {
         ByteWriter output =
             outbox.beginRecord(rank).putByte(position).putLowBytes(lanes, maskBytes);
         output
-            .putBytes(packedLanes, 0, Long.bitCount(lanes) * distanceBytes)
+            .putBytes(graph.hasPotentials() ? narrowedLanes : packedLanes, 0, length)
             .putVarLong(lightEnd - from);
         for (int arc = from; arc < lightEnd; arc++) {
           output.putInt((int) arcs.arcs[arc]);
@@ -150,9 +163,16 @@ final class RowUpdates {
           row++) {
         long lanes = (long) LONG.get(frame, offset + 1) & -1L >>> -format.laneCount();
         offset += 1 + maskBytes;
-        block.store.unpackLanes(row, lanes, frame, offset);
+
+        if (graph.hasPotentials()) {
+          offset += packer.unpackLanes(frame, offset, Long.bitCount(lanes), widenedLanes);
+          block.store.unpackLanes(row, lanes, widenedLanes, 0);
+        } else {
+          block.store.unpackLanes(row, lanes, frame, offset);
+          offset += Long.bitCount(lanes) * distanceBytes;
+        }
         listedLanes |= lanes;
-        offset = readArcs(block, row, offset + Long.bitCount(lanes) * distanceBytes, listedLanes);
+        offset = readArcs(block, row, offset, listedLanes);
       }
       block.relaxArcs(list, listedLanes);
     }

@@ -7,18 +7,17 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.runtime.Exchange;
 import java.util.stream.IntStream;
 
-/** The final distances of some sources in one worker's cells. */
+/**
+ * The final distances of some sources in one worker's cells. The row after those of the graph has
+ * the lanes' initial value.
+ */
 public final class SourceBlock {
-  /** Receives one source's distances in a cell, as a lane of transposed rows. */
-  public interface LaneConsumer {
-    void acceptLane(int source, CellLayout cell, RowStore columns, int lane);
-  }
-
   /** The source of each lane. */
-  private final int[] sources;
+  public final int[] sources;
+
+  public final RowStore store;
 
   private final MultiSourceGraph graph;
-  private final RowStore store;
 
   SourceBlock(MultiSourceGraph graph, RowStore store, int[] sources) {
     this.graph = graph;
@@ -32,24 +31,16 @@ public final class SourceBlock {
    */
   public void visitColumns(CellTable.ResultConsumer consumer, Exchange exchange) {
     long[] distances = new long[graph.findLargestCell() * store.format.layout().getWordCount()];
-    visitLanes(
-        (source, cell, columns, lane) -> {
-          columns.copyColumn(lane, cell.getFirstGhost(), distances);
-          consumer.acceptDistances(source, cell, distances);
-        },
-        exchange);
-  }
 
-  /** Like {@link #visitColumns}, but leaves the distances in their lane type. */
-  public void visitLanes(LaneConsumer consumer, Exchange exchange) {
-    // The additional row is padding for vector loads.
-    RowStore columns = RowStore.create(store.format, graph.findLargestCell() + 1);
+    // The additional rows are for the alignment of the first one.
+    RowStore columns = RowStore.create(store.format, graph.findLargestCell() + 8);
     for (CellLayout cell : graph.getLayouts()) {
       int[] rows = graph.getRows(cell.cellIndex());
       store.transposeRows(rows, columns);
       for (int lane = 0; lane < sources.length; lane++) {
         exchange.checkAborted();
-        consumer.acceptLane(sources[lane], cell, columns, lane);
+        columns.copyColumn(lane, rows.length, distances);
+        consumer.acceptDistances(sources[lane], cell, distances);
       }
     }
   }

@@ -3,7 +3,6 @@ package io.deltaspan.engine.deltastepping.multisource;
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
 
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -30,30 +29,23 @@ final class TileScanner {
   private final MultiSourceGraph graph;
   private final RelaxationList list;
   private final RowUpdates updates;
-  private final boolean readsWords;
+
   private final int[] rows = new int[TILE_LENGTH + 1];
   private final long[] priorities = new long[TILE_LENGTH + 1];
   private final long[] sample = new long[SAMPLE_SIZE];
   private final int[] dueTiles;
 
-  /** The changed lanes of the rows in {@link #list}. */
-  private long listedLanes;
-
   /** Keeps the compiler from removing the loads that prefetch. */
   @SuppressWarnings("UnusedVariable")
   private long prefetchSink;
 
-  TileScanner(
-      Exchange exchange,
-      MultiSourceGraph graph,
-      RowFormat format,
-      RelaxationList list,
-      RowUpdates updates) {
+  TileScanner(Exchange exchange, MultiSourceGraph graph, RelaxationList list, RowUpdates updates) {
+
     this.exchange = exchange;
     this.graph = graph;
     this.list = list;
     this.updates = updates;
-    readsWords = format.laneBits() == Long.SIZE;
+
     dueTiles = new int[graph.crossingCounts.length];
   }
 
@@ -139,7 +131,7 @@ final class TileScanner {
         arcCount += scanRow(block, rows[index]);
       }
     }
-    relaxList(block);
+    block.relaxList(list);
     return arcCount;
   }
 
@@ -147,13 +139,12 @@ final class TileScanner {
   private void prefetchArcs(RowStore store, int from, int to) {
     int[] starts = graph.localArcs.starts;
     long[] arcs = graph.localArcs.arcs;
-    long sum = 0;
+    long sum = store.prefetchRows(rows, from, to);
     for (int index = from; index < to; index++) {
       sum +=
           arcs[starts[rows[index]]]
               + arcs[starts[rows[index] + 1]]
-              + graph.cutArcs.starts[rows[index]]
-              + store.prefetchRow(rows[index]);
+              + graph.cutArcs.starts[rows[index]];
     }
     for (int index = from; index < to && graph.hasPotentials(); index++) {
       sum +=
@@ -179,20 +170,7 @@ final class TileScanner {
     if (cutCount != 0) {
       updates.addRow(row, lanes, priority);
     }
-    listedLanes |= lanes;
-    while (to - from > RelaxationList.CAPACITY - list.size) {
-      int count = RelaxationList.CAPACITY - list.size;
-      arcs.appendArcs(row, from, count, list, readsWords);
-      from += count;
-      relaxList(block);
-      listedLanes = lanes;
-    }
-    arcs.appendArcs(row, from, to - from, list, readsWords);
+    block.listArcs(list, arcs, row, from, to, lanes);
     return arcCount;
-  }
-
-  private void relaxList(MultiSourceBlock block) {
-    block.relaxArcs(list, listedLanes);
-    listedLanes = 0;
   }
 }

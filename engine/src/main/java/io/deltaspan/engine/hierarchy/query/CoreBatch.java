@@ -113,7 +113,8 @@ public final class CoreBatch {
         usesLanes
             ? new MultiSourceSearch(
                 exchange,
-                new MultiSourceGraph(exchange, rankOfGroup, ownGraphs, layout.getWordCount(), null),
+                MultiSourceGraph.build(
+                    exchange, rankOfGroup, ownGraphs, layout.getWordCount(), null),
                 format,
                 sourceAddresses)
             : new CellTable(

@@ -69,6 +69,28 @@ class LandmarkSearchTest {
     }
   }
 
+  /** More than one block of sources restricts the graph. */
+  @Test
+  void equalsDijkstraOnRestrictedGraphs() {
+    for (long seed = 1; seed <= 24; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      TestGraph graph = createSmallWorld(seed, 1L << random.nextInt(40), 3000, seed % 2 == 0);
+      TestSnapshot snapshot =
+          TestSnapshots.createSnapshot(graph, random.nextInt(1, 9), random.nextInt(40, 90), seed);
+      long[] vertexIds = graph.listVertexIds();
+      long[] sourceIds =
+          random
+              .ints(0, vertexIds.length)
+              .distinct()
+              .limit(random.nextInt(65, 100))
+              .mapToLong(index -> vertexIds[index])
+              .toArray();
+      int workerCount = random.nextInt(1, 10);
+      assertThat(loadGraphs(snapshot, workerCount, 8).getFirst().graph()).isNotNull();
+      TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, workerCount, 0, seed);
+    }
+  }
+
   @Test
   void relaxesFewerArcsThanSeparateSearches() {
     TestGraph graph = createSmallWorld(1, 255, false);
@@ -213,11 +235,12 @@ class LandmarkSearchTest {
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);
     loadGraphs(snapshot, 3, 8);
     long[] sourceIds = Arrays.copyOf(graph.listVertexIds(), 256);
-    WorkCounters oneBlock =
-        TestJobs.runAndVerifyJob(graph, snapshot, Arrays.copyOf(sourceIds, 64), 3, 0, 0);
+    WorkCounters twoBlocks =
+        TestJobs.runAndVerifyJob(graph, snapshot, Arrays.copyOf(sourceIds, 128), 3, 0, 0);
     WorkCounters fourBlocks = TestJobs.runAndVerifyJob(graph, snapshot, sourceIds, 3, 0, 0);
-    assertThat(fourBlocks.superstepCount()).isLessThan(2 * oneBlock.superstepCount());
-    assertThat(fourBlocks.frameCount()).isLessThan(2 * oneBlock.frameCount());
+
+    assertThat(fourBlocks.superstepCount()).isLessThan(4 * twoBlocks.superstepCount() / 3);
+    assertThat(fourBlocks.frameCount()).isLessThan(4 * twoBlocks.frameCount() / 3);
   }
 
   @Test

@@ -226,7 +226,7 @@ class MultiSourceSearchTest {
   private static MultiSourceSearch createSearch(
       Exchange exchange, AssignedSnapshot snapshot, long[] addresses) {
     MultiSourceGraph rows =
-        new MultiSourceGraph(
+        MultiSourceGraph.build(
             exchange, snapshot.rankOfCell(), SearchGraph.loadOwned(exchange, snapshot), 1, null);
     return MultiSourceSearch.startAtVertices(
         exchange, rows, snapshot.layout().weightFormat(), addresses);

@@ -72,17 +72,19 @@ class RowBoxingTest {
       RowStore store = RowStore.create(format, ROW_COUNT);
       RelaxationList list = new RelaxationList(wordCount);
       byte[] packed = new byte[format.countRowBytes() + RowStore.PACKING_SLACK_BYTES];
-      RowStore columns = RowStore.create(format, ROW_COUNT + 1);
+      RowStore columns = RowStore.create(format, 2 * ROW_COUNT);
       int[] column = new int[2 * ROW_COUNT];
+      int[] rows = IntStream.range(0, ROW_COUNT).toArray();
       printAllocation(
           () -> {
-            columns.copyNarrowColumn(1, ROW_COUNT, column);
+            store.transposeRows(rows, columns);
+            columns.copyNarrowColumn(1, 64, column);
             store.fillLanes(1, ROW_COUNT, 7);
             list.size = 0;
             arcs.appendArcs(0, 0, ROW_COUNT, list, true);
             store.findPriorities(list, store.relaxColumn(list, 0), 0);
             for (int row = 1; row < ROW_COUNT; row++) {
-              store.packLanes(row, 0x5555, packed);
+              store.packLanes(row, 0x5555 & ~store.findLanesBelow(row, 0), packed, 0);
               store.unpackLanes(row, 0x5555, packed, 0);
             }
             if (store.hasSaturatedLane(ROW_COUNT)) {

@@ -32,6 +32,9 @@ final class IntRowStore extends RowStore {
 
   private final int[] values;
 
+  /** Allocated by the first transposition. */
+  private int[][] tiles = new int[0][];
+
   /** From a column's first vector to its second; 0 if a row is one vector. */
   private final int secondOffset;
 
@@ -133,7 +136,7 @@ final class IntRowStore extends RowStore {
   @Override
   public void transposeRows(int[] rows, RowStore columns) {
     int[] output = ((IntRowStore) columns).values;
-    int[][] tiles = new int[2][TILE_ROW_COUNT * rowStride];
+    tiles = tiles.length == 0 ? new int[2][TILE_ROW_COUNT * rowStride] : tiles;
     for (int from = 0; from < rows.length; from += TILE_ROW_COUNT) {
       int count = Math.min(TILE_ROW_COUNT, rows.length - from);
       gatherRows(rows, from, count, tiles[0]);
@@ -141,9 +144,19 @@ final class IntRowStore extends RowStore {
       for (int bit = 1; bit < TILE_ROW_COUNT; bit *= 2, current ^= 1) {
         interleaveHalves(tiles[current], tiles[current ^ 1]);
       }
-      for (int lane = 0; lane < format.laneCount(); lane++) {
-        System.arraycopy(
-            tiles[current], lane * TILE_ROW_COUNT, output, lane * rows.length + from, count);
+      scatterLanes(tiles[current], count, output, firstIndex + from, rows.length);
+    }
+  }
+
+  private void scatterLanes(int[] tile, int count, int[] output, int start, int stride) {
+    int laneCount = format.laneCount();
+    for (int lane = 0; lane < laneCount && count < TILE_ROW_COUNT; lane++) {
+      System.arraycopy(tile, lane * TILE_ROW_COUNT, output, start + lane * stride, count);
+    }
+    for (int index = 0; index < count && count == TILE_ROW_COUNT; index += LENGTH) {
+      for (int lane = 0; lane < laneCount; lane++) {
+        fromArray(SPECIES, tile, lane * TILE_ROW_COUNT + index)
+            .intoArray(output, start + lane * stride + index);
       }
     }
   }
@@ -170,7 +183,7 @@ final class IntRowStore extends RowStore {
 
   @Override
   public void copyColumn(int lane, int count, long[] output) {
-    int first = lane * count;
+    int first = firstIndex + lane * count;
     for (int index = 0; index < count; index++) {
       long value = getElement(first + index);
       output[index] = value | (SATURATION - value) >> 63 >>> 1;
@@ -178,8 +191,27 @@ final class IntRowStore extends RowStore {
   }
 
   @Override
+  public long prefetchRows(int[] rows, int from, int to) {
+    long sum = 0;
+    for (int index = from; index < to; index++) {
+      sum += values[findIndex(rows[index])] + values[findIndex(rows[index] + 1) - 1];
+    }
+    return sum;
+  }
+
+  @Override
+  public long findLanesBelow(int row, long key) {
+    long lanes = 0;
+    for (int lane = 0; lane < wordStride; lane += LENGTH) {
+      lanes |=
+          fromArray(SPECIES, values, findIndex(row) + lane).compare(LT, (int) key).toLong() << lane;
+    }
+    return lanes;
+  }
+
+  @Override
   public void copyNarrowColumn(int lane, int count, int[] output) {
-    System.arraycopy(values, lane * count, output, 0, count);
+    System.arraycopy(values, firstIndex + lane * count, output, 0, count);
   }
 
   @Override
@@ -192,16 +224,16 @@ final class IntRowStore extends RowStore {
   }
 
   @Override
-  public void packLanes(int row, long lanes, byte[] output) {
+  public void packLanes(int row, long lanes, byte[] output, int offset) {
     if (!VectorSupport.HAS_COMPRESSION) {
-      super.packLanes(row, lanes, output);
+      super.packLanes(row, lanes, output, offset);
       return;
     }
     for (int lane = 0; lane < wordStride; lane += LENGTH) {
       fromArray(SPECIES, values, findIndex(row) + lane)
           .compress(VectorMask.fromLong(SPECIES, lanes >>> lane))
           .reinterpretAsBytes()
-          .intoArray(output, Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES);
+          .intoArray(output, offset + Long.bitCount(lanes & (1L << lane) - 1) * Integer.BYTES);
     }
   }
 

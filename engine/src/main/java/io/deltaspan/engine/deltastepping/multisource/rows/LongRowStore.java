@@ -52,6 +52,24 @@ sealed class LongRowStore extends RowStore permits PairRowStore, ScalarRowStore 
   }
 
   @Override
+  public final long prefetchRows(int[] rows, int from, int to) {
+    long sum = 0;
+    for (int index = from; index < to; index++) {
+      sum += values[findIndex(rows[index])] + values[findIndex(rows[index] + 1) - 1];
+    }
+    return sum;
+  }
+
+  @Override
+  public final long findLanesBelow(int row, long key) {
+    long lanes = 0;
+    for (int lane = 0; lane < format.laneCount(); lane++) {
+      lanes |= (values[findIndex(row) + lane] - key) >>> 63 << lane;
+    }
+    return lanes;
+  }
+
+  @Override
   public int relaxColumn(RelaxationList list, int lane) {
     int count = 0;
     long[] rows = values;
@@ -100,14 +118,21 @@ sealed class LongRowStore extends RowStore permits PairRowStore, ScalarRowStore 
     for (int from = 0; from < rows.length; from += TRANSPOSED_ROW_COUNT) {
       int to = Math.min(rows.length, from + TRANSPOSED_ROW_COUNT);
       for (int lane = 0; lane < format.laneCount(); lane++) {
-        copyLane(lane, rows, from, to, ((LongRowStore) columns).values, 1, lane * rows.length);
+        copyLane(
+            lane,
+            rows,
+            from,
+            to,
+            ((LongRowStore) columns).values,
+            1,
+            firstIndex + lane * rows.length);
       }
     }
   }
 
   @Override
   public final void copyColumn(int lane, int count, long[] output) {
-    System.arraycopy(values, lane * count * wordCount, output, 0, count * wordCount);
+    System.arraycopy(values, (firstIndex + lane * count) * wordCount, output, 0, count * wordCount);
   }
 
   final void loadDistance(int index, long[] output, int outputIndex) {

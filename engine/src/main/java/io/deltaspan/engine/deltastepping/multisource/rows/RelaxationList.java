@@ -45,4 +45,18 @@ public final class RelaxationList {
     lanes[count] = improvedLanes;
     return count + (int) ((improvedLanes | -improvedLanes) >>> 63);
   }
+
+  /**
+   * Keeps those of {@code count} improvements whose row is below {@code rowLimit}, and counts them.
+   */
+  public int keepRowsBelow(int rowLimit, int count) {
+    int keptCount = 0;
+    for (int index = 0; index < count; index++) {
+      int head = heads[index];
+      heads[keptCount] = head;
+      lanes[keptCount] = lanes[index];
+      keptCount += (head - rowLimit) >>> 31;
+    }
+    return keptCount;
+  }
 }

@@ -120,14 +120,17 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   public abstract void copyColumn(int lane, int count, long[] output);
 
   /**
-   * Like {@link #copyColumn}, for lanes of at most 32 bits, which it does not map to UNREACHABLE.
-   * It may read and write one vector beyond {@code count}.
+   * Like {@link #copyColumn}, for values of at most 32 bits, which it does not map to UNREACHABLE.
+   * {@code count} is a multiple of 64.
    */
   public void copyNarrowColumn(int lane, int count, int[] output) {
     for (int index = 0; index < count; index++) {
-      output[index] = (int) getElement(lane * count + index);
+      output[index] = (int) getElement(firstIndex + lane * count + index);
     }
   }
+
+  /** Returns the lanes of {@code row} that are below {@code key}. */
+  public abstract long findLanesBelow(int row, long key);
 
   /** Returns the first lane of each column that has any of {@code lanes}. */
   public final long findColumns(long lanes) {
@@ -138,10 +141,8 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     return spread & columnStarts;
   }
 
-  /** Loads both ends of a row into the cache, and returns a value that depends on them. */
-  public final long prefetchRow(int row) {
-    return getElement(findIndex(row)) + getElement(findIndex(row + 1) - 1);
-  }
+  /** Like {@link #prefetchHeads}, for both ends of the rows from {@code rows[from]} on. */
+  public abstract long prefetchRows(int[] rows, int from, int to);
 
   /** Sets one lane to {@code words}, whose key may exceed the saturation. */
   public final void setDistance(int row, int lane, long[] words) {
@@ -151,9 +152,9 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
     }
   }
 
-  /** Writes the distances of {@code lanes} in the lane type, to the beginning of {@code output}. */
-  public void packLanes(int row, long lanes, byte[] output) {
-    int position = 0;
+  /** Writes the distances of {@code lanes} in the lane type, to {@code output}. */
+  public void packLanes(int row, long lanes, byte[] output, int offset) {
+    int position = offset;
     for (long rest = lanes; rest != 0; rest &= rest - 1) {
       int index = findIndex(row) + Long.numberOfTrailingZeros(rest);
       for (int word = 0; word < wordCount; word++, position += format.laneBits() / Byte.SIZE) {
