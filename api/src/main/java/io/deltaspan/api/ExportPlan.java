@@ -24,13 +24,19 @@ public record ExportPlan(
    *
    * @param batch consecutive cells with the same number can be fetched in one request, which is far
    *     faster. Only a table has batches
+   * @param block the pairs of the pieces, if rows depend on other cells; a cell may have several
    */
   public record CellPieces(
       int cell,
       int pieceCount,
       int @Nullable [] vertexIndexes,
       List<String> httpAddresses,
-      @Nullable Integer batch) {}
+      @Nullable Integer batch,
+      @Nullable PairBlock block) {
+    public CellPieces(int cell, int pieceCount, int @Nullable [] vertexIndexes, List<String> httpAddresses, @Nullable Integer batch) {
+      this(cell, pieceCount, vertexIndexes, httpAddresses, batch, null);
+    }
+  }
 
   /** Counts the elements of {@link #streamPieces}. */
   public long countPieces() {
@@ -48,7 +54,7 @@ public record ExportPlan(
     CellPieces first = group.getFirst();
     if (first.batch == null) {
       return IntStream.range(0, first.pieceCount)
-          .mapToObj(index -> new ExportPiece(export, first.cell, index, first.vertexIndexes));
+          .mapToObj(index -> new ExportPiece(export, first.cell, index, first.vertexIndexes, null, first.block));
     }
     List<ExportPiece.CellTargets> batch =
         group.stream()

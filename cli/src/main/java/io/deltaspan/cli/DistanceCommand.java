@@ -13,8 +13,8 @@ final class DistanceCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    Distance distance = createClient().getDistance(query.jobId, query.source, query.vertex);
+    Distance distance = createClient().getDistance(query.jobId, query.source, query.vertex, query.sumNames);
     getConsole()
-        .printResult(distance, Objects.requireNonNullElse(distance.distance(), "unreachable"));
+        .printResult(distance, Objects.requireNonNullElse(distance.distance(), "unreachable") + VertexQuery.formatSums(distance.sums()));
   }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Write a result as CSV or Parquet. The output appears only when it is whole.",
+    description = "Write a result as CSV, Parquet or GeoJSON. The output appears only when it is whole.",
     sortOptions = false,
     footer = {
       "%nExamples:",
@@ -27,6 +27,8 @@ import picocli.CommandLine.Parameters;
       "  deltaspan export JOB --targets-file customers.txt --output table.csv",
       "  deltaspan export JOB --source 17 --max-distance 3600 --output -",
       "  deltaspan export JOB --nearest --output catchments.parquet",
+      "  deltaspan export JOB --pairs-file orders.csv --routes --output routes.parquet",
+      "  deltaspan export JOB --targets-file customers.txt --sum km,toll --output costs.csv",
       "  deltaspan export JOB --server-output monday --format parquet"
     })
 final class ExportCommand extends BaseCommand implements Runnable {
@@ -39,7 +41,7 @@ final class ExportCommand extends BaseCommand implements Runnable {
 
   /** An extension has a letter, so {@code run-1.5} has none. */
   private static final Pattern UNKNOWN_EXTENSION =
-      Pattern.compile("(?i)[^/]\\.(?!(csv|parquet|pq)$)\\d*[a-z][a-z\\d]*$");
+      Pattern.compile("(?i)[^/]\\.(?!(csv|parquet|pq|geojson)$)\\d*[a-z][a-z\\d]*$");
 
   @Parameters(paramLabel = "JOB", description = "A complete sssp or mst job.")
   String jobId;
@@ -67,9 +69,9 @@ final class ExportCommand extends BaseCommand implements Runnable {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|parquet",
+      paramLabel = "csv|parquet|geojson",
       description =
-          "The format (default: by the extension .csv, .parquet or .pq; csv without one).")
+          "The format (default: by the extension .csv, .parquet, .pq or .geojson; csv without one).")
   @Nullable String format;
 
   @Option(
@@ -91,7 +93,23 @@ final class ExportCommand extends BaseCommand implements Runnable {
       description = "Only these vertices, one per line; unreachable ones get an empty distance.")
   @Nullable Path targetsFile;
 
+  @Option(
+      names = "--pairs-file",
+      paramLabel = "FILE",
+      description = "Only the pairs in this table of source,vertex.")
+  @Nullable Path pairsFile;
+
+  @Option(
+      names = "--columns",
+      split = ",",
+      paramLabel = "ROLE=NAME",
+      description = "The columns of a pair's source and vertex (default: by their names).")
+  List<String> pairColumns = List.of();
+
   @Mixin ListOptions lists;
+
+  @Option(names = "--skip-unknown-ids", description = "Skip unknown targets and pairs, with a note.")
+  boolean skipUnknownIds;
 
   @Option(names = "--max-distance", paramLabel = "D", description = "Only distances up to D.")
   @Nullable String maxDistance;
@@ -100,6 +118,33 @@ final class ExportCommand extends BaseCommand implements Runnable {
       names = "--nearest",
       description = "Only each vertex's nearest source; of equally near ones, the job's first.")
   boolean nearest;
+
+  @Option(
+      names = "--nearest-count",
+      paramLabel = "K",
+      description = "Only each vertex's K nearest sources, with their rank.")
+  @Nullable Integer nearestCount;
+
+  @Option(names = "--omit-unreached", description = "Omit the rows that have no distance.")
+  boolean omitUnreached;
+
+  @Option(
+      names = "--base",
+      paramLabel = "JOB",
+      description = "Only the rows whose distance differs from that in this job.")
+  @Nullable String baseJobId;
+
+  @Option(names = "--routes", description = "Write the edges of each row's route instead.")
+  boolean routes;
+
+  @Option(names = "--predecessors", description = "Add the last edge of each row's route.")
+  boolean predecessors;
+
+  @Option(names = "--sum", split = ",", paramLabel = "NAME", description = VertexQuery.SUM_DESCRIPTION)
+  @Nullable List<String> sumNames;
+
+  @Option(names = "--geometry", description = "Add each vertex's point, or each edge's line.")
+  boolean geometry;
 
   @Option(names = "--verbatim-ids", description = VERBATIM_IDS_DESCRIPTION)
   boolean verbatimIds;
@@ -141,8 +186,9 @@ final class ExportCommand extends BaseCommand implements Runnable {
     requireUsage(
         !UNSUPPORTED_NAME.matcher(outputName).matches(),
         "the output is " + outputName + ", but only Parquet and uncompressed CSV can be written");
+    String textFormat = outputName.matches("(?i).*\\.geojson") ? "geojson" : "csv";
     return Objects.requireNonNullElse(
-        format, PARQUET_NAME.matcher(outputName).matches() ? "parquet" : "csv");
+        format, PARQUET_NAME.matcher(outputName).matches() ? "parquet" : textFormat);
   }
 
   private ExportRequest createRequest(String outputName) {
@@ -150,13 +196,28 @@ final class ExportCommand extends BaseCommand implements Runnable {
     List<String> sourceIds =
         lists.collectVertexIds(sources, sourcesFile, this::fetchSnapshot, getConsole());
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
-    return new ExportRequest(
+    requireUsage(pairColumns.isEmpty() || pairsFile != null, "--columns needs --pairs-file");
+    ExportRequest filters = new ExportRequest(
         sourceIds,
         lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
         maxDistance,
         nearest,
         selectedFormat,
         verbatimIds);
+    return filters.withChanges(
+        export -> {
+          if (pairsFile != null) {
+            export.pairs = lists.readPairs(pairsFile, pairColumns, this::fetchSnapshot, getConsole());
+          }
+          export.nearestCount = nearestCount;
+          export.base = baseJobId;
+          export.omitUnreached = omitUnreached;
+          export.skipUnknownIds = skipUnknownIds;
+          export.routes = routes;
+          export.predecessors = predecessors;
+          export.sum = sumNames;
+          export.geometry = geometry || selectedFormat.equals("geojson");
+        });
   }
 
   private Snapshot fetchSnapshot() {

@@ -1,5 +1,14 @@
 package io.deltaspan.cli;
 
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.tables.schema.PairList;
+import java.util.Arrays;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.tables.schema.IdList;
 import java.nio.file.Path;
@@ -48,5 +57,35 @@ final class ListOptions {
     List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
     allIds.addAll(list.ids());
     return allIds;
+  }
+
+  /** Returns the pairs in {@code file}; {@code columns} has the entries of {@code --columns}. */
+  ExportRequest.Pairs readPairs(
+      Path file, List<String> columns, Supplier<Snapshot> snapshot, Console console) {
+    PairList.Options options = new PairList.Options(false, columns, skipLineCount, keepTotals, null);
+    PairList list =
+        readFile(
+            file,
+            input -> PairList.readFile(file.toString(), input, options, () -> snapshot.get().idType().equals("text"), _ -> {}));
+    list.notes().forEach(note -> console.printNote("note: " + note));
+    return new ExportRequest.Pairs(
+        Arrays.stream(list.sources()).mapToObj(list.ids()::get).toList(),
+        Arrays.stream(list.vertices()).mapToObj(list.ids()::get).toList());
+  }
+
+  /** Reads {@code file}, which may be a pipe. */
+  static <T> T readFile(Path file, ContentReader<T> reader) {
+    try (InputStream input = Files.newInputStream(file)) {
+      return reader.readContent(input);
+    } catch (NoSuchFileException failure) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, file + " does not exist", failure);
+    } catch (IOException failure) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "cannot read " + file + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  interface ContentReader<T> {
+    T readContent(InputStream input) throws IOException;
   }
 }

@@ -96,6 +96,7 @@ public final class Main {
     commands.put("snapshot", SnapshotCommand.class);
     commands.put("prune", PruneCommand.class);
     commands.put("export", ExportCommand.class);
+    commands.put("flows", FlowsCommand.class);
     commands.put("server-export", ServerExportCommand.class);
     commands.put("distance", DistanceCommand.class);
     commands.put("path", PathCommand.class);

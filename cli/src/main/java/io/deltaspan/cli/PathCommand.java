@@ -23,7 +23,7 @@ final class PathCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    ShortestPath path = createClient().getPath(query.jobId, query.source, query.vertex);
+    ShortestPath path = createClient().getPath(query.jobId, query.source, query.vertex, query.sumNames);
     if (path.distance() == null) {
       getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
     }
@@ -45,11 +45,12 @@ final class PathCommand extends BaseCommand implements Runnable {
                         CsvText.encodeField(edge.source(), verbatimIds),
                         CsvText.encodeField(edge.target(), verbatimIds),
                         edge.weight(),
-                        edge.distance()));
+                        edge.distance() + VertexQuery.formatSums(edge.sums())));
+    String header = Stream.concat(Stream.of("edge_id,source,target,weight,distance"), query.sumNames.stream().distinct()).collect(Collectors.joining(","));
     getConsole()
         .printResult(
             path,
-            Stream.concat(Stream.of("edge_id,source,target,weight,distance"), rows)
+            Stream.concat(Stream.of(header), rows)
                 .collect(Collectors.joining("\n")));
   }
 }

@@ -31,6 +31,10 @@ public final class JobRows {
     return resources;
   }
 
+  public ExportPlanner getPlanner() {
+    return planner;
+  }
+
   /** See {@link JobType#openRows}. */
   public RowSource openRows(String jobId, Duration timeout) {
     JobType<?> type = typesByJobId.getIfPresent(jobId);

@@ -39,6 +39,12 @@ public final class ScatterGather {
     /** Takes up to seconds, and has small responses. Always the same replica node. */
     TABLE(Duration.ofMillis(640), Duration.ofMinutes(30)),
 
+    /**
+     * One of many rounds, of which the first decodes what the others find cached. Always the same
+     * replica node.
+     */
+    ROUTE(Duration.ofSeconds(2), Duration.ofMinutes(30)),
+
     /** Has no waiting client, so it is hedged only at its timeout. Always the same replica node. */
     BACKGROUND(Duration.ofMinutes(1), Duration.ofMinutes(1)),
 

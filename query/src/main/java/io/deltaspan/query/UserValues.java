@@ -15,10 +15,15 @@ public final class UserValues {
 
   private UserValues() {}
 
+  /** Returns whether {@code text} is an integer id. */
+  public static boolean isId(String text) {
+    return ID.matcher(text).matches()
+        && (text.length() <= 18 || new BigInteger(text).bitLength() < Long.SIZE);
+  }
+
   /** Parses an integer id; {@code role} names it in errors. */
   public static long parseId(String role, String text) {
-    if (!ID.matcher(text).matches()
-        || (text.length() > 18 && new BigInteger(text).bitLength() >= Long.SIZE)) {
+    if (!isId(text)) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,
           "unknown %s '%s': the snapshot's vertex ids are integers from -2^63 to 2^63 - 1, without leading zeros"

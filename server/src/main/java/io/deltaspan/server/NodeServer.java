@@ -1,5 +1,6 @@
 package io.deltaspan.server;
 
+import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
@@ -282,7 +283,8 @@ public final class NodeServer implements AutoCloseable {
             results,
             resolver,
             locator,
-            new SplitService(results, artifacts, replicaNodes, resources));
+            new SplitService(results, artifacts, replicaNodes, resources),
+ new RouteService(results, resolver, replicaNodes, resources));
     SubmissionServices services =
         new SubmissionServices(control, resolver, results, survey, inputs.imports(), artifacts);
     jobRows.complete(new JobRows(types, services, planner, resources));

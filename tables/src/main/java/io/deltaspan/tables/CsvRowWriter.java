@@ -1,5 +1,6 @@
 package io.deltaspan.tables;
 
+import io.deltaspan.tables.rows.WeightColumn;
 import io.deltaspan.common.LittleEndian;
 import io.deltaspan.format.WeightFormat;
 import java.io.IOException;
@@ -87,15 +88,42 @@ public final class CsvRowWriter implements RowWriter {
   /** Adds an encoded weight or distance, printed as {@link WeightFormat#format} prints it. */
   @Override
   public void addWeight(long value) {
+    appendNumber(value, weightFormat, weightScale);
+  }
+
+  @Override
+  public void addNumber(long value, WeightFormat format) {
+    appendNumber(value, format, WeightColumn.POWERS_OF_TEN[format.decimalCount()]);
+  }
+
+  private void appendNumber(long value, WeightFormat format, long scale) {
     addEmpty();
-    if (weightFormat.float64()) {
+    if (format.float64()) {
       appendDouble(value);
-    } else if (weightScale == 1) {
+    } else if (scale == 1) {
       appendInteger(value);
     } else {
-      appendInteger(value / weightScale);
-      appendFraction(value % weightScale);
+      appendInteger(value / scale);
+      appendFraction(value % scale, scale);
     }
+  }
+
+  /** Adds well-known text. */
+  @Override
+  public void addGeometry(double... coordinates) {
+    addEmpty();
+    String text = formatCoordinates(coordinates, " ", ", ");
+    appendString(coordinates.length == 2 ? "POINT (" + text + ")" : "\"LINESTRING (" + text + ")\"");
+  }
+
+  static String formatCoordinates(double[] coordinates, String axisSeparator, String pointSeparator) {
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < coordinates.length; index++) {
+      text.append(index == 0 ? "" : index % 2 == 1 ? axisSeparator : pointSeparator)
+          .append(coordinates[index] < 0 ? "-" : "")
+          .append(WeightFormat.FLOAT64.format(Double.doubleToLongBits(Math.abs(coordinates[index]))));
+    }
+    return text.toString();
   }
 
   @Override
@@ -132,16 +160,16 @@ public final class CsvRowWriter implements RowWriter {
   }
 
   private void appendDouble(long bits) {
-    byte[] text = weightFormat.format(bits).getBytes(StandardCharsets.US_ASCII);
+    byte[] text = WeightFormat.FLOAT64.format(bits).getBytes(StandardCharsets.US_ASCII);
     System.arraycopy(text, 0, buffer, position, text.length);
     position += text.length;
   }
 
-  private void appendFraction(long fraction) {
+  private void appendFraction(long fraction, long scale) {
     if (fraction != 0) {
       // Adding the scale keeps the leading zeros; the point then replaces the added digit.
       int pointPosition = position;
-      appendInteger(weightScale + fraction);
+      appendInteger(scale + fraction);
       buffer[pointPosition] = '.';
       while (buffer[position - 1] == '0') {
         position--;

@@ -1,5 +1,6 @@
 package io.deltaspan.tables;
 
+import io.deltaspan.format.WeightFormat;
 /** Writes a table row by row, each row's fields in column order. Not thread-safe. */
 public interface RowWriter {
   /** Adds an id that is not expected to recur, such as an edge's. */
@@ -18,6 +19,12 @@ public interface RowWriter {
   /** Adds an encoded weight or distance. */
   void addWeight(long value);
 
+  /** Adds a non-negative number whose encoding is not that of the weights. */
+  void addNumber(long value, WeightFormat format);
+
+  /** Adds a point or a line, by the longitude and the latitude of each of its vertices. */
+  void addGeometry(double... coordinates);
+
   /** Adds a null. */
   void addEmpty();
 
@@ -25,4 +32,7 @@ public interface RowWriter {
 
   /** Makes the ids of the following rows load again unchanged. A result's bytes must not change. */
   default void markAsEdgeList() {}
+
+  /** Names the job that the rows are of, where the format has metadata. */
+  default void markOrigin(String jobId, String snapshotName) {}
 }

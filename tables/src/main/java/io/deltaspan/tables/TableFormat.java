@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The file formats of exports. */
 public enum TableFormat {
   CSV("text/csv; charset=utf-8"),
-  PARQUET("application/vnd.apache.parquet");
+  PARQUET("application/vnd.apache.parquet"),
+  GEOJSON("application/geo+json");
 
   private static final int MAX_WRITE_BYTES = 1 << 18;
 
@@ -37,9 +38,10 @@ public enum TableFormat {
       case null -> CSV;
       case "csv" -> CSV;
       case "parquet" -> PARQUET;
+      case "geojson" -> GEOJSON;
       default ->
           throw new DeltaspanException(
-              ErrorCode.INVALID_INPUT, "format must be csv or parquet, not '" + name + "'");
+              ErrorCode.INVALID_INPUT, "format must be csv, parquet or geojson, not '" + name + "'");
     };
   }
 
@@ -52,10 +54,14 @@ public enum TableFormat {
   }
 
   public TableJoiner createJoiner(OutputStream output) {
-    return this == PARQUET ? new ParquetJoiner(output) : new CsvJoiner(output);
+    return switch (this) {
+      case CSV -> new CsvJoiner(output);
+      case PARQUET -> new ParquetJoiner(output);
+      case GEOJSON -> new GeoJsonRowWriter.Joiner(output);
+    };
   }
 
-  /** Returns a whole file with the rows that {@code producer} writes. */
+  /** Returns a whole file with the rows that {@code producer} writes. A geometry comes last. */
   public byte[] encodeTable(
       List<ParquetColumn> columns,
       WeightFormat weightFormat,
@@ -66,9 +72,14 @@ public enum TableFormat {
       producer.accept(rows);
       return rows.finishFile();
     }
+    if (this == GEOJSON) {
+      GeoJsonRowWriter rows = new GeoJsonRowWriter(columns, weightFormat);
+      producer.accept(rows);
+      return rows.finishFile();
+    }
     FastByteArrayOutputStream output = new FastByteArrayOutputStream();
     CsvRowWriter rows = new CsvRowWriter(output, weightFormat, ',', verbatimIds);
-    rows.writeHeader(columns.stream().map(ParquetColumn::name).collect(Collectors.joining(",")));
+    rows.writeHeader(columns.stream().map(column -> CsvText.encodeField(column.name(), verbatimIds)).collect(Collectors.joining(",")));
     producer.accept(rows);
     rows.flush();
     return Arrays.copyOf(output.array, output.length);

@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.FlowRequest;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -326,11 +327,21 @@ public final class DeltaspanClient {
   }
 
   public Distance getDistance(String jobId, String source, String vertex) {
-    return get(getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex), Distance.class);
+    return getDistance(jobId, source, vertex, List.of());
+  }
+
+  /** Also returns the sum of each of the attributes {@code sum} along the route. */
+  public Distance getDistance(String jobId, String source, String vertex, List<String> sum) {
+    return get(getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex, sum), Distance.class);
   }
 
   public ShortestPath getPath(String jobId, String source, String vertex) {
-    String path = getJobPath(jobId) + "/path" + encodeVertexQuery(source, vertex);
+    return getPath(jobId, source, vertex, List.of());
+  }
+
+  /** Each edge also has the sum of each of the attributes {@code sum} up to its target. */
+  public ShortestPath getPath(String jobId, String source, String vertex, List<String> sum) {
+    String path = getJobPath(jobId) + "/path" + encodeVertexQuery(source, vertex, sum);
     return transport.send(
         new HttpCall<>(
             "GET",
@@ -348,6 +359,19 @@ public final class DeltaspanClient {
       String jobId, ExportRequest request, OutputStream output, ProgressListener listener)
       throws IOException {
     createDownloader(getJobPath(jobId)).download(request, output, listener);
+  }
+
+  /** Writes the flow of each arc on the routes of {@code demands}, a whole CSV or Parquet file. */
+  public void exportFlows(
+      String jobId, FlowRequest request, byte[] demands, OutputStream output, ProgressListener listener)
+      throws IOException {
+    String query =
+        Json.toTree(request)
+            .propertyStream()
+            .filter(field -> field.getValue().isValueNode())
+            .map(field -> field.getKey() + "=" + encode(field.getValue().asText()))
+            .collect(Collectors.joining("&", "/flows?", encodeList("columns", request.columns())));
+    new FlowDownloader(transport, listener).download(getJobPath(jobId) + query, demands, output);
   }
 
   /**
@@ -573,8 +597,12 @@ public final class DeltaspanClient {
     return "/v1/jobs/" + encode(jobId);
   }
 
-  private static String encodeVertexQuery(String source, String vertex) {
-    return "?source=" + encode(source) + "&vertex=" + encode(vertex);
+  private static String encodeVertexQuery(String source, String vertex, List<String> sum) {
+    return "?source=" + encode(source) + "&vertex=" + encode(vertex) + encodeList("sum", sum);
+  }
+
+  private static String encodeList(String name, List<String> entries) {
+    return entries.isEmpty() ? "" : "&" + name + "=" + encode(String.join(",", entries));
   }
 
   private static String encodeQuery(JobQuery query) {

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.route;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -7,12 +8,13 @@ import java.util.stream.Stream;
 /** The arcs that a cell returns, as columns. All arcs of one source and head are consecutive. */
 public final class ArcList {
   private static final int FIXED_COLUMN_COUNT = 7;
+  private static final List<ArcKind> KINDS = List.of(ArcKind.values());
 
   /** Indexes among the job's sources. */
   final LongArrayList sources;
 
-  /** Ordinals of {@link ArcKind}. */
-  final LongArrayList kinds;
+  /** Indexes into {@link #KINDS}. */
+  private final LongArrayList kinds;
 
   // Vertex addresses.
   final LongArrayList heads;
@@ -59,5 +61,13 @@ public final class ArcList {
 
   int getArcCount() {
     return heads.size();
+  }
+
+  void addKind(ArcKind kind) {
+    kinds.add(KINDS.indexOf(kind));
+  }
+
+  ArcKind getKind(int index) {
+    return KINDS.get((int) kinds.getLong(index));
   }
 }

@@ -302,7 +302,7 @@ public final class CellWalker {
   private void addArc(int source, ArcKind kind, int arc, boolean mergesRun) {
     int outputIndex = output.getArcCount();
     output.sources.add(source);
-    output.kinds.add(kind.ordinal());
+    output.addKind(kind);
     output.heads.add(getAddress(arcs.heads()[arc]));
     output.edgeIds.add(arcs.edgeIds()[arc]);
     output.weights.add(arcs.weights()[arc]);

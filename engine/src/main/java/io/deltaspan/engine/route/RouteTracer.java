@@ -34,7 +34,6 @@ public final class RouteTracer {
   /** The heap of an arc and its head, in a tree and in a response, without their sums. */
   public static final int BYTES_PER_ARC = 128;
 
-  private static final ArcKind[] KINDS = ArcKind.values();
   private static final int MIN_PREFETCH_COUNT = 16;
   private static final int MIN_ROUND_HUB_COUNT = 4;
 
@@ -186,7 +185,7 @@ public final class RouteTracer {
     int unknownCount = 0;
     for (ArcList arcs : responses) {
       for (int index = 0, rank = 0; index < arcs.getArcCount(); index++) {
-        if (arcs.kinds.getLong(index) == ArcKind.UNKNOWN.ordinal()) {
+        if (arcs.getKind(index) == ArcKind.UNKNOWN) {
           long maxKey = arcs.headDistances.getLong(rank++ * arithmetic.getWordCount());
           if (arithmetic.isAssociative()) {
             maxKey -= arithmetic.toKey(arcs.weights.getLong(index));
@@ -200,7 +199,7 @@ public final class RouteTracer {
     tails.readDistances();
     for (ArcList arcs : responses) {
       for (int index = 0, rank = 0; index < arcs.getArcCount(); index++) {
-        ArcKind kind = KINDS[(int) arcs.kinds.getLong(index)];
+        ArcKind kind = arcs.getKind(index);
         if (kind == ArcKind.UNKNOWN) {
           CellQuery owner = tails.getQuery(VertexAddress.getCellIndex(arcs.tails.getLong(index)));
           kind =

@@ -41,7 +41,7 @@ record ExportSpec(
                         cell.pieceCount(),
                         cell.vertexIndexes(),
                         List.of(),
-                        cell.batch()))
+                        cell.batch(), cell.block()))
             .toList(),
         plan.pieceSizeBytes(),
         plan.notes());

@@ -72,6 +72,11 @@ public final class DistanceResult {
     return totals.get(sourceIndex);
   }
 
+  /** Returns the index of {@code source} among the job's, or -1. */
+  public int findSourceIndex(String source) {
+    return indexOfName.getOrDefault(source, -1);
+  }
+
   /** Returns the ascending indexes of {@code sources} among the job's; of all if null or empty. */
   public int[] findSourceIndexes(@Nullable List<String> sources) {
     if (sources == null || sources.isEmpty()) {

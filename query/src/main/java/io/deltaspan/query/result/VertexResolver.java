@@ -24,7 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -104,13 +104,13 @@ public final class VertexResolver {
     this.artifacts = artifacts;
     resolving =
         replicaNodes.registerService(
-            RESOLVE, lookup -> resources.lookups().submitTask(0, () -> findAddresses(lookup)));
+            RESOLVE, lookup -> resources.lookups().submitTask(0, () -> readAddresses(lookup)));
     nameReading =
         replicaNodes.registerService(
             READ_NAMES, lookup -> resources.lookups().submitTask(0, () -> findNames(lookup)));
   }
 
-  private long[] findAddresses(Lookup lookup) {
+  private long[] readAddresses(Lookup lookup) {
     PartSource parts = artifacts.openArtifact(lookup.part().artifactId());
     return Arrays.stream(lookup.values())
         .map(DirectoryShard.openLookup(parts, lookup.part().partIndex(), lookup.overlayPart()))
@@ -151,28 +151,85 @@ public final class VertexResolver {
     return new Vertices(names, keys, resolveAddresses(snapshot, role, names));
   }
 
-  /** Returns the address of each of {@code texts}, and keeps no object per id while it runs. */
+  /** Returns the address of each of {@code texts}; unknown ids are refused, as {@code role}. */
   public long[] resolveAddresses(SnapshotRecord snapshot, String role, List<String> texts) {
+    return resolveKnownAddresses(snapshot, role, texts, null);
+  }
+
+  /**
+   * Like {@link #resolveAddresses}. With {@code skipListener}, unknown ids get {@link
+   * VertexAddress#ABSENT}, and the listener gets one note about them.
+   */
+  public long[] resolveKnownAddresses(
+      SnapshotRecord snapshot,
+      String role,
+      List<String> texts,
+      @Nullable Consumer<String> skipListener) {
+    long[] addresses = findAddresses(snapshot, texts);
+    int[] unknown =
+        IntStream.range(0, addresses.length)
+            .filter(index -> addresses[index] == VertexAddress.ABSENT)
+            .toArray();
+    if (unknown.length == 0) {
+      return addresses;
+    }
+    List<String> named =
+        Arrays.stream(unknown).limit(MAX_NAMED_IDS).mapToObj(texts::get).distinct().toList();
+    String message =
+        "unknown %s %s%s: not a vertex of snapshot '%s'"
+            .formatted(
+                role,
+                String.join(", ", named),
+                unknown.length > MAX_NAMED_IDS
+                    ? " and " + (unknown.length - MAX_NAMED_IDS) + " more"
+                    : "",
+                snapshot.name());
+    if (skipListener == null) {
+      // An id that is no integer gets an error that explains their syntax.
+      var _ = computeKeys(snapshot, role, named);
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, message);
+    }
+    skipListener.accept("skipped the " + message);
+    return addresses;
+  }
+
+  /**
+   * Returns the address of each of {@code texts}, or {@link VertexAddress#ABSENT}. It keeps no
+   * object per id while it runs.
+   */
+  public long[] findAddresses(SnapshotRecord snapshot, List<String> texts) {
     LoadDetail detail = decodeDetail(snapshot);
-    long[] addresses = computeKeys(snapshot, role, texts);
+    TextIds textIds = detail.textIds();
+    long[] addresses = new long[texts.size()];
+    BitSet unknown = new BitSet();
+    for (int index = 0; index < addresses.length; index++) {
+      String text = texts.get(index);
+      if (textIds == null && !UserValues.isId(text)) {
+        unknown.set(index);
+      } else {
+        addresses[index] = textIds == null ? Long.parseLong(text) : textIds.computeKey(text);
+      }
+    }
     callReplicaNodes(
         snapshot,
         resolving,
         addresses,
         detail.layout()::getDirectoryPart,
         (found, position, index) -> addresses[index] = found[position]);
-    requireKnown(snapshot, role, texts, index -> addresses[index] != VertexAddress.ABSENT);
-    TextIds textIds = detail.textIds();
     if (textIds != null) {
       // A name that is not in the snapshot may share its key with one that is.
-      BitSet known = new BitSet();
+      int[] found =
+          IntStream.range(0, addresses.length)
+              .filter(index -> addresses[index] != VertexAddress.ABSENT)
+              .toArray();
       visitNames(
           snapshot,
           textIds,
-          addresses,
-          (names, position, index) -> known.set(index, names[position].equals(texts.get(index))));
-      requireKnown(snapshot, role, texts, known::get);
+          Arrays.stream(found).mapToLong(index -> addresses[index]).toArray(),
+          (names, position, index) ->
+              unknown.set(found[index], !names[position].equals(texts.get(found[index]))));
     }
+    unknown.stream().forEach(index -> addresses[index] = VertexAddress.ABSENT);
     return addresses;
   }
 
@@ -247,23 +304,6 @@ public final class VertexResolver {
           sink.acceptValue(response, position, batch.getInt(position));
         }
       }
-    }
-  }
-
-  private static void requireKnown(
-      SnapshotRecord snapshot, String role, List<String> names, IntPredicate isKnown) {
-    int[] unknown = IntStream.range(0, names.size()).filter(isKnown.negate()).toArray();
-    if (unknown.length > 0) {
-      List<String> named =
-          Arrays.stream(unknown).limit(MAX_NAMED_IDS).mapToObj(names::get).distinct().toList();
-      String others =
-          unknown.length > MAX_NAMED_IDS
-              ? " and " + (unknown.length - MAX_NAMED_IDS) + " more"
-              : "";
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "unknown %s %s%s: not a vertex of snapshot '%s'"
-              .formatted(role, String.join(", ", named), others, snapshot.name()));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.query.rows;
 
+import java.util.stream.Stream;
+import io.deltaspan.query.routes.RouteService;
 import static io.deltaspan.query.rows.SplitPlanner.MAX_SPLIT_BYTES;
 
 import io.deltaspan.api.ExportPiece;
@@ -29,19 +31,27 @@ import org.jspecify.annotations.Nullable;
  * is fetched at once, and its plan needs no call to their replica nodes.
  */
 public record ExportPlanner(
-    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService splits) {
+    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService splits, RouteService routes) {
   private static final long UNKNOWN = Integer.MAX_VALUE;
 
   /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
   private static final int CELL_OVERHEAD_BYTES = 1024;
 
+  public PairExporter getPairExporter() {
+    return new PairExporter(results, resolver, locator, splits, routes);
+  }
+
   ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+    if (ExportSelection.needsPairBlocks(result, request)) {
+      return getPairExporter().planExport(result, request);
+    }
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
     List<String> targets = request.targets();
+    ListedIds ids = new ListedIds(resolver, result, request);
     List<ExportPiece> firstSplits =
         targets != null
-            ? groupTargets(result, export, targets)
+            ? groupTargets(export, ids.resolveTargets())
             : IntStream.range(0, result.layout().countCells())
                 .mapToObj(cell -> new ExportPiece(export, cell, 0, null))
                 .toList();
@@ -79,14 +89,11 @@ public record ExportPlanner(
         export,
         cells,
         selection.estimateSplitBytes(maxSplitBytes),
-        CsvIdNote.describeExamples(idNotes));
+        Stream.concat(ids.getNotes().stream(), CsvIdNote.describeExamples(idNotes).stream()).toList());
   }
 
   /** Returns the first split of each cell that has targets. */
-  private List<ExportPiece> groupTargets(
-      ResultCatalog.Result result, ExportRequest export, List<String> targets) {
-    long[] addresses = resolver.resolveAddresses(result.snapshot(), "target", targets);
-    Arrays.sort(addresses);
+  private static List<ExportPiece> groupTargets(ExportRequest export, long[] addresses) {
     List<ExportPiece> firstSplits = new ArrayList<>();
     for (int index = 0; index < addresses.length; ) {
       int cell = VertexAddress.getCellIndex(addresses[index]);
@@ -94,9 +101,7 @@ public record ExportPlanner(
       for (;
           index < addresses.length && VertexAddress.getCellIndex(addresses[index]) == cell;
           index++) {
-        if (index == 0 || addresses[index] != addresses[index - 1]) {
-          vertices.add(VertexAddress.getLocalIndex(addresses[index]));
-        }
+        vertices.add(VertexAddress.getLocalIndex(addresses[index]));
       }
       firstSplits.add(new ExportPiece(export, cell, 0, vertices.toIntArray()));
     }

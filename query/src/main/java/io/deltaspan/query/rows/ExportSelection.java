@@ -1,5 +1,6 @@
 package io.deltaspan.query.rows;
 
+import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -31,6 +32,8 @@ public record ExportSelection(
     int[] sourceIndexes,
     long maxDistance,
     boolean nearest,
+    boolean omitsUnreached,
+    boolean hasGeometry,
     int weightBytes) {
 
   static final long NO_LIMIT = WeightFormat.OVERFLOW;
@@ -38,10 +41,14 @@ public record ExportSelection(
   /** The longest 64-bit integer, and the longest double of ordinary magnitude, as text. */
   public static final int MAX_NUMBER_BYTES = 20;
 
+  /** A line between two points, with the rest of its feature in GeoJSON. */
+  static final int GEOMETRY_BYTES = 128;
+
   private static final int SWEEP_BYTES = 16 << 20;
 
   static ExportSelection parse(ResultCatalog.Result result, ExportRequest request) {
-    TableFormat format = TableFormat.parse(request.format());
+    boolean hasGeometry = Boolean.TRUE.equals(request.geometry());
+    TableFormat format = VertexLabels.parseFormat(result, request.format(), hasGeometry);
     boolean verbatimIds = Boolean.TRUE.equals(request.verbatimIds());
     boolean nearest = Boolean.TRUE.equals(request.nearest());
     if (request.sources() != null && request.sources().isEmpty()) {
@@ -53,14 +60,9 @@ public record ExportSelection(
             && request.edgesOnly() == null
             && request.firstVertexRowId() == null
             && request.fixedPoint() == null,
-        "the export of a job takes only sources, targets, max_distance, nearest, format and verbatim_ids");
-    boolean filtered =
-        request.sources() != null
-            || request.targets() != null
-            || request.maxDistance() != null
-            || nearest;
+        "snapshot_id and edges_only belong to the export of a snapshot, not to that of a job");
     int[] sourceIndexes =
-        result.distances() != null || filtered
+        result.distances() != null || request.needsDistances()
             ? result.requireDistances().findSourceIndexes(request.sources())
             : new int[0];
     long maxDistance =
@@ -75,6 +77,8 @@ public record ExportSelection(
         sourceIndexes,
         maxDistance,
         nearest,
+        Boolean.TRUE.equals(request.omitUnreached()),
+        hasGeometry,
         result.weightLength().boundBytes(format));
   }
 
@@ -82,6 +86,7 @@ public record ExportSelection(
   static ExportSelection parseSplit(ResultCatalog.Result result, ExportPiece split) {
     requireValid(split.export() != null, "a piece needs the plan's export");
     requireValid(split.export().targets() == null, "a piece takes vertex_indexes, not targets");
+    requireValid(!needsPairBlocks(result, split.export()), "the piece needs the block of the plan's cell");
     if (split.batch() == null) {
       checkCell(result, split.cell(), split.vertexIndexes());
     } else {
@@ -94,6 +99,12 @@ public record ExportSelection(
       }
     }
     return parse(result, split.export());
+  }
+
+  /** Returns whether {@link PairExporter} serves the request. */
+  static boolean needsPairBlocks(ResultCatalog.Result result, ExportRequest request) {
+    return request.needsPairBlocks()
+        || (Boolean.TRUE.equals(request.geometry()) && result.distances() != null);
   }
 
   private static void checkCell(ResultCatalog.Result result, int cell, int @Nullable [] targets) {

@@ -32,12 +32,12 @@ public record ResultRows(ExportPlanner planner, String jobId, Duration timeout)
   @Override
   public long estimateSplitBytes(ExportPiece split) {
     return readPinned(
-        result -> ExportSelection.parseSplit(result, split).estimateSplitBytes(split));
+        result -> split.block() != null ? planner.getPairExporter().estimateSplitBytes(result, split) : ExportSelection.parseSplit(result, split).estimateSplitBytes(split));
   }
 
   @Override
   public byte[] fetchSplit(ExportPiece split) {
-    return planner.splits().fetchSplit(jobId, split);
+    return split.block() != null ? planner.getPairExporter().fetchSplit(jobId, split) : planner.splits().fetchSplit(jobId, split);
   }
 
   @Override
@@ -47,6 +47,9 @@ public record ResultRows(ExportPlanner planner, String jobId, Duration timeout)
     return split ->
         readPinned(
             result -> {
+              if (split.block() != null) {
+                return planner.getPairExporter().submitSplit(result, split);
+              }
               CompletableFuture<List<byte[]>> read = reader.apply(result, split);
               DecodedJobCache.Pin pin = pinJob();
               var _ =

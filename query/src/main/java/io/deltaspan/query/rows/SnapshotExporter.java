@@ -155,14 +155,17 @@ public final class SnapshotExporter {
     };
   }
 
+  private static TableFormat parseFormat(ExportRequest request) {
+    TableFormat format = TableFormat.parse(request.format());
+    ExportSelection.requireValid(format != TableFormat.GEOJSON, "a snapshot is exported as csv or parquet");
+    return format;
+  }
+
   private ExportPlan planEdges(String name, ExportRequest request) {
     ExportSelection.requireValid(
-        request.sources() == null
-            && request.targets() == null
-            && request.maxDistance() == null
-            && !Boolean.TRUE.equals(request.nearest()),
+        !request.needsDistances() && !Boolean.TRUE.equals(request.geometry()),
         "the export of a snapshot takes only format, verbatim_ids and edges_only");
-    var _ = TableFormat.parse(request.format());
+    var _ = parseFormat(request);
     Description description = findPlanned(name, request);
     Source source = description.source();
     SnapshotLayout layout = description.layout();
@@ -328,7 +331,7 @@ public final class SnapshotExporter {
             && start < Math.max(1, source.maxCellRowCount() + cell.getLayout().getLocalCount()),
         "the cell has no piece with index " + split.index());
 
-    return TableFormat.parse(split.export().format())
+    return parseFormat(split.export())
         .encodeTable(
             listColumns(source, hasReverseWeights, fixedPoint),
             source.weightFormat(),

@@ -1,5 +1,10 @@
 package io.deltaspan.query.rows;
 
+import java.util.stream.Stream;
+import io.deltaspan.format.snapshot.CellCoordinates;
+import io.deltaspan.query.routes.CellService;
+import io.deltaspan.query.routes.NearestSources;
+import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.EdgesByWeight;
@@ -40,8 +45,6 @@ import java.util.stream.IntStream;
  * edges by weight and edge id.
  */
 final class SplitEncoder {
-  private record IdsKey(int cellIndex) implements PartSource.DerivedKey<long[]> {}
-
   /** Writes the id of a vertex or a source. */
   private interface IdWriter {
     void addId(RowWriter rows, int index);
@@ -57,8 +60,10 @@ final class SplitEncoder {
   private final ArtifactReader artifacts;
   private final ExportPiece split;
 
-  /** Whether the request has targets, which get their rows even where they are unreachable. */
   private final boolean hasTargets;
+
+  /** Whether a vertex gets its rows even where it is unreachable. */
+  private final boolean keepsUnreached;
 
   /** {@code split} is not a batch, and {@code selection} has checked it. */
   SplitEncoder(ExportSelection selection, ArtifactReader artifacts, ExportPiece split) {
@@ -67,6 +72,7 @@ final class SplitEncoder {
     this.split = split;
     result = selection.result();
     hasTargets = split.vertexIndexes() != null;
+    keepsUnreached = hasTargets && !selection.omitsUnreached();
   }
 
   /** Returns all splits of the cells of {@code batch} as one file, and sweeps their group once. */
@@ -207,16 +213,11 @@ final class SplitEncoder {
         split.cell(),
         rows.sources(),
         rows.items(),
-        selection.maxDistance());
+        selection.maxDistance(), 1);
   }
 
   private long[] getVertexIds() {
-    return result
-        .cells()
-        .getDerived(
-            new IdsKey(split.cell()),
-            () -> SnapshotReader.open(result.cells()).readVertexIds(split.cell()),
-            ids -> 8L * ids.length);
+    return CellService.loadVertexIds(result.cells(), split.cell());
   }
 
   private IntUnaryOperator measureVertexIds() {
@@ -238,7 +239,8 @@ final class SplitEncoder {
         names == null
             ? ExportSelection.MAX_NUMBER_BYTES
             : names.getNames(split.cell()).findMaxLength();
-    int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes();
+    int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes()
+ + (selection.hasGeometry() ? ExportSelection.GEOMETRY_BYTES : 0);
     return new SplitPlanner(new SplitPlanner.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 
@@ -258,9 +260,9 @@ final class SplitEncoder {
     DistanceResult distances = result.distances();
     if (distances != null) {
       return List.of(
-          ParquetColumn.forIds("source", text, hasTargets && selection.nearest()),
+          ParquetColumn.forIds("source", text, keepsUnreached && selection.nearest()),
           ParquetColumn.forIds("vertex", text, false),
-          ParquetColumn.forWeights("distance", format, distances.getMaxDistance(), hasTargets));
+          ParquetColumn.forWeights("distance", format, distances.getMaxDistance(), keepsUnreached));
     }
     long weightBound =
         StageOutput.decodeDetail(result.job().steps().getFirst(), ForestOutput.class)
@@ -268,14 +270,15 @@ final class SplitEncoder {
             .movePointRight(format.decimalCount())
             .min(BigDecimal.valueOf(Long.MAX_VALUE))
             .longValue();
-    return List.of(
+    return Stream.of(
         ParquetColumn.forIds("edge_id", false, false),
         ParquetColumn.forIds("source", text, false),
         ParquetColumn.forIds("target", text, false),
-        ParquetColumn.forWeights("weight", format, weightBound, false));
+        ParquetColumn.forWeights("weight", format, weightBound, false), ParquetColumn.forGeometry(true)).limit(selection.hasGeometry() ? 5 : 4).toList();
   }
 
   private void writeRows(RowWriter rows, SplitPlanner.Rows selected, TableReader reader) {
+    rows.markOrigin(result.job().jobId(), result.snapshot().name());
     DistanceResult distances = result.distances();
     if (distances == null) {
       writeForest(rows, selected.items());
@@ -306,7 +309,7 @@ final class SplitEncoder {
       IdWriter vertexIds) {
     long limit = selection.maxDistance();
     for (int index = 0; index < vertices.length; index++) {
-      if (distances[index] <= limit || hasTargets) {
+      if (distances[index] <= limit || keepsUnreached) {
         sourceIds.addId(rows, source);
         vertexIds.addId(rows, vertices[index]);
         if (distances[index] <= limit) {
@@ -331,7 +334,7 @@ final class SplitEncoder {
         vertexIds.addId(rows, vertices[index]);
         rows.addWeight(nearest.distances()[index]);
         rows.endRow();
-      } else if (hasTargets) {
+      } else if (keepsUnreached) {
         rows.addEmpty();
         vertexIds.addId(rows, vertices[index]);
         rows.addEmpty();
@@ -343,11 +346,18 @@ final class SplitEncoder {
   private void writeForest(RowWriter rows, int[] edges) {
     EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(result.cells()), split.cell());
     IdWriter vertexIds = createVertexWriter(this::getVertexIds);
+    CellCoordinates coordinates =
+        selection.hasGeometry() ? CellCoordinates.load(result.cells(), split.cell()) : null;
     for (int edge : edges) {
+      int source = cell.getSource(edge, Direction.FORWARD);
+      int target = cell.getSource(edge, Direction.REVERSE);
       rows.addId(cell.getEdgeId(edge));
-      vertexIds.addId(rows, cell.getSource(edge, Direction.FORWARD));
-      vertexIds.addId(rows, cell.getSource(edge, Direction.REVERSE));
+      vertexIds.addId(rows, source);
+      vertexIds.addId(rows, target);
       rows.addWeight(cell.getWeight(edge));
+      if (coordinates != null) {
+        VertexLabels.writeGeometry(rows, coordinates, source, target);
+      }
       rows.endRow();
     }
   }

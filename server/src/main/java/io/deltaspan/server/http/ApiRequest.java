@@ -102,6 +102,21 @@ final class ApiRequest implements AutoCloseable {
                 new DeltaspanException(ErrorCode.INVALID_INPUT, "the query has no '" + name + "'"));
   }
 
+  /** Returns the comma-separated entries of the query parameter {@code name}, if it is present. */
+  List<String> getList(String name) {
+    return findQueryParameter(name).map(text -> List.of(text.split(",", -1))).orElse(List.of());
+  }
+
+  /** Returns the query parameter {@code name}, which is false by default. */
+  boolean getFlag(String name) {
+    String text = findQueryParameter(name).orElse("false");
+    if (!text.equals("true") && !text.equals("false")) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, name + " must be true or false, not '" + text + "'");
+    }
+    return text.equals("true");
+  }
+
   /** Returns the query parameter {@code name}, a non-negative integer. */
   int getCount(String name, int defaultValue) {
     return findQueryParameter(name).map(text -> parseCount(name, text)).orElse(defaultValue);

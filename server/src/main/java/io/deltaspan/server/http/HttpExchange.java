@@ -96,6 +96,12 @@ final class HttpExchange implements AutoCloseable {
     writeBlock(true);
   }
 
+  /** Sends what the writer of {@link #sendContent} has written, and with that the status. */
+  void flushContent() throws IOException {
+    awaitLastWrite();
+    writeBlock(false);
+  }
+
   /**
    * Does not block. A response that has begun stays incomplete, and is cut off by {@link #close}.
    */

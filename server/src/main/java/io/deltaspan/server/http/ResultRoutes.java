@@ -1,5 +1,7 @@
 package io.deltaspan.server.http;
 
+import java.util.Map;
+import java.util.stream.IntStream;
 import static io.deltaspan.common.Role.ANALYST;
 import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
@@ -26,7 +28,7 @@ import java.util.List;
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
     DistanceQuery distances, JobRows jobRows, ServerExports serverExports, SnapshotExporter edges) {
-  private static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet"};
+  static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet", "application/geo+json"};
 
   /** A path's search may take a sixteenth of the node's memory budget. */
   private static final int MAX_PATH_COUNT = 8;
@@ -35,30 +37,21 @@ public record ResultRoutes(
     return List.of(
         declare(
                 READER,
-                "GET /v1/jobs/{job_id}/distance?source&vertex",
+                "GET /v1/jobs/{job_id}/distance?source&vertex&[sum]",
                 "getDistance",
                 "One distance; it is absent if the vertex is unreachable.")
             .withResponse(Distance.class)
             .withConcurrencyLimit(8 * MAX_PATH_COUNT)
-            .serve(
-                request ->
-                    distances.readDistance(
-                        request.getPathParameter(),
-                        request.getQueryParameter("source"),
-                        request.getQueryParameter("vertex"))),
+            .serve(this::readDistance),
         declare(
                 READER,
-                "GET /v1/jobs/{job_id}/path?source&vertex",
+                "GET /v1/jobs/{job_id}/path?source&vertex&[sum]",
                 "getPath",
                 "The edges of a shortest path.")
             .withResponse(ShortestPath.class)
             .withConcurrencyLimit(MAX_PATH_COUNT)
-            .serve(
-                request ->
-                    distances.tracePath(
-                        request.getPathParameter(),
-                        request.getQueryParameter("source"),
-                        request.getQueryParameter("vertex"))),
+            .serve(this::tracePath),
+ FlowRoute.declareRoute(jobRows),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export",
@@ -139,6 +132,43 @@ public record ResultRoutes(
                       request.getIdentity());
                   return Route.NO_CONTENT;
                 }));
+  }
+
+  private Distance readDistance(ApiRequest request) {
+    String source = request.getQueryParameter("source");
+    String vertex = request.getQueryParameter("vertex");
+    Distance distance = distances.readDistance(request.getPathParameter(), source, vertex);
+    List<Map<String, String>> sums = readSums(request, false);
+    return sums.isEmpty()
+        ? distance
+        : new Distance(source, vertex, distance.distance(), sums.getFirst());
+  }
+
+  private ShortestPath tracePath(ApiRequest request) {
+    String source = request.getQueryParameter("source");
+    String vertex = request.getQueryParameter("vertex");
+    ShortestPath path = distances.tracePath(request.getPathParameter(), source, vertex);
+    List<Map<String, String>> sums = readSums(request, true);
+    List<ShortestPath.Edge> edges =
+        IntStream.range(0, sums.size())
+            .mapToObj(index -> path.edges().get(index).withSums(sums.get(index)))
+            .toList();
+    return sums.isEmpty() ? path : new ShortestPath(source, vertex, path.distance(), edges);
+  }
+
+  private List<Map<String, String>> readSums(ApiRequest request, boolean listsEdges) {
+    List<String> names = request.getList("sum");
+    return names.isEmpty()
+        ? List.of()
+        : jobRows
+            .getPlanner()
+            .getPairExporter()
+            .readSums(
+                request.getPathParameter(),
+                request.getQueryParameter("source"),
+                request.getQueryParameter("vertex"),
+                names,
+                listsEdges);
   }
 
   private ServerExport exportOnServer(ApiRequest request, ServerExportRequest export) {

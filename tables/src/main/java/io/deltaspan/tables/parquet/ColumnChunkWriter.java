@@ -98,6 +98,11 @@ final class ColumnChunkWriter {
     endRow(1);
   }
 
+  void addBinary(byte[] bytes) {
+    plainValues.putInt(bytes.length).putBytes(bytes, 0, bytes.length);
+    endRow(1);
+  }
+
   void addNull() {
     if (!column.nullable()) {
       throw new IllegalStateException("column " + column.name() + " is not nullable");

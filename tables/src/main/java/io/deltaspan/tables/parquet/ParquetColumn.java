@@ -1,5 +1,6 @@
 package io.deltaspan.tables.parquet;
 
+import java.util.Optional;
 import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_DECIMAL;
 import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_UTF8;
 import static io.deltaspan.tables.parquet.ParquetFields.DECIMAL_PRECISION;
@@ -37,7 +38,9 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
     DECIMAL(TYPE_INT64),
     WIDE_DECIMAL(TYPE_FIXED_LENGTH_BYTE_ARRAY),
     DOUBLE(TYPE_DOUBLE),
-    TEXT(TYPE_BYTE_ARRAY);
+    TEXT(TYPE_BYTE_ARRAY),
+ POINT(TYPE_BYTE_ARRAY),
+ LINE(TYPE_BYTE_ARRAY);
 
     final int physicalType;
 
@@ -59,6 +62,21 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
         name, format.float64() ? Type.DOUBLE : fixedPoint, format.decimalCount(), nullable);
   }
 
+  /** Returns the column of well-known binary, which is null where a vertex has no coordinates. */
+  public static ParquetColumn forGeometry(boolean hasLines) {
+    return new ParquetColumn("geometry", hasLines ? Type.LINE : Type.POINT, 0, true);
+  }
+
+  /** Returns the file's metadata by GeoParquet 1.1, whose default coordinates are WGS 84. */
+  Optional<String> describeGeometry() {
+    String template =
+        """
+        {"version":"1.1.0","primary_column":"%s","columns":{"%1$s":{"encoding":"WKB","geometry_types":["%s"]}}}""";
+    return type == Type.POINT || type == Type.LINE
+        ? Optional.of(template.formatted(name, type == Type.POINT ? "Point" : "LineString"))
+        : Optional.empty();
+  }
+
   ThriftStruct describeSchema() {
     ThriftStruct element =
         new ThriftStruct()
@@ -66,7 +84,7 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
             .putField(SCHEMA_REPETITION, nullable ? REPETITION_OPTIONAL : REPETITION_REQUIRED)
             .putField(SCHEMA_NAME, name);
     return switch (type) {
-      case INTEGER, DOUBLE -> element;
+      case INTEGER, DOUBLE, POINT, LINE -> element;
       case DECIMAL -> annotateDecimal(element, MAX_INT64_PRECISION);
       case WIDE_DECIMAL ->
           annotateDecimal(

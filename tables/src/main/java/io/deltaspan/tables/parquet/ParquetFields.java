@@ -11,8 +11,12 @@ final class ParquetFields {
   static final int FILE_SCHEMA = 2;
   static final int FILE_ROW_COUNT = 3;
   static final int FILE_ROW_GROUPS = 4;
+  static final int FILE_KEY_VALUES = 5;
   static final int FILE_CREATED_BY = 6;
   static final int FILE_COLUMN_ORDERS = 7;
+
+  static final int ENTRY_KEY = 1;
+  static final int ENTRY_VALUE = 2;
   static final int ORDER_TYPE_DEFINED = 1;
 
   static final int SCHEMA_TYPE = 1;

@@ -1,5 +1,11 @@
 package io.deltaspan.tables.parquet;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.deltaspan.format.WeightFormat;
+import static io.deltaspan.tables.parquet.ParquetFields.FILE_KEY_VALUES;
+import static io.deltaspan.tables.parquet.ParquetFields.ENTRY_KEY;
+import static io.deltaspan.tables.parquet.ParquetFields.ENTRY_VALUE;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_COLUMN_ORDERS;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_CREATED_BY;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_COUNT;
@@ -28,6 +34,11 @@ import java.util.stream.Stream;
  * decoding them.
  */
 public final class ParquetRowWriter implements RowWriter {
+  private static final int WKB_LITTLE_ENDIAN = 1;
+  private static final int WKB_POINT = 1;
+  private static final int WKB_LINE_STRING = 2;
+
+  private final SortedMap<String, String> entries = new TreeMap<>();
   private final List<ParquetColumn> columns;
   private final ColumnChunkWriter[] chunks;
   private int columnIndex;
@@ -36,6 +47,13 @@ public final class ParquetRowWriter implements RowWriter {
   public ParquetRowWriter(List<ParquetColumn> columns) {
     this.columns = columns;
     chunks = columns.stream().map(ColumnChunkWriter::new).toArray(ColumnChunkWriter[]::new);
+    columns.getLast().describeGeometry().ifPresent(value -> entries.put("geo", value));
+  }
+
+  @Override
+  public void markOrigin(String jobId, String snapshotName) {
+    entries.put("deltaspan.job_id", jobId);
+    entries.put("deltaspan.snapshot", snapshotName);
   }
 
   @Override
@@ -56,6 +74,25 @@ public final class ParquetRowWriter implements RowWriter {
   @Override
   public void addWeight(long value) {
     chunks[columnIndex++].addNumber(value);
+  }
+
+  @Override
+  public void addNumber(long value, WeightFormat format) {
+    addWeight(value);
+  }
+
+  @Override
+  public void addGeometry(double... coordinates) {
+    ByteWriter binary = new ByteWriter(9 + 8 * coordinates.length).putByte(WKB_LITTLE_ENDIAN);
+    if (coordinates.length == 2) {
+      binary.putInt(WKB_POINT);
+    } else {
+      binary.putInt(WKB_LINE_STRING).putInt(coordinates.length / 2);
+    }
+    for (double coordinate : coordinates) {
+      binary.putLong(Double.doubleToLongBits(coordinate));
+    }
+    chunks[columnIndex++].addBinary(binary.toByteArray());
   }
 
   @Override
@@ -99,6 +136,13 @@ public final class ParquetRowWriter implements RowWriter {
             .putField(FILE_ROW_GROUPS, rowGroups)
             .putField(FILE_CREATED_BY, "deltaspan version 1.0.0 (build 0)")
             .putField(FILE_COLUMN_ORDERS, Collections.nCopies(columns.size(), order));
+    if (!entries.isEmpty()) {
+      metadata.putField(
+          FILE_KEY_VALUES,
+          entries.entrySet().stream()
+              .map(entry -> new ThriftStruct().putField(ENTRY_KEY, entry.getKey()).putField(ENTRY_VALUE, entry.getValue()))
+              .toList());
+    }
     return appendFooter(file, metadata).toByteArray();
   }
 }

@@ -39,7 +39,7 @@ public record IdList(List<String> ids, List<String> notes) {
     public static final Options DEFAULT = new Options(null, 0, false);
   }
 
-  private record LocalFile(String getName, byte[] bytes) implements FileContent {
+  record LocalFile(String getName, byte[] bytes) implements FileContent {
     @Override
     public long getSizeBytes() {
       return bytes.length;
@@ -167,7 +167,7 @@ public record IdList(List<String> ids, List<String> notes) {
     }
   }
 
-  private static String normalizeId(String written, ColumnResolver columns) {
+  static String normalizeId(String written, ColumnResolver columns) {
     String trimmed = Separator.trimField(written);
     String id = trimmed.equals(written) || columns.hasTextIds() ? written : trimmed;
     OptionalLong integer = NumberParser.findIntegralId(id);

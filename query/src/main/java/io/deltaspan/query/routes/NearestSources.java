@@ -1,4 +1,4 @@
-package io.deltaspan.query.rows;
+package io.deltaspan.query.routes;
 
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.query.result.DistanceResult;
@@ -8,35 +8,35 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The nearest source of each of a cell's vertices; of equally near ones, the job's earliest.
+ * The {@code count} nearest sources of each of a cell's vertices, consecutively and by rank; of equally near ones, the job's earlier.
  *
- * <p>With the index, one {@link NearestSweep} normally finds them. Other sources are read in the
+ * <p>With the index, one {@link NearestSweep} normally finds the first. Other sources are read in the
  * order of their smallest distance in the cell. A vertex is settled once that exceeds its distance
- * to its nearest source so far, since no later source can win or tie. A cell therefore decodes only
+ * to its last source so far, since no later source can win or tie. A cell therefore decodes only
  * the sources around it. A vertex that no source reaches is never settled; the remaining sources
  * are then swept in full SIMD batches, for those vertices alone.
  *
  * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
  */
-record NearestSources(int[] sourceIndexes, long[] distances) {
-  static final int NO_SOURCE = NearestSweep.NO_SOURCE;
+public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
+  public static final int NO_SOURCE = NearestSweep.NO_SOURCE;
 
   private static final int MAX_BATCH_SIZE = 64;
 
   private record Candidate(int source, long minDistance) {}
 
   /** {@code sources} is ascending. */
-  static NearestSources compute(
-      DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit) {
+  public static NearestSources compute(
+      DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit, int count) {
     NearestSources nearest =
-        new NearestSources(new int[vertices.length], new long[vertices.length]);
+        new NearestSources(count, new int[count * vertices.length], new long[count * vertices.length]);
     Arrays.fill(nearest.sourceIndexes, NO_SOURCE);
     Arrays.fill(nearest.distances, limit);
     if (vertices.length == 0) {
       return nearest;
     }
     int[] remaining =
-        result.findNearest(
+        count > 1 ? sources : result.findNearest(
             cellIndex,
             sources,
             limit,
@@ -52,9 +52,9 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
         break;
       }
       long bound = Arrays.stream(nearest.distances).max().orElseThrow();
-      // The first source is read alone, to get a bound.
+      // The first sources are read alone, to get a bound.
       int batchSize =
-          start == 0 ? 1 : Math.min(MAX_BATCH_SIZE, DistanceResult.getBatchLimit(unsettled.length));
+          Math.min(start < count ? count - start : MAX_BATCH_SIZE, DistanceResult.getBatchLimit(unsettled.length));
       int[] batch =
           candidates.subList(start, Math.min(candidates.size(), start + batchSize)).stream()
               .filter(candidate -> candidate.minDistance() <= bound)
@@ -75,9 +75,9 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
   }
 
   private int[] listUnsettled(long minDistance) {
-    IntArrayList unsettled = new IntArrayList(distances.length);
-    for (int vertex = 0; vertex < distances.length; vertex++) {
-      if (distances[vertex] >= minDistance) {
+    IntArrayList unsettled = new IntArrayList(distances.length / count);
+    for (int vertex = 0; vertex < distances.length / count; vertex++) {
+      if (distances[(vertex + 1) * count - 1] >= minDistance) {
         unsettled.add(vertex);
       }
     }
@@ -100,10 +100,18 @@ record NearestSources(int[] sourceIndexes, long[] distances) {
   }
 
   private void offerSource(int vertex, int source, long distance) {
-    if (distance < distances[vertex]
-        || (distance == distances[vertex] && source < sourceIndexes[vertex])) {
-      distances[vertex] = distance;
-      sourceIndexes[vertex] = source;
+    int last = (vertex + 1) * count - 1;
+    for (int slot = last;
+        slot >= vertex * count
+            && (distance < distances[slot]
+                || (distance == distances[slot] && source < sourceIndexes[slot]));
+        slot--) {
+      if (slot < last) {
+        distances[slot + 1] = distances[slot];
+        sourceIndexes[slot + 1] = sourceIndexes[slot];
+      }
+      distances[slot] = distance;
+      sourceIndexes[slot] = source;
     }
   }
 }

@@ -1,0 +1,141 @@
+package io.deltaspan.query.routes;
+
+import io.deltaspan.engine.route.RouteTree;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.tables.RowWriter;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
+import io.deltaspan.tables.parquet.ParquetColumn;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The exact flow of each used arc. Threads may add routes concurrently. */
+final class FlowTotals {
+  /** Covers the growth of the table and the lists, without the words of the flow. */
+  private static final int BYTES_PER_ARC = 80;
+
+  private static final int PIECE_ROW_COUNT = 1 << 16;
+
+  private final WeightFormat format;
+  private final DistanceLayout arithmetic;
+
+  /** By edge id: the arcs from the lower to the higher address, and the others. */
+  private final Long2IntOpenHashMap[] arcOfEdge = {
+    new Long2IntOpenHashMap(), new Long2IntOpenHashMap()
+  };
+
+  private final LongArrayList edgeIds = new LongArrayList();
+  private final LongArrayList tails = new LongArrayList();
+  private final LongArrayList heads = new LongArrayList();
+  private long[] flows = new long[0];
+
+  FlowTotals(WeightFormat format) {
+    this.format = format;
+    arithmetic = format.toDistanceLayout();
+    for (Long2IntOpenHashMap arcs : arcOfEdge) {
+      arcs.defaultReturnValue(-1);
+    }
+  }
+
+  /** Adds the encoded demand of each target of {@code tree} to all arcs of its route. */
+  void addRoutes(RouteTree tree, long[] demands) {
+    long[] words = arithmetic.convertWeights(demands);
+    long[] nodeFlows = new long[tree.getNodeCount() * arithmetic.getWordCount()];
+    for (int target = 0; target < demands.length; target++) {
+      int node = tree.getTargetNode(target);
+      arithmetic.addDistances(nodeFlows, node, words, target, nodeFlows, node);
+    }
+    int[] order = tree.getOrder();
+    for (int index = order.length - 1; index >= 0; index--) {
+      int parent = tree.getParent(order[index]);
+      arithmetic.addDistances(nodeFlows, parent, nodeFlows, order[index], nodeFlows, parent);
+    }
+    addFlows(tree, nodeFlows);
+  }
+
+  private synchronized void addFlows(RouteTree tree, long[] nodeFlows) {
+    for (int node : tree.getOrder()) {
+      long tail = tree.getAddress(tree.getParent(node));
+      long head = tree.getAddress(node);
+      int arc = arcOfEdge[tail < head ? 0 : 1].putIfAbsent(tree.getEdgeId(node), edgeIds.size());
+      if (arc < 0) {
+        arc = edgeIds.size();
+        edgeIds.add(tree.getEdgeId(node));
+        tails.add(tail);
+        heads.add(head);
+        flows = LongArrays.grow(flows, edgeIds.size() * arithmetic.getWordCount());
+      }
+      arithmetic.addDistances(flows, arc, nodeFlows, node, flows, arc);
+    }
+  }
+
+  synchronized long estimateMemoryBytes() {
+    return edgeIds.size() * (BYTES_PER_ARC + 2L * Long.BYTES * arithmetic.getWordCount());
+  }
+
+  /** Writes the arcs by edge id, once all routes are added. */
+  void writeTable(
+      ResultCells cells,
+      TableFormat tableFormat,
+      boolean verbatimIds,
+      boolean hasGeometry,
+      OutputStream output)
+      throws IOException {
+    int[] order = IntStream.range(0, edgeIds.size()).toArray();
+    LongArrays.radixSortIndirect(order, edgeIds.toLongArray(), tails.toLongArray(), false);
+    ResultCatalog.Result result = cells.getResult();
+    boolean hasTextIds = result.names() != null;
+    long maxFlow = IntStream.of(order).mapToLong(this::getFlow).max().orElse(0);
+    List<ParquetColumn> columns =
+        new ArrayList<>(
+            List.of(
+                ParquetColumn.forIds("edge_id", false, false),
+                ParquetColumn.forIds("source", hasTextIds, false),
+                ParquetColumn.forIds("target", hasTextIds, false),
+                ParquetColumn.forWeights("flow", format, maxFlow, false)));
+    if (hasGeometry) {
+      columns.add(ParquetColumn.forGeometry(true));
+    }
+    TableJoiner joiner = tableFormat.createJoiner(output);
+    for (int start = 0; start == 0 || start < order.length; start += PIECE_ROW_COUNT) {
+      int[] arcs =
+          Arrays.copyOfRange(
+              order, start, Math.min(order.length, start + PIECE_ROW_COUNT));
+      joiner.appendTable(
+          tableFormat.encodeTable(
+              columns, format, verbatimIds, rows -> writeRows(rows, cells, arcs, hasGeometry)));
+    }
+    joiner.finishFile();
+  }
+
+  private long getFlow(int arc) {
+    return arithmetic.roundDistance(flows, arc);
+  }
+
+  private void writeRows(RowWriter rows, ResultCells cells, int[] arcs, boolean hasGeometry) {
+    VertexLabels labels = new VertexLabels();
+    int[] sources = IntStream.of(arcs).map(arc -> labels.addVertex(tails.getLong(arc))).toArray();
+    int[] targets = IntStream.of(arcs).map(arc -> labels.addVertex(heads.getLong(arc))).toArray();
+    labels.fetchLabels(cells, hasGeometry);
+    rows.markOrigin(cells.getResult().job().jobId(), cells.getResult().snapshot().name());
+    for (int index = 0; index < arcs.length; index++) {
+      rows.addId(edgeIds.getLong(arcs[index]));
+      labels.writeId(rows, sources[index]);
+      labels.writeId(rows, targets[index]);
+      rows.addWeight(getFlow(arcs[index]));
+      if (hasGeometry) {
+        labels.writeGeometry(rows, sources[index], targets[index]);
+      }
+      rows.endRow();
+    }
+  }
+}

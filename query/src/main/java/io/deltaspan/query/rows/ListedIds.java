@@ -1,0 +1,87 @@
+package io.deltaspan.query.rows;
+
+import static io.deltaspan.query.rows.ExportSelection.requireValid;
+
+import io.deltaspan.api.ExportRequest;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.query.result.DistanceResult;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.Grouping;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Resolves the targets or the pairs of one export. Unknown ids are an error, or else a note. */
+final class ListedIds {
+  /** Distinct, and ordered by source index and address. */
+  record Pairs(int[] sources, long[] addresses) {}
+
+  private final VertexResolver resolver;
+  private final ResultCatalog.Result result;
+  private final ExportRequest request;
+  private final boolean skipsUnknownIds;
+  private final List<String> notes = new ArrayList<>();
+
+  ListedIds(VertexResolver resolver, ResultCatalog.Result result, ExportRequest request) {
+    this.resolver = resolver;
+    this.result = result;
+    this.request = request;
+    skipsUnknownIds = Boolean.TRUE.equals(request.skipUnknownIds());
+  }
+
+  List<String> getNotes() {
+    return notes;
+  }
+
+  /** Returns the distinct addresses of the request's targets, ascending. */
+  long[] resolveTargets() {
+    long[] addresses = resolveVertices("target", Objects.requireNonNull(request.targets()));
+    Arrays.sort(addresses);
+    return IntStream.range(0, addresses.length)
+        .filter(index -> addresses[index] != (index == 0 ? VertexAddress.ABSENT : addresses[index - 1]))
+        .mapToLong(index -> addresses[index])
+        .toArray();
+  }
+
+  private long[] resolveVertices(String role, List<String> ids) {
+    return resolver.resolveKnownAddresses(result.snapshot(), role, ids, skipsUnknownIds ? notes::add : null);
+  }
+
+  /** Returns those of {@code pairs} whose source is among the ascending {@code sourceIndexes}. */
+  Pairs resolvePairs(ExportRequest.Pairs pairs, int[] sourceIndexes) {
+    requireValid(
+        pairs.sources() != null
+            && pairs.vertices() != null
+            && pairs.sources().size() == pairs.vertices().size(),
+        "pairs needs the lists sources and vertices, of equal length");
+    DistanceResult distances = result.requireDistances();
+    long[] sources = pairs.sources().stream().mapToLong(distances::findSourceIndex).toArray();
+    int[] unknown = IntStream.range(0, sources.length).filter(pair -> sources[pair] < 0).toArray();
+    if (unknown.length > 0) {
+      String cause =
+          "source %s is not a source of job %s"
+              .formatted(pairs.sources().get(unknown[0]), result.job().jobId());
+      requireValid(skipsUnknownIds, cause + "; pass --skip-unknown-ids to skip such pairs");
+      notes.add("skipped %d pair(s) with an unknown source; %s".formatted(unknown.length, cause));
+    }
+    long[] addresses = resolveVertices("vertex", pairs.vertices());
+    LongArrays.radixSort(sources, addresses);
+    int[] selected =
+        IntStream.range(0, sources.length)
+            .filter(pair -> addresses[pair] != VertexAddress.ABSENT)
+            .filter(pair -> Arrays.binarySearch(sourceIndexes, (int) sources[pair]) >= 0)
+            .filter(
+                pair ->
+                    pair == 0
+                        || sources[pair] != sources[pair - 1]
+                        || addresses[pair] != addresses[pair - 1])
+            .toArray();
+    return new Pairs(
+        Arrays.stream(selected).map(pair -> (int) sources[pair]).toArray(),
+        Grouping.selectLongs(addresses, selected));
+  }
+}

@@ -1,0 +1,285 @@
+package io.deltaspan.query.rows;
+
+import java.util.List;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.deltaspan.format.snapshot.EdgeAttribute;
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+import static io.deltaspan.query.routes.NearestSources.NO_SOURCE;
+import static io.deltaspan.query.routes.VertexLabels.NO_VERTEX;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.engine.route.RouteOptions;
+import io.deltaspan.engine.route.RouteTree;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.routes.VertexLabels;
+import io.deltaspan.tables.RowWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * Writes the rows of a {@link PairTable} in the columns of {@link PairSelection#listColumns}. It
+ * keeps what they need of each route as <em>steps</em>: edges that routes with a common start
+ * share.
+ */
+final class PairEncoder {
+  private static final int NO_STEP = -1;
+
+  /** The columns from sequence to distance. */
+  private static final int ROUTE_EDGE_COLUMN_COUNT = 6;
+
+  private final PairTable table;
+  private final PairSelection selection;
+  private final ResultCatalog.Result result;
+  private final VertexLabels labels = new VertexLabels();
+
+  // By slot.
+  private final int[] sourceKeys;
+  private final int[] vertexKeys;
+  private final int[] lastSteps;
+
+  // By step. The distance and the sums are those at its head.
+  private final IntArrayList previousSteps = new IntArrayList();
+  private final IntArrayList tailKeys = new IntArrayList();
+  private final LongArrayList edgeIds = new LongArrayList();
+  private final LongArrayList weights = new LongArrayList();
+  private final LongArrayList distances = new LongArrayList();
+  private final LongArrayList[] sums;
+
+  private final int maxRowCount;
+  private int routeRowCount;
+
+  /** Traces the routes, and fetches the ids. */
+  PairEncoder(PairTable table) {
+    this.table = table;
+    selection = table.selection;
+    result = selection.getResult();
+    maxRowCount = selection.getMaxRowCount();
+    long[] sourceAddresses = result.requireDistances().getSpec().sourceAddresses();
+    sourceKeys = new int[table.sources.length];
+    vertexKeys = new int[sourceKeys.length];
+    for (int slot : table.rows) {
+      int source = table.sources[slot];
+      sourceKeys[slot] = source == NO_SOURCE ? NO_VERTEX : labels.addVertex(sourceAddresses[source]);
+      vertexKeys[slot] = labels.addVertex(table.addresses[slot]);
+    }
+    lastSteps = new int[sourceKeys.length];
+    Arrays.fill(lastSteps, NO_STEP);
+    sums =
+        Stream.generate(LongArrayList::new)
+            .limit(selection.attributes().size())
+            .toArray(LongArrayList[]::new);
+    RouteOptions options = selection.findRouteOptions();
+    if (options != null) {
+      table.traceRoutes(options, selection.hasRoutes() ? this::addRoutes : this::addLastSteps);
+    }
+    labels.fetchLabels(table.cells, selection.filters().hasGeometry());
+  }
+
+  private void addRoutes(RouteTree tree, int[] slots) {
+    DistanceLayout arithmetic = result.layout().weightFormat().toDistanceLayout();
+    long[] words = tree.computeDistances(arithmetic);
+    int[] stepOfNode = new int[tree.getNodeCount()];
+    stepOfNode[RouteTree.ROOT] = NO_STEP;
+    for (int node : tree.getOrder()) {
+      stepOfNode[node] = addStep(tree, node);
+      previousSteps.add(stepOfNode[tree.getParent(node)]);
+      weights.add(tree.getWeight(node));
+      distances.add(arithmetic.roundDistance(words, node));
+    }
+    for (int target = 0; target < slots.length; target++) {
+      int node = tree.getTargetNode(target);
+      lastSteps[slots[target]] = stepOfNode[node];
+      if (arithmetic.roundDistance(words, node) != table.distances[slots[target]]) {
+        throw new DeltaspanException(
+            ErrorCode.DATA_LOST, "the edges of a route do not add up to its stored distance");
+      }
+    }
+    checkRowCount(distances.size());
+  }
+
+  /** A client may have made up the cuts of a piece. Only a single pair cannot be cut. */
+  private void checkRowCount(int rowCount) {
+    ExportSelection.requireValid(
+        table.sources.length == table.slotsPerPair || rowCount <= maxRowCount,
+        "the piece is larger than those of the plan");
+  }
+
+  private void addLastSteps(RouteTree tree, int[] slots) {
+    for (int target = 0; target < slots.length; target++) {
+      int node = tree.getTargetNode(target);
+      lastSteps[slots[target]] = node == RouteTree.ROOT ? NO_STEP : addStep(tree, node);
+    }
+  }
+
+  private int addStep(RouteTree tree, int node) {
+    boolean hasEdges = selection.hasRoutes() || selection.hasPredecessors();
+    tailKeys.add(hasEdges ? labels.addVertex(tree.getAddress(tree.getParent(node))) : NO_VERTEX);
+    edgeIds.add(tree.getEdgeId(node));
+    for (int sum = 0; sum < sums.length; sum++) {
+      sums[sum].add(tree.getSum(sum, node));
+    }
+    return edgeIds.size() - 1;
+  }
+
+  /** Returns the rows as a whole file. */
+  byte[] encodeTable() {
+    ExportSelection filters = selection.filters();
+    return filters
+        .format()
+        .encodeTable(
+            selection.listColumns(),
+            result.layout().weightFormat(),
+            filters.verbatimIds(),
+            this::writeRows);
+  }
+
+  /** See {@link PairExporter#readSums}; the table has one pair. */
+  List<Map<String, String>> listSums() {
+    if (!table.isReached(0)) {
+      return List.of();
+    }
+    IntArrayList steps = selection.hasRoutes() ? listSteps(0) : IntArrayList.of(lastSteps[0]);
+    return steps.intStream()
+        .mapToObj(
+            step -> {
+              Map<String, String> sumsByName = new LinkedHashMap<>();
+              for (int sum = 0; sum < sums.length; sum++) {
+                EdgeAttribute attribute = selection.attributes().get(sum);
+                sumsByName.put(attribute.name(), attribute.format().format(getSum(sum, step)));
+              }
+              return sumsByName;
+            })
+        .toList();
+  }
+
+  /** Returns the steps of a route, from the source on. */
+  private IntArrayList listSteps(int slot) {
+    IntArrayList steps = new IntArrayList();
+    for (int step = lastSteps[slot]; step != NO_STEP; step = previousSteps.getInt(step)) {
+      steps.add(step);
+    }
+    IntArrays.reverse(steps.elements(), 0, steps.size());
+    return steps;
+  }
+
+  private long getSum(int sum, int step) {
+    return step == NO_STEP ? 0 : sums[sum].getLong(step);
+  }
+
+  private void writeRows(RowWriter rows) {
+    rows.markOrigin(result.job().jobId(), result.snapshot().name());
+    for (int slot : table.rows) {
+      if (!selection.hasRoutes()) {
+        writePair(rows, slot);
+      } else if (table.isReached(slot)) {
+        writeRoute(rows, slot);
+      } else {
+        writeMissingRoute(rows, slot);
+      }
+    }
+  }
+
+  private void writePair(RowWriter rows, int slot) {
+    labels.writeId(rows, sourceKeys[slot]);
+    labels.writeId(rows, vertexKeys[slot]);
+    ExportSelection base = selection.base();
+    if (base != null) {
+      writeNumber(rows, table.baseDistances[slot], base.result().layout().weightFormat());
+    }
+    writeNumber(rows, table.distances[slot], result.layout().weightFormat());
+    writeRank(rows, slot);
+    if (base != null && selection.hasBaseSources()) {
+      writeBaseSource(rows, base, table.baseSources[slot]);
+    }
+    int step = lastSteps[slot];
+    if (selection.hasPredecessors()) {
+      int predecessor = step == NO_STEP ? NO_VERTEX : tailKeys.getInt(step);
+      labels.writeId(rows, predecessor);
+      if (step == NO_STEP) {
+        rows.addEmpty();
+      } else {
+        rows.addId(edgeIds.getLong(step));
+      }
+      finishRow(rows, slot, step, predecessor, vertexKeys[slot]);
+    } else {
+      finishRow(rows, slot, step, vertexKeys[slot]);
+    }
+  }
+
+  private static void writeBaseSource(RowWriter rows, ExportSelection base, int source) {
+    if (source == NO_SOURCE) {
+      rows.addEmpty();
+    } else if (base.result().names() == null) {
+      rows.addVertexId(source, base.result().requireDistances().getSpec().sourceIds()[source]);
+    } else {
+      byte[] name = PairTable.listSourceNames(base).get(source).getBytes(StandardCharsets.UTF_8);
+      rows.addVertexName(source, name, 0, name.length);
+    }
+  }
+
+  private void writeRoute(RowWriter rows, int slot) {
+    IntArrayList route = listSteps(slot);
+    routeRowCount += route.size();
+    checkRowCount(routeRowCount);
+    for (int sequence = 1; sequence <= route.size(); sequence++) {
+      int step = route.getInt(sequence - 1);
+      int tail = tailKeys.getInt(step);
+      int head = sequence == route.size() ? vertexKeys[slot] : tailKeys.getInt(route.getInt(sequence));
+      labels.writeId(rows, sourceKeys[slot]);
+      labels.writeId(rows, vertexKeys[slot]);
+      rows.addId(sequence);
+      rows.addId(edgeIds.getLong(step));
+      labels.writeId(rows, tail);
+      labels.writeId(rows, head);
+      rows.addWeight(weights.getLong(step));
+      rows.addWeight(distances.getLong(step));
+      writeRank(rows, slot);
+      finishRow(rows, slot, step, tail, head);
+    }
+  }
+
+  private void writeMissingRoute(RowWriter rows, int slot) {
+    labels.writeId(rows, sourceKeys[slot]);
+    labels.writeId(rows, vertexKeys[slot]);
+    for (int column = 0; column < ROUTE_EDGE_COLUMN_COUNT; column++) {
+      rows.addEmpty();
+    }
+    writeRank(rows, slot);
+    finishRow(rows, slot, NO_STEP, NO_VERTEX);
+  }
+
+  private void writeRank(RowWriter rows, int slot) {
+    if (selection.hasRanks()) {
+      long rank = table.isReached(slot) ? 1 + slot % table.slotsPerPair : UNREACHABLE;
+      writeNumber(rows, rank, WeightFormat.INTEGER);
+    }
+  }
+
+  /** Writes the sums at the head of {@code step}, and the geometry of {@code keys}. */
+  private void finishRow(RowWriter rows, int slot, int step, int... keys) {
+    for (int sum = 0; sum < sums.length; sum++) {
+      long value = table.isReached(slot) ? getSum(sum, step) : UNREACHABLE;
+      writeNumber(rows, value, selection.attributes().get(sum).format());
+    }
+    if (selection.filters().hasGeometry()) {
+      labels.writeGeometry(rows, keys);
+    }
+    rows.endRow();
+  }
+
+  private static void writeNumber(RowWriter rows, long value, WeightFormat format) {
+    if (value == UNREACHABLE) {
+      rows.addEmpty();
+    } else {
+      rows.addNumber(value, format);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.deltaspan.query.rows;
+
+import static io.deltaspan.format.WeightFormat.UNREACHABLE;
+import static io.deltaspan.query.routes.NearestSources.NO_SOURCE;
+
+import io.deltaspan.api.PairBlock;
+import io.deltaspan.engine.route.RouteOptions;
+import io.deltaspan.engine.route.RouteTree;
+import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.query.result.DistanceResult;
+import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.Grouping;
+import io.deltaspan.query.routes.NearestSources;
+import io.deltaspan.query.routes.ResultCells;
+import io.deltaspan.query.routes.RouteService;
+import io.deltaspan.query.routes.VertexLabels;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The distances of consecutive pairs of a {@link PairBlock}. A pair is one <em>slot</em> of the
+ * arrays, and a vertex with nearest sources has one per rank.
+ */
+final class PairTable {
+  final PairSelection selection;
+  final ResultCells cells;
+  final int slotsPerPair;
+
+  // By slot.
+  final int[] sources;
+  final long[] addresses;
+  final long[] distances;
+  final long[] baseDistances;
+
+  /** Indexes among the base job's sources. */
+  final int[] baseSources;
+
+  /** The ascending slots that the export has. */
+  final int[] rows;
+
+  /** Reads the pairs from {@code start} to {@code end}, exclusive. */
+  PairTable(
+      RouteService service,
+      VertexResolver resolver,
+      PairSelection selection,
+      int cell,
+      PairBlock block,
+      long start,
+      long end) {
+    this.selection = selection;
+    cells = service.openCells(selection.getResult());
+    int[] blockSources = selection.listSources(block);
+    long[] blockAddresses = block.addresses();
+    int vertexCount = Math.max(1, selection.countVertices(cell, block));
+    long[] pairAddresses = new long[(int) (end - start)];
+    int[] pairSources = new int[pairAddresses.length];
+    int source = (int) (start / vertexCount);
+    for (int pair = 0, vertex = (int) (start % vertexCount); pair < pairSources.length; pair++) {
+      pairAddresses[pair] =
+          blockAddresses == null ? VertexAddress.pack(cell, vertex) : blockAddresses[vertex];
+      pairSources[pair] = blockSources[block.zipped() ? vertex : source];
+      if (++vertex == vertexCount) {
+        vertex = 0;
+        source++;
+      }
+    }
+    NearestSources slots = readSlots(cells, selection.filters(), pairSources, pairAddresses);
+    slotsPerPair = slots.count();
+    sources = slots.sourceIndexes();
+    distances = slots.distances();
+    addresses = new long[sources.length];
+    Arrays.setAll(addresses, slot -> pairAddresses[slot / slotsPerPair]);
+
+    ExportSelection base = selection.base();
+    baseDistances = new long[base == null ? 0 : sources.length];
+    baseSources = new int[baseDistances.length];
+    if (base != null) {
+      readBase(service.openCells(base.result()), resolver, base);
+    }
+    boolean keepsUnreached = selection.keepsUnreached();
+    rows =
+        IntStream.range(0, sources.length)
+            .filter(slot -> isReached(slot) || (keepsUnreached && slot % slotsPerPair == 0))
+            .filter(slot -> base == null || differsFromBase(slot, base))
+            .toArray();
+  }
+
+  private NearestSources readSlots(
+      ResultCells job, ExportSelection filters, int[] pairSources, long[] pairAddresses) {
+    long limit = filters.maxDistance();
+    int count = selection.nearestCount();
+    if (count == 0) {
+      return new NearestSources(1, pairSources, job.readPairs(pairSources, pairAddresses, limit));
+    }
+    NearestSources nearest = job.readNearest(filters.sourceIndexes(), pairAddresses, limit, count);
+    Arrays.setAll(
+        nearest.distances(),
+        slot -> nearest.sourceIndexes()[slot] == NO_SOURCE ? UNREACHABLE : nearest.distances()[slot]);
+    return nearest;
+  }
+
+  /** A vertex that the base's snapshot lacks is unreachable there. */
+  private void readBase(ResultCells baseCells, VertexResolver resolver, ExportSelection base) {
+    VertexLabels vertices = new VertexLabels();
+    int[] keys = Arrays.stream(addresses).mapToInt(vertices::addVertex).toArray();
+    long[] baseAddresses =
+        Grouping.selectLongs(
+            findBaseAddresses(baseCells, resolver, vertices.listAddresses()), keys);
+    int[] known =
+        IntStream.range(0, keys.length)
+            .filter(slot -> baseAddresses[slot] != VertexAddress.ABSENT)
+            .toArray();
+    DistanceResult baseResult = base.result().requireDistances();
+    int[] baseSourceOfSource =
+        listSourceNames(selection.filters()).stream().mapToInt(baseResult::findSourceIndex).toArray();
+    int[] knownSources = new int[0];
+    if (selection.nearestCount() == 0) {
+      knownSources = Grouping.selectInts(baseSourceOfSource, Grouping.selectInts(sources, known));
+      ExportSelection.requireValid(
+          Arrays.stream(knownSources).allMatch(source -> source >= 0),
+          "the piece is not one of the plan");
+    }
+    NearestSources slots =
+        readSlots(baseCells, base, knownSources, Grouping.selectLongs(baseAddresses, known));
+    Arrays.fill(baseDistances, UNREACHABLE);
+    Arrays.fill(baseSources, NO_SOURCE);
+    for (int index = 0; index < known.length; index++) {
+      baseDistances[known[index]] = slots.distances()[index];
+      baseSources[known[index]] = slots.sourceIndexes()[index];
+    }
+  }
+
+  /** A derivation keeps the addresses of most vertices, so only the others are looked up by id. */
+  private long[] findBaseAddresses(ResultCells baseCells, VertexResolver resolver, long[] vertices) {
+    int[] vertexCounts = baseCells.getResult().layout().cellVertexCounts();
+    int[] present =
+        IntStream.range(0, vertices.length)
+            .filter(index -> PairSelection.hasVertex(vertexCounts, vertices[index]))
+            .toArray();
+    long[] ids = cells.readIds(Grouping.selectLongs(vertices, present));
+    long[] baseIds = baseCells.readIds(Grouping.selectLongs(vertices, present));
+    long[] baseAddresses = new long[vertices.length];
+    Arrays.fill(baseAddresses, VertexAddress.ABSENT);
+    for (int index = 0; index < present.length; index++) {
+      if (ids[index] == baseIds[index]) {
+        baseAddresses[present[index]] = vertices[present[index]];
+      }
+    }
+    int[] moved =
+        IntStream.range(0, vertices.length)
+            .filter(index -> baseAddresses[index] == VertexAddress.ABSENT)
+            .toArray();
+    long[] found =
+        resolver.findAddresses(
+            baseCells.getResult().snapshot(),
+            cells.readNames(Grouping.selectLongs(vertices, moved)));
+    for (int index = 0; index < moved.length; index++) {
+      baseAddresses[moved[index]] = found[index];
+    }
+    return baseAddresses;
+  }
+
+  static List<String> listSourceNames(ExportSelection job) {
+    return job.result().requireDistances().getSpec().sourceNames();
+  }
+
+  boolean isReached(int slot) {
+    return distances[slot] != UNREACHABLE;
+  }
+
+  /** Distances of different encodings are equal if they print alike. */
+  private boolean differsFromBase(int slot, ExportSelection base) {
+    if (!isReached(slot) || baseDistances[slot] == UNREACHABLE) {
+      return distances[slot] != baseDistances[slot];
+    }
+    WeightFormat format = selection.getResult().layout().weightFormat();
+    WeightFormat baseFormat = base.result().layout().weightFormat();
+    boolean isEqual =
+        format.hasEncodingOf(baseFormat)
+            ? distances[slot] == baseDistances[slot]
+            : format.format(distances[slot]).equals(baseFormat.format(baseDistances[slot]));
+    return !isEqual
+        || (selection.nearestCount() > 0
+            && !listSourceNames(selection.filters())
+                .get(sources[slot])
+                .equals(listSourceNames(base).get(baseSources[slot])));
+  }
+
+  /** Passes the routes of the reached rows to {@code consumer}, with the slot of each target. */
+  void traceRoutes(RouteOptions options, BiConsumer<RouteTree, int[]> consumer) {
+    int[] reached = Arrays.stream(rows).filter(this::isReached).toArray();
+    int[] slots =
+        Grouping.selectInts(
+            reached, Grouping.groupByKey(Grouping.selectInts(sources, reached)).order());
+    cells
+        .createTracer(options)
+        .traceRoutes(
+            Grouping.selectInts(sources, slots),
+            Grouping.selectLongs(addresses, slots),
+            (tree, start, end) -> consumer.accept(tree, Arrays.copyOfRange(slots, start, end)));
+  }
+}
