@@ -18,6 +18,7 @@ class CellPieces(Model):
     http_addresses: list[str]
     vertex_indexes: list[int] | None = None
     batch: int | None = None
+    block: dict[str, Any] | None = None
 
 
 class ExportPlan(Model):
@@ -36,7 +37,8 @@ class ExportPlan(Model):
                 continue
             for cell in cells:
                 for index in range(cell.piece_count):
-                    yield cell, {"export": self.export, "index": index, **_describe_targets(cell)}
+                    piece = {"export": self.export, "index": index, "block": cell.block}
+                    yield cell, piece | _describe_targets(cell)
 
 
 def _describe_targets(cell: CellPieces) -> dict[str, Any]:

@@ -10,7 +10,7 @@ _OPTION = re.compile(
     r"(?: (?!--)(?P<value>'[^']*'|[^\s;()]*[^\s;().,:]))?"
 )
 _ARGUMENT_BY_FLAG = {"undirected": "directed=False", "no-index": "use_index=False"}
-_KEYWORD_BY_FLAG = {"format": "file_format"}
+_KEYWORD_BY_FLAG = {"format": "file_format", "sum": "sum_attributes"}
 
 
 def translate_options(message: str) -> str:

@@ -15,9 +15,14 @@ from typing import IO, Literal, TypeAlias
 
 from deltaspan.errors import InvalidInputError
 
-FileFormat: TypeAlias = Literal["csv", "parquet"]
+FileFormat: TypeAlias = Literal["csv", "parquet", "geojson"]
 
-_FORMAT_BY_SUFFIX: dict[str, FileFormat] = {".csv": "csv", ".parquet": "parquet", ".pq": "parquet"}
+_FORMAT_BY_SUFFIX: dict[str, FileFormat] = {
+    ".csv": "csv",
+    ".parquet": "parquet",
+    ".pq": "parquet",
+    ".geojson": "geojson",
+}
 _EXTENSION = re.compile(r"\.\d*[a-z][a-z\d]*")
 _UNSUPPORTED_NAME = re.compile(r"(?i).*\.(gz|zst|xz|bz2|zip|xlsx?|json)")
 _DESCRIPTOR_PATH = re.compile(r"/(?:dev|proc/(\d+)(?:/task/\d+)?)/fd/(\d+)")

@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import json
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from decimal import Decimal
+from typing import Any, Literal, TypeAlias
 from urllib.parse import quote, urlencode
 
 import pandas as pd
@@ -13,11 +15,15 @@ import pyarrow.compute as pc
 
 from deltaspan import values
 from deltaspan.errors import InvalidInputError, VerificationError
+from deltaspan.flows import Demands, FlowRows
+from deltaspan.inputs import ArrowStream
 from deltaspan.models import Job, JobSummary, Priority, Snapshot
 from deltaspan.rows import Rows
 from deltaspan.session import Session
 from deltaspan.transport import format_path
 from deltaspan.values import VertexId, VertexIds, Weight
+
+Pairs: TypeAlias = "pd.DataFrame | ArrowStream | Iterable[tuple[VertexId, VertexId]]"
 
 
 @dataclass(frozen=True)
@@ -27,7 +33,7 @@ class ShortestPath:
     distance: Weight
     vertices: list[VertexId]
     edge_ids: list[int]
-    _edges: list[dict[str, str]] = field(repr=False, compare=False)
+    _edges: list[dict[str, Any]] = field(repr=False, compare=False)
     _snapshot: Snapshot = field(repr=False, compare=False)
 
     def to_pandas(self) -> pd.DataFrame:
@@ -35,7 +41,10 @@ class ShortestPath:
         return values.convert_to_pandas(self.to_arrow())
 
     def to_arrow(self) -> pa.Table:
-        """Return ``edge_id, source, target, weight, distance`` in the direction of travel."""
+        """Return ``edge_id, source, target, weight, distance`` in the direction of travel.
+
+        Each summed attribute adds a column with its sum up to the edge's target.
+        """
         columns = {"edge_id": pa.array(self.edge_ids, pa.int64())}
         for name in ("source", "target"):
             texts = [edge[name] for edge in self._edges]
@@ -43,6 +52,10 @@ class ShortestPath:
         for name in ("weight", "distance"):
             texts = [edge[name] for edge in self._edges]
             columns[name] = values.create_weight_array(texts, self._snapshot.weight_type)
+        for name in self._edges[0].get("sums", ()) if self._edges else ():
+            texts = [edge["sums"][name] for edge in self._edges]
+            column_name = f"{name}_sum" if name in columns else name
+            columns[column_name] = values.create_weight_array(texts, "decimal")
         return pa.table(columns)
 
 
@@ -109,9 +122,18 @@ class SsspResult(_Result):
         text = self._fetch_pair("distance", source, vertex).get("distance")
         return None if text is None else values.parse_weight(text, self.snapshot.weight_type)
 
-    def get_path(self, source: VertexId, vertex: VertexId) -> ShortestPath | None:
+    def get_sums(
+        self, source: VertexId, vertex: VertexId, sum_attributes: str | Iterable[str]
+    ) -> dict[str, Decimal] | None:
+        """Return each attribute's sum along the route, or None if ``vertex`` is unreachable."""
+        sums = self._fetch_pair("distance", source, vertex, sum_attributes).get("sums")
+        return None if sums is None else {name: Decimal(text) for name, text in sums.items()}
+
+    def get_path(
+        self, source: VertexId, vertex: VertexId, *, sum_attributes: str | Iterable[str] = ()
+    ) -> ShortestPath | None:
         """Return a shortest path, always the same one, or None if ``vertex`` is unreachable."""
-        response = self._fetch_pair("path", source, vertex)
+        response = self._fetch_pair("path", source, vertex, sum_attributes)
         if response.get("distance") is None:
             return None
         edges = response["edges"]
@@ -131,20 +153,74 @@ class SsspResult(_Result):
         targets: VertexIds | None = None,
         max_distance: Weight | str | None = None,
         nearest: bool = False,
+        pairs: Pairs | None = None,
+        nearest_count: int | None = None,
+        base: SsspResult | Job | str | None = None,
+        omit_unreached: bool = False,
+        skip_unknown_ids: bool = False,
+        routes: bool = False,
+        predecessors: bool = False,
+        sum_attributes: str | Iterable[str] = (),
+        geometry: bool = False,
     ) -> Rows:
         """Select rows ``source, vertex, distance``; by default one per source and reached vertex.
 
         The nodes apply the filters, which combine freely. ``max_distance`` is inclusive. Each of
         ``targets`` gets its rows, with a null distance where it is unreachable or too far. With
-        ``nearest``, a vertex gets only the row of its nearest source.
+        ``nearest``, a vertex gets only the row of its nearest source. The other keywords are the
+        options of ``deltaspan export``; ``pairs`` is a table of ``source, vertex`` or has tuples.
         """
         filters = {
             "sources": _format_source_filter(sources),
             "targets": None if targets is None else values.format_ids("targets", targets),
             "max_distance": values.format_weight(max_distance),
             "nearest": nearest,
+            "pairs": None if pairs is None else values.format_pairs(pairs),
+            "nearest_count": nearest_count,
+            "base": base if base is None or isinstance(base, str) else base.job_id,
+            "omit_unreached": omit_unreached or None,
+            "skip_unknown_ids": skip_unknown_ids or None,
+            "routes": routes or None,
+            "predecessors": predecessors or None,
+            "sum": _list_names(sum_attributes) or None,
+            "geometry": geometry or None,
         }
         return Rows(self._session, format_path("jobs", self.job_id), filters)
+
+    def select_routes(self, pairs: Pairs, **options: Any) -> Rows:
+        """Select the edges of each pair's route. ``options`` are those of :meth:`select_rows`."""
+        return self.select_rows(pairs=pairs, routes=True, **options)
+
+    def select_edge_flows(
+        self,
+        demands: Demands,
+        *,
+        columns: Mapping[str, str] | None = None,
+        skip_unknown_ids: bool = False,
+        geometry: bool = False,
+        skip_lines: int = 0,
+        keep_totals: bool = False,
+        decimal_separator: Literal[".", ","] | None = None,
+    ) -> Rows:
+        """Select ``edge_id, source, target, flow``: the sum of ``demands`` over their routes.
+
+        ``demands`` is a table or a file of ``source, vertex, demand``; ``columns`` maps these roles
+        to other names. The demand without a route is logged.
+        """
+        entries = [f"{role}={name}" for role, name in (columns or {}).items()]
+        options = {
+            "columns": ",".join(entries) or None,
+            "skip_unknown_ids": skip_unknown_ids,
+            "geometry": geometry,
+            "skip_lines": skip_lines,
+            "keep_totals": keep_totals,
+            "decimal_separator": decimal_separator,
+        }
+        return FlowRows(self._session, format_path("jobs", self.job_id), demands, options)
+
+    def get_edge_flows(self, demands: Demands, **options: Any) -> pd.DataFrame:
+        """Return the rows of :meth:`select_edge_flows`."""
+        return self.select_edge_flows(demands, **options).to_pandas()
 
     def get_distance_table(
         self, targets: VertexIds, *, sources: VertexIds | None = None
@@ -180,13 +256,25 @@ class SsspResult(_Result):
         """Check the distances by certificate on the cluster, or raise ``VerificationError``."""
         return self._run_verification(_format_source_filter(sources), priority)
 
-    def _fetch_pair(self, resource: str, source: VertexId, vertex: VertexId) -> Any:
+    def _fetch_pair(
+        self,
+        resource: str,
+        source: VertexId,
+        vertex: VertexId,
+        sum_attributes: str | Iterable[str] = (),
+    ) -> Any:
         pair = {
             "source": values.format_id("source", source),
             "vertex": values.format_id("vertex", vertex),
         }
+        if names := _list_names(sum_attributes):
+            pair["sum"] = ",".join(names)
         path = f"{format_path('jobs', self.job_id, resource)}?{urlencode(pair, quote_via=quote)}"
         return json.loads(self._session.transport.fetch_path(path))
+
+
+def _list_names(names: str | Iterable[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)
 
 
 def _pivot_distances(rows: pa.Table, sources: pa.Array, targets: pa.Array) -> pd.DataFrame:
@@ -237,9 +325,9 @@ class MstResult(_Result):
         """With terminals, no forest that connects them weighs less."""
         return None if self._summary.lower_bound is None else float(self._summary.lower_bound)
 
-    def select_rows(self) -> Rows:
+    def select_rows(self, *, geometry: bool = False) -> Rows:
         """Select the rows ``edge_id, source, target, weight``, one per edge of the forest."""
-        return Rows(self._session, format_path("jobs", self.job_id), {})
+        return Rows(self._session, format_path("jobs", self.job_id), {"geometry": geometry or None})
 
     def get_edges(self) -> pd.DataFrame:
         """Return the rows of :meth:`select_rows`."""

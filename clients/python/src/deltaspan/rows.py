@@ -29,7 +29,7 @@ T = TypeVar("T")
 _WINDOW_BYTES = 512 << 20
 
 
-def _log_notes(notes: list[str]) -> None:
+def log_notes(notes: list[str]) -> None:
     for note in notes:
         logger.warning("%s", translate_options(note))
 
@@ -50,6 +50,16 @@ class Rows:
         """Download all rows into an Arrow table."""
         return pa.concat_tables(self.iter_tables())
 
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
+        """Stream the rows to DuckDB, Polars or another Arrow library, in bounded memory."""
+        tables = self.iter_tables()
+        first = next(tables)
+        batches = (
+            batch for table in itertools.chain([first], tables) for batch in table.to_batches()
+        )
+        reader = pa.RecordBatchReader.from_batches(first.schema, batches)
+        return reader.__arrow_c_stream__(requested_schema)
+
     def iter_tables(self) -> Generator[pa.Table, None, None]:
         """Yield the rows in order, in bounded memory, as one or more Arrow tables."""
 
@@ -69,7 +79,7 @@ class Rows:
         """Write the same bytes as ``deltaspan export``. ``path`` appears only when it is whole.
 
         ``"-"`` is standard output. An existing file keeps its permissions. ``file_format`` is
-        required if ``path`` has an extension other than ``.csv``, ``.parquet`` and ``.pq``.
+        required if ``path`` has an extension other than those of its formats.
         ``verbatim_ids`` leaves text ids in CSV unescaped even if they look like formulas.
         """
         # Path would turn "./-", the name of a file, into "-".
@@ -95,7 +105,7 @@ class Rows:
 
         An export of more than ``max_size`` bytes, by default 256 GiB, is refused before it starts.
         """
-        if not self._path.startswith("/v1/jobs/"):
+        if not self._can_export_on_server():
             raise InvalidInputError("only the result of a job can be exported on the server")
         path = f"{self._path}/server-export?wait_millis={POLL_MILLIS}"
         selection = self._create_export(file_format, verbatim_ids)
@@ -106,21 +116,28 @@ class Rows:
                 body = self._session.transport.send_request(request)
                 export = ServerExport.model_validate_json(body)
                 if poll_count == 0:
-                    _log_notes(export.notes)
+                    log_notes(export.notes)
                 bar.total = export.part_count
                 bar.update(export.finished_part_count - bar.n)
                 if export.state == "complete":
                     break
         return export
 
+    def _can_export_on_server(self) -> bool:
+        return self._path.startswith("/v1/jobs/")
+
+    def _fetch_plan(self, export: Mapping[str, Any]) -> ExportPlan:
+        request = create_post(f"{self._path}/export-plan", export)
+        plan = ExportPlan.model_validate_json(self._session.transport.send_request(request))
+        log_notes(plan.notes)
+        return plan
+
     def _fetch_pieces(
         self, export: Mapping[str, Any], decode_piece: Callable[[bytes], T]
     ) -> Generator[T, None, None]:
         """Fetch and decode the pieces in parallel, each from a node that stores its cell."""
         transport = self._session.transport
-        request = create_post(f"{self._path}/export-plan", export)
-        plan = ExportPlan.model_validate_json(transport.send_request(request))
-        _log_notes(plan.notes)
+        plan = self._fetch_plan(export)
 
         def fetch_piece(piece: tuple[CellPieces, dict[str, Any]]) -> T:
             cell, body = piece
@@ -145,6 +162,9 @@ class Rows:
 
     def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
         """Joining Parquet pieces means rewriting their footers, which is left to one node."""
+        if export.get("skip_unknown_ids"):
+            # Only a plan has notes.
+            self._fetch_plan({**export, "routes": None})
         request = create_post(f"{self._path}/export", export, streamed=True)
         with (
             closing(self._session.transport.stream_response(request)) as blocks,
@@ -154,4 +174,5 @@ class Rows:
                 bar.update(file.write(block))
 
     def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
-        return {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}
+        export = {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}
+        return export | {"geometry": True} if file_format == "geojson" else export

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import re
 from array import ArrayType
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Sized
 from datetime import timedelta
 from decimal import Decimal
 from numbers import Integral
-from typing import TypeAlias
+from typing import Any, TypeAlias
 from uuid import UUID
 
 import numpy as np
@@ -52,6 +52,22 @@ def format_ids(parameter: str, vertex_ids: VertexIds) -> list[str]:
         vertex_ids = sorted(vertex_ids, key=_get_sort_key)
     values = vertex_ids.to_pylist() if hasattr(vertex_ids, "to_pylist") else vertex_ids
     return [format_id(parameter, value) for value in values]
+
+
+def format_pairs(pairs: Any) -> dict[str, list[str]]:
+    """Accepts a table with the columns ``source`` and ``vertex``, or an iterable of pairs."""
+    if hasattr(pairs, "__arrow_c_stream__"):
+        table = pairs if isinstance(pairs, pd.DataFrame) else pa.table(pairs)
+        names = list(table.columns if isinstance(table, pd.DataFrame) else table.column_names)
+        if names.count("source") != 1 or names.count("vertex") != 1:
+            raise InvalidInputError(f"pairs needs the columns source and vertex, but has {names}")
+        sources, vertices = table["source"], table["vertex"]
+    else:
+        rows = list(pairs) if isinstance(pairs, Iterable) else [pairs]
+        if any(isinstance(row, str) or not isinstance(row, Sized) or len(row) != 2 for row in rows):
+            raise InvalidInputError("pairs must be a table, or an iterable of (source, vertex)")
+        sources, vertices = [row[0] for row in rows], [row[1] for row in rows]
+    return {"sources": format_ids("pairs", sources), "vertices": format_ids("pairs", vertices)}
 
 
 def require_exact_floats(parameter: str, ids: Iterable[object]) -> None:
