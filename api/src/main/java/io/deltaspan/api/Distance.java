@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sums the requested attributes' sums along the route, by name
  */
-public record Distance(String source, String vertex, @Nullable String distance, @Nullable Map<String, String> sums) {
+public record Distance(
+    String source, String vertex, @Nullable String distance, @Nullable Map<String, String> sums) {
   public Distance(String source, String vertex, @Nullable String distance) {
     this(source, vertex, distance, null);
   }

@@ -19,7 +19,7 @@ public record ExportPiece(
     int index,
     @JsonSetter(contentNulls = Nulls.FAIL) int @Nullable [] vertexIndexes,
     @Nullable List<CellTargets> batch,
- @Nullable PairBlock block) {
+    @Nullable PairBlock block) {
   /** The targets of a table in one cell. */
   public record CellTargets(int cell, @JsonSetter(contentNulls = Nulls.FAIL) int[] vertexIndexes) {}
 

@@ -33,7 +33,12 @@ public record ExportPlan(
       List<String> httpAddresses,
       @Nullable Integer batch,
       @Nullable PairBlock block) {
-    public CellPieces(int cell, int pieceCount, int @Nullable [] vertexIndexes, List<String> httpAddresses, @Nullable Integer batch) {
+    public CellPieces(
+        int cell,
+        int pieceCount,
+        int @Nullable [] vertexIndexes,
+        List<String> httpAddresses,
+        @Nullable Integer batch) {
       this(cell, pieceCount, vertexIndexes, httpAddresses, batch, null);
     }
   }
@@ -54,7 +59,10 @@ public record ExportPlan(
     CellPieces first = group.getFirst();
     if (first.batch == null) {
       return IntStream.range(0, first.pieceCount)
-          .mapToObj(index -> new ExportPiece(export, first.cell, index, first.vertexIndexes, null, first.block));
+          .mapToObj(
+              index ->
+                  new ExportPiece(
+                      export, first.cell, index, first.vertexIndexes, null, first.block));
     }
     List<ExportPiece.CellTargets> batch =
         group.stream()

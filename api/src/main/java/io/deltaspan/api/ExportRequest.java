@@ -1,7 +1,7 @@
 package io.deltaspan.api;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,8 +83,26 @@ public record ExportRequest(
       @Nullable Boolean nearest,
       @Nullable String format,
       @Nullable Boolean verbatimIds) {
-    this(sources, targets, maxDistance, nearest, format, verbatimIds, null, null, null, null,
-        null, null, null, null, null, null, null, null, null);
+    this(
+        sources,
+        targets,
+        maxDistance,
+        nearest,
+        format,
+        verbatimIds,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Selects every row for each source, not only for the nearest. */
@@ -166,7 +184,9 @@ public record ExportRequest(
     return withChanges(copy -> copy.snapshotId = id);
   }
 
-  /** Returns the request of a plan's pieces: without targets or pairs, and with each source once. */
+  /**
+   * Returns the request of a plan's pieces: without targets or pairs, and with each source once.
+   */
   public ExportRequest withoutTargets() {
     return withChanges(
         copy -> {

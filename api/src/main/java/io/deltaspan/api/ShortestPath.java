@@ -1,7 +1,7 @@
 package io.deltaspan.api;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +10,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record ShortestPath(
     String source, String vertex, @Nullable String distance, List<Edge> edges) {
-  /** An edge in the direction of travel; {@code distance} is that of its target.
+  /**
+   * An edge in the direction of travel; {@code distance} is that of its target.
    *
    * @param sums the requested attributes' sums up to its target, by name
    */
-  public record Edge(String edgeId, String source, String target, String weight, String distance, @Nullable Map<String, String> sums) {
+  public record Edge(
+      String edgeId,
+      String source,
+      String target,
+      String weight,
+      String distance,
+      @Nullable Map<String, String> sums) {
     public Edge(String edgeId, String source, String target, String weight, String distance) {
       this(edgeId, source, target, weight, distance, null);
     }

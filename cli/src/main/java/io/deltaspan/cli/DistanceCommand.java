@@ -13,8 +13,12 @@ final class DistanceCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    Distance distance = createClient().getDistance(query.jobId, query.source, query.vertex, query.sumNames);
+    Distance distance =
+        createClient().getDistance(query.jobId, query.source, query.vertex, query.sumNames);
     getConsole()
-        .printResult(distance, Objects.requireNonNullElse(distance.distance(), "unreachable") + VertexQuery.formatSums(distance.sums()));
+        .printResult(
+            distance,
+            Objects.requireNonNullElse(distance.distance(), "unreachable")
+                + VertexQuery.formatSums(distance.sums()));
   }
 }

@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
-    description = "Write a result as CSV, Parquet or GeoJSON. The output appears only when it is whole.",
+    description =
+        "Write a result as CSV, Parquet or GeoJSON. The output appears only when it is whole.",
     sortOptions = false,
     footer = {
       "%nExamples:",
@@ -108,7 +109,9 @@ final class ExportCommand extends BaseCommand implements Runnable {
 
   @Mixin ListOptions lists;
 
-  @Option(names = "--skip-unknown-ids", description = "Skip unknown targets and pairs, with a note.")
+  @Option(
+      names = "--skip-unknown-ids",
+      description = "Skip unknown targets and pairs, with a note.")
   boolean skipUnknownIds;
 
   @Option(names = "--max-distance", paramLabel = "D", description = "Only distances up to D.")
@@ -140,7 +143,11 @@ final class ExportCommand extends BaseCommand implements Runnable {
   @Option(names = "--predecessors", description = "Add the last edge of each row's route.")
   boolean predecessors;
 
-  @Option(names = "--sum", split = ",", paramLabel = "NAME", description = VertexQuery.SUM_DESCRIPTION)
+  @Option(
+      names = "--sum",
+      split = ",",
+      paramLabel = "NAME",
+      description = VertexQuery.SUM_DESCRIPTION)
   @Nullable List<String> sumNames;
 
   @Option(names = "--geometry", description = "Add each vertex's point, or each edge's line.")
@@ -197,17 +204,19 @@ final class ExportCommand extends BaseCommand implements Runnable {
         lists.collectVertexIds(sources, sourcesFile, this::fetchSnapshot, getConsole());
     requireUsage(sourceIds == null || !sourceIds.isEmpty(), sourcesFile + " lists no source");
     requireUsage(pairColumns.isEmpty() || pairsFile != null, "--columns needs --pairs-file");
-    ExportRequest filters = new ExportRequest(
-        sourceIds,
-        lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
-        maxDistance,
-        nearest,
-        selectedFormat,
-        verbatimIds);
+    ExportRequest filters =
+        new ExportRequest(
+            sourceIds,
+            lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
+            maxDistance,
+            nearest,
+            selectedFormat,
+            verbatimIds);
     return filters.withChanges(
         export -> {
           if (pairsFile != null) {
-            export.pairs = lists.readPairs(pairsFile, pairColumns, this::fetchSnapshot, getConsole());
+            export.pairs =
+                lists.readPairs(pairsFile, pairColumns, this::fetchSnapshot, getConsole());
           }
           export.nearestCount = nearestCount;
           export.base = baseJobId;

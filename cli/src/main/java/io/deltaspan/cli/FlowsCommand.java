@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     description = "Sum a table of demands over their routes, and write the flow of each used arc.",
     sortOptions = false,
-    footer = {"%nExample:", "  deltaspan flows JOB --demand-file orders.csv --output flows.parquet"})
+    footer = {
+      "%nExample:",
+      "  deltaspan flows JOB --demand-file orders.csv --output flows.parquet"
+    })
 final class FlowsCommand extends BaseCommand implements Runnable {
   @Parameters(paramLabel = "JOB", description = "A complete sssp job.")
   String jobId;
@@ -50,7 +53,9 @@ final class FlowsCommand extends BaseCommand implements Runnable {
       description = "The columns of the source, vertex and demand (default: by their names).")
   List<String> columns = List.of();
 
-  @Option(names = "--skip-unknown-ids", description = "Skip the rows with unknown ids, with a note.")
+  @Option(
+      names = "--skip-unknown-ids",
+      description = "Skip the rows with unknown ids, with a note.")
   boolean skipUnknownIds;
 
   @Option(names = "--skip-lines", paramLabel = "N", description = "Skip the table's first N lines.")
@@ -83,7 +88,8 @@ final class FlowsCommand extends BaseCommand implements Runnable {
             selectedFormat,
             verbatimIds,
             geometry || selectedFormat.equals("geojson"));
-    byte[] demands = ListOptions.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
+    byte[] demands =
+        ListOptions.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
     Console console = getConsole();
     ProgressListener listener = console.createProgressListener(jobId);
     DeltaspanClient client = createClient();

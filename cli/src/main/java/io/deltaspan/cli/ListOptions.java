@@ -1,18 +1,18 @@
 package io.deltaspan.cli;
 
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.Snapshot;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.tables.schema.IdList;
 import io.deltaspan.tables.schema.PairList;
-import java.util.Arrays;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.api.Snapshot;
-import io.deltaspan.tables.schema.IdList;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -62,11 +62,18 @@ final class ListOptions {
   /** Returns the pairs in {@code file}; {@code columns} has the entries of {@code --columns}. */
   ExportRequest.Pairs readPairs(
       Path file, List<String> columns, Supplier<Snapshot> snapshot, Console console) {
-    PairList.Options options = new PairList.Options(false, columns, skipLineCount, keepTotals, null);
+    PairList.Options options =
+        new PairList.Options(false, columns, skipLineCount, keepTotals, null);
     PairList list =
         readFile(
             file,
-            input -> PairList.readFile(file.toString(), input, options, () -> snapshot.get().idType().equals("text"), _ -> {}));
+            input ->
+                PairList.readFile(
+                    file.toString(),
+                    input,
+                    options,
+                    () -> snapshot.get().idType().equals("text"),
+                    _ -> {}));
     list.notes().forEach(note -> console.printNote("note: " + note));
     return new ExportRequest.Pairs(
         Arrays.stream(list.sources()).mapToObj(list.ids()::get).toList(),

@@ -23,7 +23,8 @@ final class PathCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    ShortestPath path = createClient().getPath(query.jobId, query.source, query.vertex, query.sumNames);
+    ShortestPath path =
+        createClient().getPath(query.jobId, query.source, query.vertex, query.sumNames);
     if (path.distance() == null) {
       getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
     }
@@ -46,11 +47,15 @@ final class PathCommand extends BaseCommand implements Runnable {
                         CsvText.encodeField(edge.target(), verbatimIds),
                         edge.weight(),
                         edge.distance() + VertexQuery.formatSums(edge.sums())));
-    String header = Stream.concat(Stream.of("edge_id,source,target,weight,distance"), query.sumNames.stream().distinct()).collect(Collectors.joining(","));
+    String header =
+        Stream.concat(
+                Stream.of("edge_id,source,target,weight,distance"),
+                query.sumNames.stream()
+                    .distinct()
+                    .map(name -> name.matches("(?i)weight|distance") ? name + "_sum" : name))
+            .collect(Collectors.joining(","));
     getConsole()
         .printResult(
-            path,
-            Stream.concat(Stream.of(header), rows)
-                .collect(Collectors.joining("\n")));
+            path, Stream.concat(Stream.of(header), rows).collect(Collectors.joining("\n")));
   }
 }

@@ -1,9 +1,9 @@
 package io.deltaspan.cli;
 
-import picocli.CommandLine.Option;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The arguments of a command that asks about one source and one vertex of a result. */

@@ -1,6 +1,5 @@
 package io.deltaspan.server;
 
-import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.ErrorCode;
@@ -41,6 +40,7 @@ import io.deltaspan.query.lookup.DistanceQuery;
 import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.query.rows.ExportPlanner;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.rows.SplitService;
@@ -284,7 +284,7 @@ public final class NodeServer implements AutoCloseable {
             resolver,
             locator,
             new SplitService(results, artifacts, replicaNodes, resources),
- new RouteService(results, resolver, replicaNodes, resources));
+            new RouteService(results, resolver, replicaNodes, resources));
     SubmissionServices services =
         new SubmissionServices(control, resolver, results, survey, inputs.imports(), artifacts);
     jobRows.complete(new JobRows(types, services, planner, resources));

@@ -194,6 +194,11 @@ class OpenApiTest {
     callOperation(200, "POST " + search + "/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
     callOperation(
         200, "POST " + search + "/server-export?wait_millis=60000", "{'name': 'described'}");
+    callOperation(
+        200,
+        "POST " + search + "/export-plan",
+        "{'pairs': {'sources': ['0'], 'vertices': ['2']}, 'routes': true}");
+    callOperation(200, "POST " + search + "/flows?format=csv", "source,vertex,demand\n0,2,5\n");
     getBody("/v1/server-exports");
     callOperation(404, "DELETE /v1/server-exports/described?started_at=2026-01-31T00:00:00Z", "");
     getBody(search + "/path?source=0&vertex=2");

@@ -17,6 +17,8 @@ import io.deltaspan.testing.TestGraph;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -271,7 +273,7 @@ class ResultQueriesTest {
     Path file = directory.resolve("distances.parquet");
     for (Job job : jobs.values()) {
       cluster.run("export", job.jobId(), "--max-distance=150", "--output", file).requireSuccess();
-      assertThat(file).hasBinaryContent(streamed);
+      assertThat(file).hasBinaryContent(replaceJobId(streamed, job));
     }
     Object[] command = {
       "export",
@@ -282,13 +284,34 @@ class ResultQueriesTest {
     };
     ServerExport export = cluster.run(command).decodeJson(ServerExport.class);
     assertThat(export.partCount()).isEqualTo(cellCount);
-    assertThat(Arrays.mismatch(ProcessCluster.joinParts(export, TableFormat.PARQUET), streamed))
+    assertThat(
+            Arrays.mismatch(
+                ProcessCluster.joinParts(export, TableFormat.PARQUET),
+                replaceJobId(streamed, jobs.get("plain"))))
         .isEqualTo(-1);
     assertThat(cluster.run(command).decodeJson(ServerExport.class)).isEqualTo(export);
     command[2] = "--max-distance=151";
     cluster.run(command).requireFailure(2, "already exists");
     command[3] = "--server-output=../parts";
     cluster.run(command).requireFailure(2, "name");
+  }
+
+  /** Returns the indexed job's Parquet file with the id of {@code job} in its metadata. */
+  private byte[] replaceJobId(byte[] file, Job job) {
+    String content = new String(file, StandardCharsets.ISO_8859_1);
+    String indexedId = jobs.get("indexed").jobId();
+    assertThat(content.indexOf(indexedId)).isPositive();
+    // Thrift precedes a short string with its length.
+    String replaced =
+        content.replace(
+            (char) indexedId.length() + indexedId, (char) job.jobId().length() + job.jobId());
+    ByteBuffer bytes =
+        ByteBuffer.wrap(replaced.getBytes(StandardCharsets.ISO_8859_1))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    int lengthOffset = bytes.capacity() - 2 * Integer.BYTES;
+    return bytes
+        .putInt(lengthOffset, bytes.getInt(lengthOffset) + bytes.capacity() - file.length)
+        .array();
   }
 
   /** A client of the first release fetches the pieces of a table one by one. */

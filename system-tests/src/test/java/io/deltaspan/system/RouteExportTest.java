@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every export of pairs, routes, sums and flows, against the oracle's routes on seeded graphs. */
 @Timeout(300)
 class RouteExportTest {
-  private static final int SIDE = 190;
+  private static final int SIDE = 225;
   private static final long HUB = 1_000_000;
   private static final long ISLAND = 2_000_000;
   private static final String ROUTE_HEADER =
@@ -47,6 +47,7 @@ class RouteExportTest {
   private SplittableRandom random;
   private WeightFormat format;
   private String idPrefix;
+  private boolean isInbound;
   private List<Long> sources;
   private List<Long> targets;
   private long[] vertexIds;
@@ -123,20 +124,35 @@ class RouteExportTest {
     Snapshot snapshot = cluster.run("snapshot", "show", base, "--json").decodeJson(Snapshot.class);
     assertThat(snapshot.cellCount()).isGreaterThan(2);
     assertThat(snapshot.hubCount()).isEqualTo(1);
-    sources.forEach(source -> baseOracles.put(source, new SequentialPaths(graph, source)));
+    sources.forEach(
+        source ->
+            baseOracles.put(
+                source, new SequentialPaths(isInbound ? graph.reverseArcs() : graph, source)));
     long[] weights = graph.edges().weights();
     int[] changedRows = random.ints(0, edgeCount).distinct().limit(300).toArray();
     IntStream.of(changedRows).forEach(row -> weights[row] = weights[random.nextInt(edgeCount)]);
-    sources.forEach(source -> oracles.put(source, new SequentialPaths(graph, source)));
+    sources.forEach(
+        source ->
+            oracles.put(
+                source, new SequentialPaths(isInbound ? graph.reverseArcs() : graph, source)));
     Path updates =
         writeTable(
             "edge_id,weight",
             IntStream.of(changedRows).mapToObj(row -> row + "," + format.format(weights[row])));
     String name = ProcessCluster.createName();
     cluster
-        .run("snapshot", "derive", base, "--name", name, "--update-weights", updates, "--wait-for-index")
+        .run(
+            "snapshot",
+            "derive",
+            base,
+            "--name",
+            name,
+            "--update-weights",
+            updates,
+            "--wait-for-index")
         .requireSuccess();
-    List<Object> search = new ArrayList<>(List.of("sssp", base, "--sources-file", writeIds(sources)));
+    List<Object> search =
+        new ArrayList<>(List.of("sssp", base, "--sources-file", writeIds(sources)));
     search.addAll(List.of(searchOptions));
     baseJob = cluster.runJob(search.toArray());
     search.set(1, name);
@@ -149,19 +165,22 @@ class RouteExportTest {
     "1, true,  integer, '', --priority=normal",
     "2, true,  exact,   v,  --priority=normal",
     "3, false, rounded, '', --no-index",
-    "4, false, integer, v,  --no-index"
+    "4, false, integer, v,  --no-index",
+    "5, true,  exact,   '', --direction=inbound"
   })
   void matchesTheOracle(long seed, boolean directed, String weights, String prefix, String option)
       throws IOException {
     random = new SplittableRandom(seed);
     idPrefix = prefix;
+    isInbound = option.endsWith("inbound");
     TestGraph graph = createGraph(directed, weights);
     format = graph.weightFormat();
     vertexIds = graph.listVertexIds();
     sources = random.longs(0, SIDE * SIDE).distinct().limit(4).boxed().toList();
     targets =
         Stream.concat(
-                Stream.of(HUB, ISLAND, sources.getFirst()), random.longs(60, 0, SIDE * SIDE).boxed())
+                Stream.of(HUB, ISLAND, sources.getFirst()),
+                random.longs(60, 0, SIDE * SIDE).boxed())
             .distinct()
             .toList();
     runJobs(graph, option);
@@ -183,6 +202,27 @@ class RouteExportTest {
 
   private List<Step> listSteps(Pair pair) {
     return oracles.get(pair.source()).listSteps(pair.vertex());
+  }
+
+  /** Turns the oracle's route in the reversed graph around. */
+  private List<Step> listTravelSteps(Pair pair) {
+    if (!isInbound) {
+      return listSteps(pair);
+    }
+    List<Step> steps = new ArrayList<>();
+    BigDecimal sum = BigDecimal.ZERO;
+    for (Step step : listSteps(pair).reversed()) {
+      sum = sum.add(format.toExactDecimal(step.weight()));
+      long distance = Double.doubleToLongBits(sum.doubleValue());
+      steps.add(
+          new Step(
+              step.edgeId(),
+              /* source= */ step.target(),
+              /* target= */ step.source(),
+              step.weight(),
+              distance));
+    }
+    return steps;
   }
 
   private static long findDistance(Map<Long, SequentialPaths> trees, Pair pair) {
@@ -222,7 +262,7 @@ class RouteExportTest {
 
   /** Returns the rows of {@code path}. */
   private List<String> formatEdges(Pair pair, boolean hasSums) {
-    List<Step> steps = listSteps(pair);
+    List<Step> steps = listTravelSteps(pair);
     return IntStream.range(0, steps.size())
         .mapToObj(
             index ->
@@ -238,10 +278,13 @@ class RouteExportTest {
 
   private Stream<String> formatRoute(Pair pair, boolean hasSums) {
     List<String> edges = formatEdges(pair, hasSums);
+    String ends =
+        formatIds(
+            isInbound ? new Pair(/* source= */ pair.vertex(), /* vertex= */ pair.source()) : pair);
     return isReached(pair)
         ? IntStream.range(0, edges.size())
-            .mapToObj(index -> joinFields(formatIds(pair), index + 1, edges.get(index)))
-        : Stream.of(formatIds(pair) + ",".repeat(hasSums ? 8 : 6));
+            .mapToObj(index -> joinFields(ends, index + 1, edges.get(index)))
+        : Stream.of(ends + ",".repeat(hasSums ? 8 : 6));
   }
 
   private void assertExport(String header, Stream<String> expectedRows, Object... options) {
@@ -298,7 +341,9 @@ class RouteExportTest {
     assertExport(
         "source,vertex,distance,km,toll",
         listPairs()
-            .map(pair -> formatRow(pair) + "," + (isReached(pair) ? formatSums(listSteps(pair)) : ",")),
+            .map(
+                pair ->
+                    formatRow(pair) + "," + (isReached(pair) ? formatSums(listSteps(pair)) : ",")),
         targetsOption,
         "--sum=km,toll");
     assertExport(
@@ -310,18 +355,21 @@ class RouteExportTest {
     Pair pair = new Pair(sources.getLast(), targets.getLast());
     String source = idPrefix + pair.source();
     String vertex = idPrefix + pair.vertex();
-    List<String> path = cluster.run("path", job.jobId(), source, vertex, "--sum=km,toll").listLines();
+    List<String> path =
+        cluster.run("path", job.jobId(), source, vertex, "--sum=km,toll").listLines();
     assertThat(path.getFirst()).isEqualTo("edge_id,source,target,weight,distance,km,toll");
     assertThat(path.subList(1, path.size())).isNotEmpty().isEqualTo(formatEdges(pair, true));
     assertThat(cluster.run("distance", job.jobId(), source, vertex, "--sum=km,toll").listLines())
-        .containsExactly(formatDistance(findDistance(oracles, pair)) + "," + formatSums(listSteps(pair)));
+        .containsExactly(
+            formatDistance(findDistance(oracles, pair)) + "," + formatSums(listSteps(pair)));
   }
 
   private String formatPredecessor(Pair pair) {
     List<Step> steps = listSteps(pair);
     return steps.isEmpty()
         ? formatRow(pair) + ",,"
-        : joinFields(formatRow(pair), idPrefix + steps.getLast().source(), steps.getLast().edgeId());
+        : joinFields(
+            formatRow(pair), idPrefix + steps.getLast().source(), steps.getLast().edgeId());
   }
 
   private void assertPredecessors() {
@@ -419,7 +467,8 @@ class RouteExportTest {
 
   /** A graph of doubles gets demands that are doubles too. Each pair has two rows. */
   private void assertFlows() {
-    WeightFormat demandFormat = format.float64() ? WeightFormat.FLOAT64 : new WeightFormat(false, 1);
+    WeightFormat demandFormat =
+        format.float64() ? WeightFormat.FLOAT64 : new WeightFormat(false, 1);
     List<String> rows = new ArrayList<>();
     Map<String, BigDecimal> flows = new HashMap<>();
     BigDecimal unreached = BigDecimal.ZERO;
@@ -429,7 +478,7 @@ class RouteExportTest {
       rows.add(formatIds(pair) + "," + demandFormat.format(demand));
       BigDecimal exact = demandFormat.toExactDecimal(demand);
       unreached = unreached.add(isReached(pair) ? BigDecimal.ZERO : exact);
-      for (Step step : listSteps(pair)) {
+      for (Step step : listTravelSteps(pair)) {
         String arc = joinFields(step.edgeId(), idPrefix + step.source(), idPrefix + step.target());
         flows.merge(arc, exact, BigDecimal::add);
       }

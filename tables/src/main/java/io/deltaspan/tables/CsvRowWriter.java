@@ -1,8 +1,8 @@
 package io.deltaspan.tables;
 
-import io.deltaspan.tables.rows.WeightColumn;
 import io.deltaspan.common.LittleEndian;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.tables.rows.WeightColumn;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -113,15 +113,18 @@ public final class CsvRowWriter implements RowWriter {
   public void addGeometry(double... coordinates) {
     addEmpty();
     String text = formatCoordinates(coordinates, " ", ", ");
-    appendString(coordinates.length == 2 ? "POINT (" + text + ")" : "\"LINESTRING (" + text + ")\"");
+    appendString(
+        coordinates.length == 2 ? "POINT (" + text + ")" : "\"LINESTRING (" + text + ")\"");
   }
 
-  static String formatCoordinates(double[] coordinates, String axisSeparator, String pointSeparator) {
+  static String formatCoordinates(
+      double[] coordinates, String axisSeparator, String pointSeparator) {
     StringBuilder text = new StringBuilder();
     for (int index = 0; index < coordinates.length; index++) {
       text.append(index == 0 ? "" : index % 2 == 1 ? axisSeparator : pointSeparator)
           .append(coordinates[index] < 0 ? "-" : "")
-          .append(WeightFormat.FLOAT64.format(Double.doubleToLongBits(Math.abs(coordinates[index]))));
+          .append(
+              WeightFormat.FLOAT64.format(Double.doubleToLongBits(Math.abs(coordinates[index]))));
     }
     return text.toString();
   }

@@ -1,6 +1,8 @@
 package io.deltaspan.tables;
 
 import io.deltaspan.format.WeightFormat;
+import java.util.Map;
+
 /** Writes a table row by row, each row's fields in column order. Not thread-safe. */
 public interface RowWriter {
   /** Adds an id that is not expected to recur, such as an edge's. */
@@ -33,6 +35,6 @@ public interface RowWriter {
   /** Makes the ids of the following rows load again unchanged. A result's bytes must not change. */
   default void markAsEdgeList() {}
 
-  /** Names the job that the rows are of, where the format has metadata. */
-  default void markOrigin(String jobId, String snapshotName) {}
+  /** Adds entries to the metadata of the file, if its format has any. */
+  default void addMetadata(Map<String, String> entries) {}
 }

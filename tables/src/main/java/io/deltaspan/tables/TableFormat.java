@@ -41,7 +41,8 @@ public enum TableFormat {
       case "geojson" -> GEOJSON;
       default ->
           throw new DeltaspanException(
-              ErrorCode.INVALID_INPUT, "format must be csv, parquet or geojson, not '" + name + "'");
+              ErrorCode.INVALID_INPUT,
+              "format must be csv, parquet or geojson, not '" + name + "'");
     };
   }
 
@@ -79,7 +80,10 @@ public enum TableFormat {
     }
     FastByteArrayOutputStream output = new FastByteArrayOutputStream();
     CsvRowWriter rows = new CsvRowWriter(output, weightFormat, ',', verbatimIds);
-    rows.writeHeader(columns.stream().map(column -> CsvText.encodeField(column.name(), verbatimIds)).collect(Collectors.joining(",")));
+    rows.writeHeader(
+        columns.stream()
+            .map(column -> CsvText.encodeField(column.name(), verbatimIds))
+            .collect(Collectors.joining(",")));
     producer.accept(rows);
     rows.flush();
     return Arrays.copyOf(output.array, output.length);

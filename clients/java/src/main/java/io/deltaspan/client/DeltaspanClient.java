@@ -1,6 +1,5 @@
 package io.deltaspan.client;
 
-import io.deltaspan.api.FlowRequest;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -9,6 +8,7 @@ import io.deltaspan.api.DashboardToken;
 import io.deltaspan.api.DashboardTokenRequest;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.FlowRequest;
 import io.deltaspan.api.GenerateRequest;
 import io.deltaspan.api.Identity;
 import io.deltaspan.api.Job;
@@ -332,7 +332,8 @@ public final class DeltaspanClient {
 
   /** Also returns the sum of each of the attributes {@code sum} along the route. */
   public Distance getDistance(String jobId, String source, String vertex, List<String> sum) {
-    return get(getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex, sum), Distance.class);
+    return get(
+        getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex, sum), Distance.class);
   }
 
   public ShortestPath getPath(String jobId, String source, String vertex) {
@@ -363,7 +364,11 @@ public final class DeltaspanClient {
 
   /** Writes the flow of each arc on the routes of {@code demands}, a whole CSV or Parquet file. */
   public void exportFlows(
-      String jobId, FlowRequest request, byte[] demands, OutputStream output, ProgressListener listener)
+      String jobId,
+      FlowRequest request,
+      byte[] demands,
+      OutputStream output,
+      ProgressListener listener)
       throws IOException {
     String query =
         Json.toTree(request)

@@ -30,7 +30,12 @@ record FlowDownloader(FailoverTransport transport, ProgressListener listener) {
     Response response =
         transport.send(
             new HttpCall<>(
-                "POST", path + "&events=true", body, null, HttpCall.DATA_TIMEOUT, this::readResponse));
+                "POST",
+                path + "&events=true",
+                body,
+                null,
+                HttpCall.DATA_TIMEOUT,
+                this::readResponse));
     response.notes().forEach(listener::reportNote);
     response.table().writeTo(output);
     output.flush();

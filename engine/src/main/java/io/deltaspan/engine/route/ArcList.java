@@ -1,8 +1,8 @@
 package io.deltaspan.engine.route;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The arcs that a cell returns, as columns. All arcs of one source and head are consecutive. */

@@ -140,9 +140,6 @@ public final class RouteTree {
     chooseLevelArcs();
     if (followsRoutes) {
       sortNodes();
-      for (int sum = 0; sum < sums.length; sum++) {
-        sums[sum] = LongArrayList.wrap(accumulateValues(sumLayouts.get(sum), sums[sum].elements()));
-      }
     }
   }
 
@@ -208,19 +205,15 @@ public final class RouteTree {
     order = sorted.toIntArray();
   }
 
-  /** Returns for each node the sum of {@code arcValues} along its route, from the source on. */
-  private long[] accumulateValues(DistanceLayout arithmetic, long[] arcValues) {
+  /** Returns for each node the rounded sum with index {@code sum} along its route. */
+  public long[] computeSums(int sum) {
+    DistanceLayout arithmetic = sumLayouts.get(sum);
     long[] totals = new long[addresses.size() * arithmetic.getWordCount()];
     for (int node : order) {
       arithmetic.addDistances(
-          totals, getParent(node), arcValues, parentArcs.getInt(node), totals, node);
+          totals, getParent(node), sums[sum].elements(), parentArcs.getInt(node), totals, node);
     }
-    return totals;
-  }
-
-  /** Returns the unrounded distances by node. Needs {@link RouteOptions.Detail#ALL_ARCS}. */
-  public long[] computeDistances(DistanceLayout arithmetic) {
-    return accumulateValues(arithmetic, arithmetic.convertWeights(weights.toLongArray()));
+    return arithmetic.roundDistances(totals, addresses.size());
   }
 
   public int getSourceIndex() {
@@ -262,8 +255,8 @@ public final class RouteTree {
     return weights.getLong(parentArcs.getInt(node));
   }
 
-  /** Returns the rounded sum with index {@code sum} along the route to {@code node}. */
-  public long getSum(int sum, int node) {
-    return sumLayouts.get(sum).roundDistance(sums[sum].elements(), node);
+  /** Returns what the edge into {@code node} adds to the sum with index {@code sum}. */
+  public long getSummand(int sum, int node) {
+    return sumLayouts.get(sum).roundDistance(sums[sum].elements(), parentArcs.getInt(node));
   }
 }

@@ -186,16 +186,18 @@ class RouteTracerTest {
             expected.stream()
                 .map(step -> WeightFormat.FLOAT64.toExactDecimal(encodeToll(step.edgeId())))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
-        assertThat(Double.longBitsToDouble(tree.getSum(0, target))).isEqualTo(total.doubleValue());
-        assertThat(tree.getSum(1, target)).isEqualTo(expected.size());
+        assertThat(Double.longBitsToDouble(tree.computeSums(0)[target]))
+            .isEqualTo(total.doubleValue());
+        assertThat(tree.computeSums(1)[target]).isEqualTo(expected.size());
       }
       if (detail == Detail.ALL_ARCS) {
-        long[] words = tree.computeDistances(arithmetic);
-        List<Step> steps = new ArrayList<>();
-        for (int node = target; node != RouteTree.ROOT; node = tree.getParent(node)) {
-          steps.add(createStep(tree, node, arithmetic.roundDistance(words, node)));
+        int node = target;
+        for (Step step : expected.reversed()) {
+          assertThat(createStep(tree, node, step.distance())).isEqualTo(step);
+          assertThat(tree.getSummand(0, node)).isEqualTo(encodeToll(step.edgeId()));
+          node = tree.getParent(node);
         }
-        assertThat(steps.reversed()).isEqualTo(expected);
+        assertThat(node).isEqualTo(RouteTree.ROOT);
       } else if (detail == Detail.LAST_ARC && !expected.isEmpty()) {
         assertThat(createStep(tree, target, expected.getLast().distance()))
             .isEqualTo(expected.getLast());

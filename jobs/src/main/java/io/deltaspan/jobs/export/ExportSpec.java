@@ -41,7 +41,8 @@ record ExportSpec(
                         cell.pieceCount(),
                         cell.vertexIndexes(),
                         List.of(),
-                        cell.batch(), cell.block()))
+                        cell.batch(),
+                        cell.block()))
             .toList(),
         plan.pieceSizeBytes(),
         plan.notes());

@@ -23,8 +23,10 @@ import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -65,6 +67,22 @@ public final class ResultCatalog {
             "job " + job.jobId() + " is a spanning tree and has no distances");
       }
       return distances;
+    }
+
+    /** Returns whether the distances lead to the sources, so that {@code cells} is reversed. */
+    public boolean isInbound() {
+      return distances != null && distances.getSpec().inbound();
+    }
+
+    /** Returns the metadata of the result's tables. */
+    public Map<String, String> describeOrigin() {
+      Map<String, String> entries = new HashMap<>();
+      entries.put("deltaspan.job_id", job.jobId());
+      entries.put("deltaspan.snapshot", snapshot.name());
+      if (isInbound()) {
+        entries.put("deltaspan.direction", "inbound");
+      }
+      return entries;
     }
 
     List<Long> listArtifactIds() {

@@ -24,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers each {@link CellCall} on a node that stores the cell. */
 public final class CellService {
-  private record IdsKey(int cellIndex) implements PartSource.DerivedKey<long[]> {}
-
   private record TightArcsKey(BlobId cell, int source) {}
+
+  private static final PartSource.DerivedKey<long[]> IDS_KEY = new PartSource.DerivedKey<>() {};
 
   /** The rows of sweeps, and the decoding of a cell's arcs. */
   private static final int TASK_BYTES = 32 << 20;
@@ -55,10 +55,9 @@ public final class CellService {
 
   /** Returns the integer ids, or the keys of the text ids, of a cell's local indexes. */
   public static long[] loadVertexIds(PartSource cells, int cellIndex) {
-    return cells.getDerived(
-        new IdsKey(cellIndex),
-        () -> SnapshotReader.open(cells).readVertexIds(cellIndex),
-        ids -> 8L * ids.length);
+    SnapshotReader snapshot = SnapshotReader.open(cells);
+    return snapshot.loadView(
+        cellIndex, IDS_KEY, () -> snapshot.readVertexIds(cellIndex), ids -> 8L * ids.length);
   }
 
   CompletableFuture<long[][]> submitCall(CellCall call) {
@@ -94,7 +93,12 @@ public final class CellService {
       case READ_NEAREST -> {
         NearestSources nearest =
             NearestSources.compute(
-                distances, cell, query.sources(), vertices, query.values()[0], call.header().count());
+                distances,
+                cell,
+                query.sources(),
+                vertices,
+                query.values()[0],
+                call.header().count());
         yield new long[][] {
           Arrays.stream(nearest.sourceIndexes()).asLongStream().toArray(), nearest.distances()
         };

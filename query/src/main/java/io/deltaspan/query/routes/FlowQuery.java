@@ -1,6 +1,5 @@
 package io.deltaspan.query.routes;
 
-import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.api.FlowRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -11,6 +10,7 @@ import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.ReadResources;
+import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
@@ -43,7 +43,9 @@ public final class FlowQuery implements AutoCloseable {
   private static final RouteOptions OPTIONS =
       new RouteOptions(RouteOptions.Detail.ALL_ARCS, List.of(), false);
 
-  /** The rows from {@code start} to {@code end} in the order by source, and those without a route. */
+  /**
+   * The rows from {@code start} to {@code end} in the order by source, and those without a route.
+   */
   private record RoutedRows(int end, int[] unreachedRows) {}
 
   private final RouteService service;
@@ -92,9 +94,9 @@ public final class FlowQuery implements AutoCloseable {
               options,
               () -> result.names() != null,
               sizeBytes -> {
-tableBytes = sizeBytes;
-reserveMemory(sizeBytes);
-});
+                tableBytes = sizeBytes;
+                reserveMemory(sizeBytes);
+              });
       notes.addAll(table.notes());
       totals = new FlowTotals(table.demandFormat());
       addresses = service.resolver.findAddresses(result.snapshot(), table.ids());
@@ -127,7 +129,9 @@ reserveMemory(sizeBytes);
 
   private void checkIds() {
     BitSet unknownRows = new BitSet();
-    IntStream.range(0, table.sources().length).filter(row -> !isKnown(row)).forEach(unknownRows::set);
+    IntStream.range(0, table.sources().length)
+        .filter(row -> !isKnown(row))
+        .forEach(unknownRows::set);
     int row = unknownRows.nextSetBit(0);
     if (row >= 0) {
       ResultCatalog.Result result = cells.getResult();

@@ -108,8 +108,7 @@ final class FlowTotals {
     TableJoiner joiner = tableFormat.createJoiner(output);
     for (int start = 0; start == 0 || start < order.length; start += PIECE_ROW_COUNT) {
       int[] arcs =
-          Arrays.copyOfRange(
-              order, start, Math.min(order.length, start + PIECE_ROW_COUNT));
+          Arrays.copyOfRange(order, start, Math.min(order.length, start + PIECE_ROW_COUNT));
       joiner.appendTable(
           tableFormat.encodeTable(
               columns, format, verbatimIds, rows -> writeRows(rows, cells, arcs, hasGeometry)));
@@ -123,10 +122,12 @@ final class FlowTotals {
 
   private void writeRows(RowWriter rows, ResultCells cells, int[] arcs, boolean hasGeometry) {
     VertexLabels labels = new VertexLabels();
-    int[] sources = IntStream.of(arcs).map(arc -> labels.addVertex(tails.getLong(arc))).toArray();
-    int[] targets = IntStream.of(arcs).map(arc -> labels.addVertex(heads.getLong(arc))).toArray();
+    LongArrayList starts = cells.getResult().isInbound() ? heads : tails;
+    LongArrayList ends = cells.getResult().isInbound() ? tails : heads;
+    int[] sources = IntStream.of(arcs).map(arc -> labels.addVertex(starts.getLong(arc))).toArray();
+    int[] targets = IntStream.of(arcs).map(arc -> labels.addVertex(ends.getLong(arc))).toArray();
     labels.fetchLabels(cells, hasGeometry);
-    rows.markOrigin(cells.getResult().job().jobId(), cells.getResult().snapshot().name());
+    rows.addMetadata(cells.getResult().describeOrigin());
     for (int index = 0; index < arcs.length; index++) {
       rows.addId(edgeIds.getLong(arcs[index]));
       labels.writeId(rows, sources[index]);

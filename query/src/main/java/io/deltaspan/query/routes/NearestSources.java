@@ -8,13 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The {@code count} nearest sources of each of a cell's vertices, consecutively and by rank; of equally near ones, the job's earlier.
+ * The {@code count} nearest sources of each of a cell's vertices, consecutively and by rank; of
+ * equally near ones, the job's earlier.
  *
- * <p>With the index, one {@link NearestSweep} normally finds the first. Other sources are read in the
- * order of their smallest distance in the cell. A vertex is settled once that exceeds its distance
- * to its last source so far, since no later source can win or tie. A cell therefore decodes only
- * the sources around it. A vertex that no source reaches is never settled; the remaining sources
- * are then swept in full SIMD batches, for those vertices alone.
+ * <p>With the index, one {@link NearestSweep} normally finds the first. Other sources are read in
+ * the order of their smallest distance in the cell. A vertex is settled once that exceeds its
+ * distance to its last source so far, since no later source can win or tie. A cell therefore
+ * decodes only the sources around it. A vertex that no source reaches is never settled; the
+ * remaining sources are then swept in full SIMD batches, for those vertices alone.
  *
  * @param sourceIndexes {@link #NO_SOURCE} where no source is within the limit
  */
@@ -29,18 +30,21 @@ public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
   public static NearestSources compute(
       DistanceResult result, int cellIndex, int[] sources, int[] vertices, long limit, int count) {
     NearestSources nearest =
-        new NearestSources(count, new int[count * vertices.length], new long[count * vertices.length]);
+        new NearestSources(
+            count, new int[count * vertices.length], new long[count * vertices.length]);
     Arrays.fill(nearest.sourceIndexes, NO_SOURCE);
     Arrays.fill(nearest.distances, limit);
     if (vertices.length == 0) {
       return nearest;
     }
     int[] remaining =
-        count > 1 ? sources : result.findNearest(
-            cellIndex,
-            sources,
-            limit,
-            (wave, firstSource) -> nearest.addWave(wave, firstSource, vertices));
+        count > 1
+            ? sources
+            : result.findNearest(
+                cellIndex,
+                sources,
+                limit,
+                (wave, firstSource) -> nearest.addWave(wave, firstSource, vertices));
     List<Candidate> candidates =
         Arrays.stream(remaining)
             .mapToObj(source -> new Candidate(source, result.readMinimum(cellIndex, source)))
@@ -54,7 +58,9 @@ public record NearestSources(int count, int[] sourceIndexes, long[] distances) {
       long bound = Arrays.stream(nearest.distances).max().orElseThrow();
       // The first sources are read alone, to get a bound.
       int batchSize =
-          Math.min(start < count ? count - start : MAX_BATCH_SIZE, DistanceResult.getBatchLimit(unsettled.length));
+          Math.min(
+              start < count ? count - start : MAX_BATCH_SIZE,
+              DistanceResult.getBatchLimit(unsettled.length));
       int[] batch =
           candidates.subList(start, Math.min(candidates.size(), start + batchSize)).stream()
               .filter(candidate -> candidate.minDistance() <= bound)

@@ -1,13 +1,13 @@
 package io.deltaspan.query.routes;
 
-import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.ResultCatalog;
-import io.deltaspan.tables.TableFormat;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.snapshot.CellCoordinates;
 import io.deltaspan.format.snapshot.VertexNames;
+import io.deltaspan.query.result.LoadDetail;
+import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.RowWriter;
+import io.deltaspan.tables.TableFormat;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,9 @@ public final class VertexLabels {
     keyOfAddress.defaultReturnValue(NO_VERTEX);
   }
 
-  /** Returns the format of a table of {@code result}, after checking that it can have a geometry. */
+  /**
+   * Returns the format of a table of {@code result}, after checking that it can have a geometry.
+   */
   public static TableFormat parseFormat(
       ResultCatalog.Result result, @Nullable String name, boolean hasGeometry) {
     TableFormat format = TableFormat.parse(name);

@@ -1,7 +1,5 @@
 package io.deltaspan.query.rows;
 
-import java.util.stream.Stream;
-import io.deltaspan.query.routes.RouteService;
 import static io.deltaspan.query.rows.SplitPlanner.MAX_SPLIT_BYTES;
 
 import io.deltaspan.api.ExportPiece;
@@ -12,6 +10,7 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.artifact.CatalogLocator;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.query.rows.SplitService.CellSize;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
@@ -24,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * is fetched at once, and its plan needs no call to their replica nodes.
  */
 public record ExportPlanner(
-    ResultCatalog results, VertexResolver resolver, CatalogLocator locator, SplitService splits, RouteService routes) {
+    ResultCatalog results,
+    VertexResolver resolver,
+    CatalogLocator locator,
+    SplitService splits,
+    RouteService routes) {
   private static final long UNKNOWN = Integer.MAX_VALUE;
 
   /** The page headers and metadata of a cell's row group in Parquet, in the unit of CSV. */
@@ -89,7 +93,8 @@ public record ExportPlanner(
         export,
         cells,
         selection.estimateSplitBytes(maxSplitBytes),
-        Stream.concat(ids.getNotes().stream(), CsvIdNote.describeExamples(idNotes).stream()).toList());
+        Stream.concat(ids.getNotes().stream(), CsvIdNote.describeExamples(idNotes).stream())
+            .toList());
   }
 
   /** Returns the first split of each cell that has targets. */

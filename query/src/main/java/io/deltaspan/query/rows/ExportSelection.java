@@ -1,6 +1,5 @@
 package io.deltaspan.query.rows;
 
-import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -8,6 +7,7 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.query.UserValues;
 import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.rows.EndpointColumns;
@@ -86,7 +86,8 @@ public record ExportSelection(
   static ExportSelection parseSplit(ResultCatalog.Result result, ExportPiece split) {
     requireValid(split.export() != null, "a piece needs the plan's export");
     requireValid(split.export().targets() == null, "a piece takes vertex_indexes, not targets");
-    requireValid(!needsPairBlocks(result, split.export()), "the piece needs the block of the plan's cell");
+    requireValid(
+        !needsPairBlocks(result, split.export()), "the piece needs the block of the plan's cell");
     if (split.batch() == null) {
       checkCell(result, split.cell(), split.vertexIndexes());
     } else {

@@ -42,13 +42,15 @@ final class ListedIds {
     long[] addresses = resolveVertices("target", Objects.requireNonNull(request.targets()));
     Arrays.sort(addresses);
     return IntStream.range(0, addresses.length)
-        .filter(index -> addresses[index] != (index == 0 ? VertexAddress.ABSENT : addresses[index - 1]))
+        .filter(
+            index -> addresses[index] != (index == 0 ? VertexAddress.ABSENT : addresses[index - 1]))
         .mapToLong(index -> addresses[index])
         .toArray();
   }
 
   private long[] resolveVertices(String role, List<String> ids) {
-    return resolver.resolveKnownAddresses(result.snapshot(), role, ids, skipsUnknownIds ? notes::add : null);
+    return resolver.resolveKnownAddresses(
+        result.snapshot(), role, ids, skipsUnknownIds ? notes::add : null);
   }
 
   /** Returns those of {@code pairs} whose source is among the ascending {@code sourceIndexes}. */

@@ -1,10 +1,5 @@
 package io.deltaspan.query.rows;
 
-import java.util.List;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import io.deltaspan.format.snapshot.EdgeAttribute;
 import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import static io.deltaspan.query.routes.NearestSources.NO_SOURCE;
 import static io.deltaspan.query.routes.VertexLabels.NO_VERTEX;
@@ -13,15 +8,20 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteTree;
-import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.RowWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,14 +45,17 @@ final class PairEncoder {
   private final int[] vertexKeys;
   private final int[] lastSteps;
 
-  // By step. The distance and the sums are those at its head.
+  // By step.
   private final IntArrayList previousSteps = new IntArrayList();
   private final IntArrayList tailKeys = new IntArrayList();
   private final LongArrayList edgeIds = new LongArrayList();
   private final LongArrayList weights = new LongArrayList();
-  private final LongArrayList distances = new LongArrayList();
-  private final LongArrayList[] sums;
 
+  /** Per attribute: with routes, the step's value, and otherwise the sum of its whole route. */
+  private final LongArrayList[] values;
+
+  private final RunningSum distanceSum;
+  private final RunningSum[] attributeSums;
   private final int maxRowCount;
   private int routeRowCount;
 
@@ -67,15 +70,21 @@ final class PairEncoder {
     vertexKeys = new int[sourceKeys.length];
     for (int slot : table.rows) {
       int source = table.sources[slot];
-      sourceKeys[slot] = source == NO_SOURCE ? NO_VERTEX : labels.addVertex(sourceAddresses[source]);
+      sourceKeys[slot] =
+          source == NO_SOURCE ? NO_VERTEX : labels.addVertex(sourceAddresses[source]);
       vertexKeys[slot] = labels.addVertex(table.addresses[slot]);
     }
     lastSteps = new int[sourceKeys.length];
     Arrays.fill(lastSteps, NO_STEP);
-    sums =
+    values =
         Stream.generate(LongArrayList::new)
             .limit(selection.attributes().size())
             .toArray(LongArrayList[]::new);
+    distanceSum = new RunningSum(result.layout().weightFormat(), result.isInbound());
+    attributeSums =
+        selection.attributes().stream()
+            .map(attribute -> new RunningSum(attribute.format(), result.isInbound()))
+            .toArray(RunningSum[]::new);
     RouteOptions options = selection.findRouteOptions();
     if (options != null) {
       table.traceRoutes(options, selection.hasRoutes() ? this::addRoutes : this::addLastSteps);
@@ -84,25 +93,20 @@ final class PairEncoder {
   }
 
   private void addRoutes(RouteTree tree, int[] slots) {
-    DistanceLayout arithmetic = result.layout().weightFormat().toDistanceLayout();
-    long[] words = tree.computeDistances(arithmetic);
     int[] stepOfNode = new int[tree.getNodeCount()];
     stepOfNode[RouteTree.ROOT] = NO_STEP;
     for (int node : tree.getOrder()) {
       stepOfNode[node] = addStep(tree, node);
       previousSteps.add(stepOfNode[tree.getParent(node)]);
       weights.add(tree.getWeight(node));
-      distances.add(arithmetic.roundDistance(words, node));
-    }
-    for (int target = 0; target < slots.length; target++) {
-      int node = tree.getTargetNode(target);
-      lastSteps[slots[target]] = stepOfNode[node];
-      if (arithmetic.roundDistance(words, node) != table.distances[slots[target]]) {
-        throw new DeltaspanException(
-            ErrorCode.DATA_LOST, "the edges of a route do not add up to its stored distance");
+      for (int sum = 0; sum < values.length; sum++) {
+        values[sum].add(tree.getSummand(sum, node));
       }
     }
-    checkRowCount(distances.size());
+    for (int target = 0; target < slots.length; target++) {
+      lastSteps[slots[target]] = stepOfNode[tree.getTargetNode(target)];
+    }
+    checkRowCount(weights.size());
   }
 
   /** A client may have made up the cuts of a piece. Only a single pair cannot be cut. */
@@ -113,9 +117,16 @@ final class PairEncoder {
   }
 
   private void addLastSteps(RouteTree tree, int[] slots) {
+    long[][] sums =
+        IntStream.range(0, values.length).mapToObj(tree::computeSums).toArray(long[][]::new);
     for (int target = 0; target < slots.length; target++) {
       int node = tree.getTargetNode(target);
-      lastSteps[slots[target]] = node == RouteTree.ROOT ? NO_STEP : addStep(tree, node);
+      if (node != RouteTree.ROOT) {
+        lastSteps[slots[target]] = addStep(tree, node);
+        for (int sum = 0; sum < values.length; sum++) {
+          values[sum].add(sums[sum][node]);
+        }
+      }
     }
   }
 
@@ -123,9 +134,6 @@ final class PairEncoder {
     boolean hasEdges = selection.hasRoutes() || selection.hasPredecessors();
     tailKeys.add(hasEdges ? labels.addVertex(tree.getAddress(tree.getParent(node))) : NO_VERTEX);
     edgeIds.add(tree.getEdgeId(node));
-    for (int sum = 0; sum < sums.length; sum++) {
-      sums[sum].add(tree.getSum(sum, node));
-    }
     return edgeIds.size() - 1;
   }
 
@@ -146,36 +154,43 @@ final class PairEncoder {
     if (!table.isReached(0)) {
       return List.of();
     }
-    IntArrayList steps = selection.hasRoutes() ? listSteps(0) : IntArrayList.of(lastSteps[0]);
-    return steps.intStream()
+    IntArrayList steps = selection.hasRoutes() ? startRoute(0) : IntArrayList.of(lastSteps[0]);
+    return steps
+        .intStream()
         .mapToObj(
             step -> {
               Map<String, String> sumsByName = new LinkedHashMap<>();
-              for (int sum = 0; sum < sums.length; sum++) {
+              for (int sum = 0; sum < values.length; sum++) {
                 EdgeAttribute attribute = selection.attributes().get(sum);
-                sumsByName.put(attribute.name(), attribute.format().format(getSum(sum, step)));
+                sumsByName.put(attribute.name(), attribute.format().format(advanceSum(sum, step)));
               }
               return sumsByName;
             })
         .toList();
   }
 
-  /** Returns the steps of a route, from the source on. */
-  private IntArrayList listSteps(int slot) {
+  /** Returns the steps of a route in the direction of travel, and starts its sums. */
+  private IntArrayList startRoute(int slot) {
     IntArrayList steps = new IntArrayList();
     for (int step = lastSteps[slot]; step != NO_STEP; step = previousSteps.getInt(step)) {
       steps.add(step);
     }
-    IntArrays.reverse(steps.elements(), 0, steps.size());
+    if (!result.isInbound()) {
+      IntArrays.reverse(steps.elements(), 0, steps.size());
+    }
+    distanceSum.reset();
+    Arrays.stream(attributeSums).forEach(RunningSum::reset);
     return steps;
   }
 
-  private long getSum(int sum, int step) {
-    return step == NO_STEP ? 0 : sums[sum].getLong(step);
+  /** Returns an attribute's sum after {@code step}. The steps of a route must come in order. */
+  private long advanceSum(int sum, int step) {
+    long value = step == NO_STEP ? 0 : values[sum].getLong(step);
+    return selection.hasRoutes() ? attributeSums[sum].addValue(value) : value;
   }
 
   private void writeRows(RowWriter rows) {
-    rows.markOrigin(result.job().jobId(), result.snapshot().name());
+    rows.addMetadata(result.describeOrigin());
     for (int slot : table.rows) {
       if (!selection.hasRoutes()) {
         writePair(rows, slot);
@@ -208,7 +223,10 @@ final class PairEncoder {
       } else {
         rows.addId(edgeIds.getLong(step));
       }
-      finishRow(rows, slot, step, predecessor, vertexKeys[slot]);
+      int vertex = vertexKeys[slot];
+      boolean isInbound = result.isInbound();
+      finishRow(
+          rows, slot, step, isInbound ? vertex : predecessor, isInbound ? predecessor : vertex);
     } else {
       finishRow(rows, slot, step, vertexKeys[slot]);
     }
@@ -226,29 +244,43 @@ final class PairEncoder {
   }
 
   private void writeRoute(RowWriter rows, int slot) {
-    IntArrayList route = listSteps(slot);
+    IntArrayList route = startRoute(slot);
     routeRowCount += route.size();
     checkRowCount(routeRowCount);
+    boolean isInbound = result.isInbound();
+    int start = isInbound ? vertexKeys[slot] : sourceKeys[slot];
     for (int sequence = 1; sequence <= route.size(); sequence++) {
       int step = route.getInt(sequence - 1);
-      int tail = tailKeys.getInt(step);
-      int head = sequence == route.size() ? vertexKeys[slot] : tailKeys.getInt(route.getInt(sequence));
-      labels.writeId(rows, sourceKeys[slot]);
-      labels.writeId(rows, vertexKeys[slot]);
+      boolean isLast = sequence == route.size();
+      int end =
+          isInbound
+              ? tailKeys.getInt(step)
+              : isLast ? vertexKeys[slot] : tailKeys.getInt(route.getInt(sequence));
+      long distance = distanceSum.addValue(weights.getLong(step));
+      writeRouteEnds(rows, slot);
       rows.addId(sequence);
       rows.addId(edgeIds.getLong(step));
-      labels.writeId(rows, tail);
-      labels.writeId(rows, head);
+      labels.writeId(rows, start);
+      labels.writeId(rows, end);
       rows.addWeight(weights.getLong(step));
-      rows.addWeight(distances.getLong(step));
+      rows.addWeight(isLast ? table.distances[slot] : distance);
       writeRank(rows, slot);
-      finishRow(rows, slot, step, tail, head);
+      finishRow(rows, slot, step, start, end);
+      start = end;
+    }
+    if (!distanceSum.matchesDistance(table.distances[slot])) {
+      throw new DeltaspanException(
+          ErrorCode.DATA_LOST, "the edges of a route do not add up to its stored distance");
     }
   }
 
+  private void writeRouteEnds(RowWriter rows, int slot) {
+    labels.writeId(rows, result.isInbound() ? vertexKeys[slot] : sourceKeys[slot]);
+    labels.writeId(rows, result.isInbound() ? sourceKeys[slot] : vertexKeys[slot]);
+  }
+
   private void writeMissingRoute(RowWriter rows, int slot) {
-    labels.writeId(rows, sourceKeys[slot]);
-    labels.writeId(rows, vertexKeys[slot]);
+    writeRouteEnds(rows, slot);
     for (int column = 0; column < ROUTE_EDGE_COLUMN_COUNT; column++) {
       rows.addEmpty();
     }
@@ -265,8 +297,8 @@ final class PairEncoder {
 
   /** Writes the sums at the head of {@code step}, and the geometry of {@code keys}. */
   private void finishRow(RowWriter rows, int slot, int step, int... keys) {
-    for (int sum = 0; sum < sums.length; sum++) {
-      long value = table.isReached(slot) ? getSum(sum, step) : UNREACHABLE;
+    for (int sum = 0; sum < values.length; sum++) {
+      long value = table.isReached(slot) ? advanceSum(sum, step) : UNREACHABLE;
       writeNumber(rows, value, selection.attributes().get(sum).format());
     }
     if (selection.filters().hasGeometry()) {

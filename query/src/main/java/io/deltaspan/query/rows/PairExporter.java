@@ -1,12 +1,12 @@
 package io.deltaspan.query.rows;
 
-import io.deltaspan.common.Futures;
 import static io.deltaspan.query.rows.ExportSelection.requireValid;
 
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.PairBlock;
+import io.deltaspan.common.Futures;
 import io.deltaspan.common.OrderedWindow;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.route.RouteOptions;
@@ -116,6 +116,9 @@ public record PairExporter(
     requireValid(
         (result.names() == null) == (base.result().names() == null),
         "one of the job and its --base has text ids, and the other integer ids");
+    requireValid(
+        result.isInbound() == base.result().isInbound(),
+        "the job and its --base have different directions");
     if (selection.nearestCount() == 0) {
       List<String> names = PairTable.listSourceNames(selection.filters());
       DistanceResult baseDistances = base.result().requireDistances();
@@ -257,9 +260,9 @@ public record PairExporter(
     table.traceRoutes(
         EDGE_COUNTS,
         (tree, slots) -> {
+          long[] edgeCounts = tree.computeSums(0);
           for (int target = 0; target < slots.length; target++) {
-            rowCounts[slots[target] / table.slotsPerPair] +=
-                tree.getSum(0, tree.getTargetNode(target));
+            rowCounts[slots[target] / table.slotsPerPair] += edgeCounts[tree.getTargetNode(target)];
           }
         });
     long start = selection.findCut(block.cell(), block.block(), index);
@@ -336,8 +339,8 @@ public record PairExporter(
   }
 
   /**
-   * Returns the sums of {@code attributeNames} by name: at the end of each edge of a route if {@code
-   * listsEdges}, and otherwise at the end of the route alone. An unreachable pair has none.
+   * Returns the sums of {@code attributeNames} by name: at the end of each edge of a route if
+   * {@code listsEdges}, and otherwise at the end of the route alone. An unreachable pair has none.
    */
   public List<Map<String, String>> readSums(
       String jobId, String source, String vertex, List<String> attributeNames, boolean listsEdges) {
@@ -359,7 +362,8 @@ public record PairExporter(
                   1,
                   null);
           return awaitTask(
-              routes.submitTask(() -> new PairEncoder(readPiece(selection, 0, block, 0)).listSums()));
+              routes.submitTask(
+                  () -> new PairEncoder(readPiece(selection, 0, block, 0)).listSums()));
         });
   }
 

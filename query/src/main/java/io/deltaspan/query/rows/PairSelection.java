@@ -173,8 +173,13 @@ record PairSelection(
     boolean isOptional = keepsUnreached();
     List<ParquetColumn> columns = new ArrayList<>();
     boolean hasOptionalSource = isOptional && nearestCount > 0;
-    columns.add(ParquetColumn.forIds(hasRoutes ? "route_source" : "source", text, hasOptionalSource));
-    columns.add(ParquetColumn.forIds(hasRoutes ? "route_target" : "vertex", text, false));
+    boolean isSwapped = hasRoutes && getResult().isInbound();
+    columns.add(
+        ParquetColumn.forIds(
+            hasRoutes ? "route_source" : "source", text, hasOptionalSource && !isSwapped));
+    columns.add(
+        ParquetColumn.forIds(
+            hasRoutes ? "route_target" : "vertex", text, hasOptionalSource && isSwapped));
     if (hasRoutes) {
       columns.add(ParquetColumn.forIds("sequence", false, isOptional));
       columns.add(ParquetColumn.forIds("edge_id", false, isOptional));

@@ -98,7 +98,8 @@ final class PairTable {
     NearestSources nearest = job.readNearest(filters.sourceIndexes(), pairAddresses, limit, count);
     Arrays.setAll(
         nearest.distances(),
-        slot -> nearest.sourceIndexes()[slot] == NO_SOURCE ? UNREACHABLE : nearest.distances()[slot]);
+        slot ->
+            nearest.sourceIndexes()[slot] == NO_SOURCE ? UNREACHABLE : nearest.distances()[slot]);
     return nearest;
   }
 
@@ -115,7 +116,9 @@ final class PairTable {
             .toArray();
     DistanceResult baseResult = base.result().requireDistances();
     int[] baseSourceOfSource =
-        listSourceNames(selection.filters()).stream().mapToInt(baseResult::findSourceIndex).toArray();
+        listSourceNames(selection.filters()).stream()
+            .mapToInt(baseResult::findSourceIndex)
+            .toArray();
     int[] knownSources = new int[0];
     if (selection.nearestCount() == 0) {
       knownSources = Grouping.selectInts(baseSourceOfSource, Grouping.selectInts(sources, known));
@@ -134,7 +137,8 @@ final class PairTable {
   }
 
   /** A derivation keeps the addresses of most vertices, so only the others are looked up by id. */
-  private long[] findBaseAddresses(ResultCells baseCells, VertexResolver resolver, long[] vertices) {
+  private long[] findBaseAddresses(
+      ResultCells baseCells, VertexResolver resolver, long[] vertices) {
     int[] vertexCounts = baseCells.getResult().layout().cellVertexCounts();
     int[] present =
         IntStream.range(0, vertices.length)

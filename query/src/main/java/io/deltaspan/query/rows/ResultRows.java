@@ -32,12 +32,17 @@ public record ResultRows(ExportPlanner planner, String jobId, Duration timeout)
   @Override
   public long estimateSplitBytes(ExportPiece split) {
     return readPinned(
-        result -> split.block() != null ? planner.getPairExporter().estimateSplitBytes(result, split) : ExportSelection.parseSplit(result, split).estimateSplitBytes(split));
+        result ->
+            split.block() != null
+                ? planner.getPairExporter().estimateSplitBytes(result, split)
+                : ExportSelection.parseSplit(result, split).estimateSplitBytes(split));
   }
 
   @Override
   public byte[] fetchSplit(ExportPiece split) {
-    return split.block() != null ? planner.getPairExporter().fetchSplit(jobId, split) : planner.splits().fetchSplit(jobId, split);
+    return split.block() != null
+        ? planner.getPairExporter().fetchSplit(jobId, split)
+        : planner.splits().fetchSplit(jobId, split);
   }
 
   @Override

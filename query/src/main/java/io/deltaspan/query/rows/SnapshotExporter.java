@@ -157,7 +157,8 @@ public final class SnapshotExporter {
 
   private static TableFormat parseFormat(ExportRequest request) {
     TableFormat format = TableFormat.parse(request.format());
-    ExportSelection.requireValid(format != TableFormat.GEOJSON, "a snapshot is exported as csv or parquet");
+    ExportSelection.requireValid(
+        format != TableFormat.GEOJSON, "a snapshot is exported as csv or parquet");
     return format;
   }
 

@@ -1,10 +1,5 @@
 package io.deltaspan.query.rows;
 
-import java.util.stream.Stream;
-import io.deltaspan.format.snapshot.CellCoordinates;
-import io.deltaspan.query.routes.CellService;
-import io.deltaspan.query.routes.NearestSources;
-import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.api.ExportPiece;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.engine.graph.EdgesByWeight;
@@ -12,6 +7,7 @@ import io.deltaspan.engine.mst.ForestOutput;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.ForestPart;
+import io.deltaspan.format.snapshot.CellCoordinates;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.format.snapshot.VertexNames;
 import io.deltaspan.query.artifact.ArtifactReader;
@@ -20,10 +16,15 @@ import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.CellService;
+import io.deltaspan.query.routes.Grouping;
+import io.deltaspan.query.routes.NearestSources;
+import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.CsvIdNote;
 import io.deltaspan.tables.RowWriter;
 import io.deltaspan.tables.TableFormat;
 import io.deltaspan.tables.parquet.ParquetColumn;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Encodes one split of an export as a whole file. Distances are ordered by source, in the job's
@@ -45,6 +47,8 @@ import java.util.stream.IntStream;
  * edges by weight and edge id.
  */
 final class SplitEncoder {
+  private record TargetIdsKey(IntList vertices) implements PartSource.DerivedKey<long[]> {}
+
   /** Writes the id of a vertex or a source. */
   private interface IdWriter {
     void addId(RowWriter rows, int index);
@@ -86,8 +90,7 @@ final class SplitEncoder {
     long maxIdBytes = maxRowBytes - selection.findMaxSourceBytes() - selection.getDistanceBytes();
     for (SplitEncoder encoder : encoders) {
       ExportSelection.requireValid(
-          Arrays.stream(encoder.listVertices())
-              .map(encoder.measureVertexIds())
+          Arrays.stream(encoder.measureVertexIds(encoder.listVertices()))
               .allMatch(idBytes -> idBytes <= maxIdBytes),
           "the batch is larger than those of the plan");
     }
@@ -146,12 +149,12 @@ final class SplitEncoder {
     int[] sources =
         hasTargets ? selection.sourceIndexes() : selection.selectSourcesInRange(split.cell());
     int[] vertices = sources.length == 0 ? new int[0] : listVertices();
-    IntUnaryOperator idBytes = vertices.length == 0 ? _ -> 0 : measureVertexIds();
+    int[] idBytes = vertices.length == 0 ? vertices : measureVertexIds(vertices);
     int distanceBytes = selection.getDistanceBytes();
     return new SplitPlanner(
         new SplitPlanner.Rows(sources, vertices),
         selection::getSourceBytes,
-        vertex -> idBytes.applyAsInt(vertex) + distanceBytes,
+        index -> idBytes[index] + distanceBytes,
         selection.nearest());
   }
 
@@ -213,21 +216,34 @@ final class SplitEncoder {
         split.cell(),
         rows.sources(),
         rows.items(),
-        selection.maxDistance(), 1);
+        selection.maxDistance(),
+        1);
   }
 
-  private long[] getVertexIds() {
-    return CellService.loadVertexIds(result.cells(), split.cell());
+  /** Returns the ids of {@code vertices}. Those of a few targets are cached without the others. */
+  private long[] loadVertexIds(int[] vertices) {
+    if (!hasTargets) {
+      return Grouping.selectLongs(
+          CellService.loadVertexIds(result.cells(), split.cell()), vertices);
+    }
+    SnapshotReader snapshot = SnapshotReader.open(result.cells());
+    return snapshot.loadView(
+        split.cell(),
+        new TargetIdsKey(IntList.of(vertices)),
+        () -> Grouping.selectLongs(snapshot.readVertexIds(split.cell()), vertices),
+        ids -> 128 + 12L * ids.length);
   }
 
-  private IntUnaryOperator measureVertexIds() {
+  /** Returns the length of the id of each of {@code vertices}. */
+  private int[] measureVertexIds(int[] vertices) {
     VertexResolver.NameSource names = result.names();
     if (names != null) {
-      return names.getNames(split.cell())::getLength;
+      return Arrays.stream(vertices).map(names.getNames(split.cell())::getLength).toArray();
     }
-    long[] ids = getVertexIds();
     // A bit is 77/256 of a decimal digit, rounded down.
-    return vertex -> 1 + (Long.SIZE - Long.numberOfLeadingZeros(ids[vertex])) * 77 / 256;
+    return Arrays.stream(loadVertexIds(vertices))
+        .mapToInt(id -> 1 + (Long.SIZE - Long.numberOfLeadingZeros(id)) * 77 / 256)
+        .toArray();
   }
 
   /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
@@ -239,8 +255,11 @@ final class SplitEncoder {
         names == null
             ? ExportSelection.MAX_NUMBER_BYTES
             : names.getNames(split.cell()).findMaxLength();
-    int rowBytes = 2 * idBytes + ExportSelection.MAX_NUMBER_BYTES + selection.weightBytes()
- + (selection.hasGeometry() ? ExportSelection.GEOMETRY_BYTES : 0);
+    int rowBytes =
+        2 * idBytes
+            + ExportSelection.MAX_NUMBER_BYTES
+            + selection.weightBytes()
+            + (selection.hasGeometry() ? ExportSelection.GEOMETRY_BYTES : 0);
     return new SplitPlanner(new SplitPlanner.Rows(new int[0], edges), _ -> 0, _ -> rowBytes, true);
   }
 
@@ -271,14 +290,17 @@ final class SplitEncoder {
             .min(BigDecimal.valueOf(Long.MAX_VALUE))
             .longValue();
     return Stream.of(
-        ParquetColumn.forIds("edge_id", false, false),
-        ParquetColumn.forIds("source", text, false),
-        ParquetColumn.forIds("target", text, false),
-        ParquetColumn.forWeights("weight", format, weightBound, false), ParquetColumn.forGeometry(true)).limit(selection.hasGeometry() ? 5 : 4).toList();
+            ParquetColumn.forIds("edge_id", false, false),
+            ParquetColumn.forIds("source", text, false),
+            ParquetColumn.forIds("target", text, false),
+            ParquetColumn.forWeights("weight", format, weightBound, false),
+            ParquetColumn.forGeometry(true))
+        .limit(selection.hasGeometry() ? 5 : 4)
+        .toList();
   }
 
   private void writeRows(RowWriter rows, SplitPlanner.Rows selected, TableReader reader) {
-    rows.markOrigin(result.job().jobId(), result.snapshot().name());
+    rows.addMetadata(result.describeOrigin());
     DistanceResult distances = result.distances();
     if (distances == null) {
       writeForest(rows, selected.items());
@@ -289,14 +311,16 @@ final class SplitEncoder {
     if (sources.length == 0 || vertices.length == 0) {
       return;
     }
-    IdWriter vertexIds = createVertexWriter(this::getVertexIds);
+    IdWriter vertexIds =
+        createVertexWriter(() -> loadVertexIds(vertices), index -> vertices[index]);
     IdWriter sourceIds = createSourceWriter(distances.getSpec(), sources);
     if (selection.nearest()) {
-      writeNearest(rows, findNearest(selected), vertices, sourceIds, vertexIds);
+      writeNearest(rows, findNearest(selected), vertices.length, sourceIds, vertexIds);
     } else {
       reader.readTable(
           selected,
-          (values, source) -> writeSource(rows, source, values, vertices, sourceIds, vertexIds));
+          (values, source) ->
+              writeSource(rows, source, values, vertices.length, sourceIds, vertexIds));
     }
   }
 
@@ -304,14 +328,14 @@ final class SplitEncoder {
       RowWriter rows,
       int source,
       long[] distances,
-      int[] vertices,
+      int vertexCount,
       IdWriter sourceIds,
       IdWriter vertexIds) {
     long limit = selection.maxDistance();
-    for (int index = 0; index < vertices.length; index++) {
+    for (int index = 0; index < vertexCount; index++) {
       if (distances[index] <= limit || keepsUnreached) {
         sourceIds.addId(rows, source);
-        vertexIds.addId(rows, vertices[index]);
+        vertexIds.addId(rows, index);
         if (distances[index] <= limit) {
           rows.addWeight(distances[index]);
         } else {
@@ -325,18 +349,18 @@ final class SplitEncoder {
   private void writeNearest(
       RowWriter rows,
       NearestSources nearest,
-      int[] vertices,
+      int vertexCount,
       IdWriter sourceIds,
       IdWriter vertexIds) {
-    for (int index = 0; index < vertices.length; index++) {
+    for (int index = 0; index < vertexCount; index++) {
       if (nearest.sourceIndexes()[index] != NearestSources.NO_SOURCE) {
         sourceIds.addId(rows, nearest.sourceIndexes()[index]);
-        vertexIds.addId(rows, vertices[index]);
+        vertexIds.addId(rows, index);
         rows.addWeight(nearest.distances()[index]);
         rows.endRow();
       } else if (keepsUnreached) {
         rows.addEmpty();
-        vertexIds.addId(rows, vertices[index]);
+        vertexIds.addId(rows, index);
         rows.addEmpty();
         rows.endRow();
       }
@@ -345,7 +369,9 @@ final class SplitEncoder {
 
   private void writeForest(RowWriter rows, int[] edges) {
     EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(result.cells()), split.cell());
-    IdWriter vertexIds = createVertexWriter(this::getVertexIds);
+    IdWriter vertexIds =
+        createVertexWriter(
+            () -> CellService.loadVertexIds(result.cells(), split.cell()), index -> index);
     CellCoordinates coordinates =
         selection.hasGeometry() ? CellCoordinates.load(result.cells(), split.cell()) : null;
     for (int edge : edges) {
@@ -362,14 +388,17 @@ final class SplitEncoder {
     }
   }
 
-  private IdWriter createVertexWriter(Supplier<long[]> integerIds) {
+  /** The writer takes indexes into {@code integerIds}, which {@code localIndexes} maps. */
+  private IdWriter createVertexWriter(Supplier<long[]> integerIds, IntUnaryOperator localIndexes) {
     VertexResolver.NameSource source = result.names();
     if (source == null) {
       return createIntegerWriter(integerIds.get());
     }
     VertexNames names = source.getNames(split.cell());
-    return (rows, index) ->
-        rows.addVertexName(index, names.bytes(), names.offsets()[index], names.getLength(index));
+    return (rows, index) -> {
+      int vertex = localIndexes.applyAsInt(index);
+      rows.addVertexName(index, names.bytes(), names.offsets()[vertex], names.getLength(vertex));
+    };
   }
 
   private IdWriter createSourceWriter(SsspSpec spec, int[] sources) {

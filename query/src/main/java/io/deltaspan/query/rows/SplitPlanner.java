@@ -38,7 +38,7 @@ final class SplitPlanner {
 
   /**
    * @param sourceBytes the length of a source's id
-   * @param itemBytes the length of an item's row without its source
+   * @param itemBytes by the index of an item, the length of its row without its source
    * @param hasOneRowPerItem whether every split needs all sources, as with nearest sources
    */
   SplitPlanner(
@@ -52,26 +52,28 @@ final class SplitPlanner {
     int maxSourceBytes = Arrays.stream(sources).map(sourceBytes).max().orElse(0);
     itemRuns =
         cutRuns(
-            items, item -> maxSourceBytes + (long) itemBytes.applyAsInt(item), Integer.MAX_VALUE);
+            items.length,
+            index -> maxSourceBytes + (long) itemBytes.applyAsInt(index),
+            Integer.MAX_VALUE);
     if (hasOneRowPerItem) {
       sourceRuns = new Runs(new int[] {0, sources.length}, itemRuns.maxBytes());
     } else if (itemRuns.count() > 1) {
-      sourceRuns = cutRuns(sources, _ -> itemRuns.maxBytes(), 1);
+      sourceRuns = cutRuns(sources.length, _ -> itemRuns.maxBytes(), 1);
     } else {
       IntToLongFunction bytesOfSource =
-          source ->
+          index ->
               itemRuns.maxBytes()
-                  - (long) items.length * (maxSourceBytes - sourceBytes.applyAsInt(source));
-      sourceRuns = cutRuns(sources, bytesOfSource, MAX_SPLIT_SOURCE_COUNT);
+                  - (long) items.length * (maxSourceBytes - sourceBytes.applyAsInt(sources[index]));
+      sourceRuns = cutRuns(sources.length, bytesOfSource, MAX_SPLIT_SOURCE_COUNT);
     }
   }
 
-  private static Runs cutRuns(int[] values, IntToLongFunction sizeOfValue, int maxLength) {
+  private static Runs cutRuns(int count, IntToLongFunction sizeOfIndex, int maxLength) {
     IntArrayList starts = new IntArrayList();
     long runBytes = 0;
     long maxBytes = 0;
-    for (int index = 0; index < values.length; index++) {
-      long sizeBytes = sizeOfValue.applyAsLong(values[index]);
+    for (int index = 0; index < count; index++) {
+      long sizeBytes = sizeOfIndex.applyAsLong(index);
       if (index == 0
           || runBytes + sizeBytes > MAX_SPLIT_BYTES
           || index - starts.topInt() == maxLength) {
@@ -81,7 +83,7 @@ final class SplitPlanner {
       runBytes += sizeBytes;
       maxBytes = Math.max(maxBytes, runBytes);
     }
-    starts.add(values.length);
+    starts.add(count);
     return new Runs(starts.toIntArray(), maxBytes);
   }
 

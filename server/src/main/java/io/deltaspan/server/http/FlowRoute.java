@@ -90,7 +90,8 @@ final class FlowRoute {
       return true;
     } catch (DeltaspanException failure) {
       writeEvent(
-          output, new Event(null, null, new ErrorResponse(failure.getCode(), failure.getMessage())));
+          output,
+          new Event(null, null, new ErrorResponse(failure.getCode(), failure.getMessage())));
       return false;
     }
   }

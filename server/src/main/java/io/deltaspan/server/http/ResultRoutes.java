@@ -1,7 +1,5 @@
 package io.deltaspan.server.http;
 
-import java.util.Map;
-import java.util.stream.IntStream;
 import static io.deltaspan.common.Role.ANALYST;
 import static io.deltaspan.common.Role.READER;
 import static io.deltaspan.server.http.Route.declare;
@@ -24,11 +22,15 @@ import io.deltaspan.query.rows.RowStreamer;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
     DistanceQuery distances, JobRows jobRows, ServerExports serverExports, SnapshotExporter edges) {
-  static final String[] TABLE_TYPES = {"text/csv", "application/vnd.apache.parquet", "application/geo+json"};
+  static final String[] TABLE_TYPES = {
+    "text/csv", "application/vnd.apache.parquet", "application/geo+json"
+  };
 
   /** A path's search may take a sixteenth of the node's memory budget. */
   private static final int MAX_PATH_COUNT = 8;
@@ -51,7 +53,7 @@ public record ResultRoutes(
             .withResponse(ShortestPath.class)
             .withConcurrencyLimit(MAX_PATH_COUNT)
             .serve(this::tracePath),
- FlowRoute.declareRoute(jobRows),
+        FlowRoute.declareRoute(jobRows),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export",

@@ -39,6 +39,7 @@ import static io.deltaspan.tables.parquet.ParquetFields.TYPE_INT64;
 import com.github.luben.zstd.Zstd;
 import io.deltaspan.common.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
 
@@ -58,8 +59,9 @@ final class ColumnChunkWriter {
   /** The plain values of the dictionary if there is one, and else of the current page. */
   private final ByteWriter plainValues = new ByteWriter();
 
-  private final int[] pageLevels = new int[PAGE_ROW_COUNT];
-  private final int[] pageIndexes = new int[PAGE_ROW_COUNT];
+  // They grow up to a page, since a cell of a table may have only a few rows.
+  private int[] pageLevels = new int[PAGE_ROW_COUNT / 64];
+  private int[] pageIndexes = new int[pageLevels.length];
 
   /** For each key, 1 plus its index in the dictionary, or 0. */
   private int[] entryOfKey = new int[0];
@@ -171,6 +173,9 @@ final class ColumnChunkWriter {
     pageLevels[pageRowCount++] = definitionLevel;
     if (pageRowCount == PAGE_ROW_COUNT) {
       writeDataPage();
+    } else if (pageRowCount == pageLevels.length) {
+      pageLevels = Arrays.copyOf(pageLevels, 4 * pageRowCount);
+      pageIndexes = Arrays.copyOf(pageIndexes, pageLevels.length);
     }
   }
 

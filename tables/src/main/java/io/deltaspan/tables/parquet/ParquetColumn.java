@@ -1,6 +1,5 @@
 package io.deltaspan.tables.parquet;
 
-import java.util.Optional;
 import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_DECIMAL;
 import static io.deltaspan.tables.parquet.ParquetFields.CONVERTED_UTF8;
 import static io.deltaspan.tables.parquet.ParquetFields.DECIMAL_PRECISION;
@@ -23,6 +22,7 @@ import static io.deltaspan.tables.parquet.ParquetFields.TYPE_FIXED_LENGTH_BYTE_A
 import static io.deltaspan.tables.parquet.ParquetFields.TYPE_INT64;
 
 import io.deltaspan.format.WeightFormat;
+import java.util.Optional;
 
 /** A column of a Parquet table; {@code scale} is the number of decimals of a decimal type. */
 public record ParquetColumn(String name, Type type, int scale, boolean nullable) {
@@ -39,8 +39,8 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
     WIDE_DECIMAL(TYPE_FIXED_LENGTH_BYTE_ARRAY),
     DOUBLE(TYPE_DOUBLE),
     TEXT(TYPE_BYTE_ARRAY),
- POINT(TYPE_BYTE_ARRAY),
- LINE(TYPE_BYTE_ARRAY);
+    POINT(TYPE_BYTE_ARRAY),
+    LINE(TYPE_BYTE_ARRAY);
 
     final int physicalType;
 

@@ -1,13 +1,10 @@
 package io.deltaspan.tables.parquet;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.deltaspan.format.WeightFormat;
-import static io.deltaspan.tables.parquet.ParquetFields.FILE_KEY_VALUES;
 import static io.deltaspan.tables.parquet.ParquetFields.ENTRY_KEY;
 import static io.deltaspan.tables.parquet.ParquetFields.ENTRY_VALUE;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_COLUMN_ORDERS;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_CREATED_BY;
+import static io.deltaspan.tables.parquet.ParquetFields.FILE_KEY_VALUES;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_COUNT;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_ROW_GROUPS;
 import static io.deltaspan.tables.parquet.ParquetFields.FILE_SCHEMA;
@@ -22,10 +19,14 @@ import static io.deltaspan.tables.parquet.ParquetFields.SCHEMA_NAME;
 import static io.deltaspan.tables.parquet.ParquetFields.appendFooter;
 
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.tables.RowWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -51,9 +52,8 @@ public final class ParquetRowWriter implements RowWriter {
   }
 
   @Override
-  public void markOrigin(String jobId, String snapshotName) {
-    entries.put("deltaspan.job_id", jobId);
-    entries.put("deltaspan.snapshot", snapshotName);
+  public void addMetadata(Map<String, String> newEntries) {
+    entries.putAll(newEntries);
   }
 
   @Override
@@ -140,7 +140,11 @@ public final class ParquetRowWriter implements RowWriter {
       metadata.putField(
           FILE_KEY_VALUES,
           entries.entrySet().stream()
-              .map(entry -> new ThriftStruct().putField(ENTRY_KEY, entry.getKey()).putField(ENTRY_VALUE, entry.getValue()))
+              .map(
+                  entry ->
+                      new ThriftStruct()
+                          .putField(ENTRY_KEY, entry.getKey())
+                          .putField(ENTRY_VALUE, entry.getValue()))
               .toList());
     }
     return appendFooter(file, metadata).toByteArray();

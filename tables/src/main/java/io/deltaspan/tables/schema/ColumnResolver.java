@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * in the input of a derivation's base, then by {@link ColumnNames}, or without a header by
  * position.
  */
-public sealed class ColumnResolver permits ListColumnResolver, PairColumnResolver, PointColumnResolver {
+public sealed class ColumnResolver
+    permits ListColumnResolver, PairColumnResolver, PointColumnResolver {
   static final String UNIT_WEIGHT_HINT = "pass --default-weight 1 to give every edge the weight 1";
 
   private final TableKind kind;

@@ -1,6 +1,5 @@
 package io.deltaspan.tables.schema;
 
-import org.jspecify.annotations.Nullable;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 import static io.deltaspan.tables.values.InvalidRowException.quoteText;
 
@@ -14,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a table of pairs the roles of an edge list: the vertex as target, the demand as weight. */
 final class PairColumnResolver extends ColumnResolver {
@@ -70,7 +70,8 @@ final class PairColumnResolver extends ColumnResolver {
     ColumnRole role = ROLES.get(roleIndex);
     String listedName = namesByRole.get(role);
     List<Integer> named =
-        ColumnNames.findColumns(header, listedName == null ? ROLE_NAMES.get(roleIndex) : listedName);
+        ColumnNames.findColumns(
+            header, listedName == null ? ROLE_NAMES.get(roleIndex) : listedName);
     if (listedName != null || !named.isEmpty()) {
       return named;
     }
