@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * with the table, and that with the oracle.
  */
 final class SkewedReadTimer {
-  private static final int[] CLIENT_COUNTS = {40, 200};
+  private static final int[] CLIENT_COUNTS = {40, 400};
   private static final int TRAFFIC_SECONDS = 10;
   private static final int TARGET_COUNT = 2000;
   private static final int REQUESTS_PER_PATH = 5;

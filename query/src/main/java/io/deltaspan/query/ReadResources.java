@@ -18,8 +18,10 @@ import java.util.function.Supplier;
 /**
  * The threads and memory of one node's reads.
  *
+ * @param threadCount of the node's executor
  * @param lookupThreads are apart from the node's executor, since a task of a job or an export
  *     cannot be preempted
+ * @param preloads fills the caches for later lookups
  * @param tables a queue of its own, so that a table does not wait for a whole export
  * @param memory the node's budget, which reads share with jobs
  * @param fileSplits limits server-side exports to half of the memory for responses, since a hung
@@ -27,8 +29,10 @@ import java.util.function.Supplier;
  * @param requestBytes what one request should take of that, so that it leaves room for others
  */
 public record ReadResources(
+    int threadCount,
     TaskExecutor lookupThreads,
     TaskExecutor.Queue lookups,
+    TaskExecutor.Queue preloads,
     TaskExecutor.Queue tables,
     TaskExecutor.Queue exports,
     MemoryPool memory,
@@ -46,8 +50,10 @@ public record ReadResources(
     TaskExecutor lookupThreads =
         new TaskExecutor(tasks.countThreads() + 1, new MemoryPool(0, "lookups"));
     return new ReadResources(
+        tasks.countThreads(),
         lookupThreads,
         lookupThreads.createQueue(Priority.NORMAL),
+        tasks.createQueue(Priority.LOW),
         tasks.createQueue(Priority.NORMAL),
         tasks.createQueue(Priority.NORMAL),
         tasks.getMemory(),

@@ -15,10 +15,9 @@ import java.util.Optional;
  * The arcs into the hubs in the core of a cell or group. A contraction keeps the distances within
  * its part, so if an edge of the part ends a shortest path from outside it, one of these arcs does.
  *
- * @param inputCount the core's vertices and mirrors
  * @param arcsOfHub by the snapshot's hub index
  */
-public record HubArcs(int inputCount, Int2ObjectMap<Arcs> arcsOfHub) {
+public record HubArcs(Int2ObjectMap<Arcs> arcsOfHub) {
   /** The core index of each tail and the words of each weight, by ascending key. */
   public record Arcs(int[] tails, long[] weights) {}
 
@@ -48,7 +47,7 @@ public record HubArcs(int inputCount, Int2ObjectMap<Arcs> arcsOfHub) {
         }
       }
     }
-    HubArcs result = new HubArcs(layout.getFirstGhost(), new Int2ObjectOpenHashMap<>());
+    HubArcs result = new HubArcs(new Int2ObjectOpenHashMap<>());
     edgesOfHead.forEach(
         (head, edges) -> {
           long[] keys =

@@ -56,11 +56,6 @@ public final class CellTracer {
     arithmetic = snapshot.weightFormat().toDistanceLayout();
   }
 
-  /** Brings the arcs of a cell into the node's cache. */
-  public static void loadEdges(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
-    var _ = new IncomingEdges(cells, cellIndex, snapshot.directed());
-  }
-
   /**
    * Returns the distances of {@code vertices}, the candidates of those that are to be traced, and
    * those of the vertices to which they lead. One call thus covers a route through the local cells.

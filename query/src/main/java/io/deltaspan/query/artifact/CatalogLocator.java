@@ -154,6 +154,13 @@ public final class CatalogLocator implements ReplicaLocator {
   }
 
   public Placements exportPlacements(List<Long> artifactIds) {
+    List<Long> missingIds =
+        artifactIds.stream().filter(id -> artifacts.getIfPresent(id) == null).toList();
+    if (missingIds.size() > 1) {
+      for (ArtifactRecord artifact : control.getArtifacts(missingIds)) {
+        artifacts.asMap().putIfAbsent(artifact.artifactId(), shareTable(artifact));
+      }
+    }
     Map<Long, PlacementTable> tableOfId = new HashMap<>();
     List<ArtifactRecord> records = new ArrayList<>();
     for (long artifactId : artifactIds) {

@@ -1,17 +1,27 @@
 package io.deltaspan.query.lookup;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.Futures;
 import io.deltaspan.engine.path.CellTracer;
+import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.strategy.SourceDistances;
+import io.deltaspan.format.PartSource;
+import io.deltaspan.format.WeightFormat;
 import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Service;
 import io.deltaspan.query.result.ColumnCache;
+import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -34,16 +44,32 @@ final class ColumnService {
       long[] distance,
       long minHubKey) {}
 
+  /**
+   * Loads the groups above {@code cells} and, with {@code hasEdges}, what a route needs of them.
+   */
+  record Preload(Source source, List<Integer> cells, boolean hasEdges) {}
+
+  /** The cached size of a cell's arcs. */
+  private static final int PRELOADED_BYTES_PER_EDGE = 16;
+
+  /** Enough to have the code of a route compiled. */
+  private static final int PRELOADED_ARC_COUNT = 256;
+
+  private static final PartSource.DerivedKey<Boolean> HAS_EDGES = new PartSource.DerivedKey<>() {};
+
   private static final RpcMethod.Codec<Trace> TRACE =
       new RpcMethod.Codec<>(Trace::encode, Trace::decode);
 
   final Service<TraceLookup, Trace> vertexTracing;
   final Service<HubLookup, Trace> hubTracing;
+  final Service<Preload, Boolean> preloading;
 
   private final ResultCatalog results;
   private final ScatterGather replicaNodes;
   private final ReadResources resources;
   private final ColumnCache columns;
+  private final Cache<String, Boolean> preloadedJobs =
+      Caffeine.newBuilder().maximumSize(100).build();
 
   ColumnService(ResultCatalog results, ScatterGather replicaNodes, ReadResources resources) {
     this.results = results;
@@ -58,6 +84,42 @@ final class ColumnService {
         replicaNodes.registerService(
             new RpcMethod<>("query.trace-hubs", RpcMethod.Codec.forJson(HubLookup.class), TRACE),
             lookup -> submitLookup(lookup.source(), result -> traceHubs(result, lookup)));
+    preloading =
+        replicaNodes.registerService(
+            RpcMethod.forJson("query.preload", Preload.class, Boolean.class),
+            preload ->
+                results.startRead(
+                    preload.source().result(), result -> preloadCells(result, preload)));
+  }
+
+  /** Takes as many cells as have room for their arcs in an eighth of the node's budget. */
+  private CompletableFuture<Boolean> preloadCells(ResultCatalog.Result result, Preload preload) {
+    DistanceResult distances = result.requireDistances();
+    boolean isNewJob = preloadedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null;
+    if (!distances.openSource(preload.source().sourceIndex(), columns).isIndexed()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    Set<Integer> groups = new HashSet<>();
+    List<CompletableFuture<Trace>> tasks = new ArrayList<>();
+    long freeBytes = 2 * resources.requestBytes();
+    for (int cell : preload.cells()) {
+      freeBytes -= (long) PRELOADED_BYTES_PER_EDGE * result.layout().cellEdgeCounts()[cell];
+      if (freeBytes < 0 || result.layout().cellVertexCounts()[cell] == 0) {
+        continue;
+      }
+      boolean isTraced = preload.hasEdges() && result.cells().findComposed(cell, HAS_EDGES) == null;
+      if (isTraced) {
+        result.cells().putComposed(cell, HAS_EDGES, true, 0);
+      }
+      if ((isNewJob && groups.add(distances.findGroup(cell))) || isTraced) {
+        long[] maxKeys = {isTraced ? WeightFormat.OVERFLOW : PathCells.NOT_TRACED};
+        CellVertices vertex = new CellVertices(cell, new int[1], maxKeys);
+        TraceLookup lookup = new TraceLookup(preload.source(), vertex, 0, PRELOADED_ARC_COUNT);
+        tasks.add(resources.preloads().submitTask(0, () -> traceVertices(result, lookup)));
+      }
+    }
+    // A failure would only repeat the work on another node.
+    return Futures.collectResults(tasks).handle((_, _) -> true);
   }
 
   private <T> CompletableFuture<T> submitLookup(

@@ -1,5 +1,7 @@
 package io.deltaspan.query.lookup;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.api.Distance;
@@ -17,6 +19,7 @@ import io.deltaspan.query.ScatterGather;
 import io.deltaspan.query.ScatterGather.Request;
 import io.deltaspan.query.ScatterGather.Workload;
 import io.deltaspan.query.lookup.ColumnService.HubLookup;
+import io.deltaspan.query.lookup.ColumnService.Preload;
 import io.deltaspan.query.lookup.ColumnService.Source;
 import io.deltaspan.query.lookup.ColumnService.TraceLookup;
 import io.deltaspan.query.result.ResultCatalog;
@@ -25,9 +28,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -44,8 +45,7 @@ public final class DistanceQuery {
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 16;
 
-  /** The arcs that each replica node prefetches in {@link RemoteCells#prepareReplicaNodes}. */
-  private static final int WARM_UP_ARC_COUNT = 4096;
+  private record PreloadKey(String jobId, boolean hasEdges) {}
 
   private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
 
@@ -54,12 +54,13 @@ public final class DistanceQuery {
   private final ScatterGather replicaNodes;
   private final ReadResources resources;
   private final ColumnService columns;
+  private final ReadPacer pacer;
   private final Path spillDirectory;
 
   /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
   private final Cache<HubKey, List<PathArc>> hubArcs;
 
-  private final Cache<String, Boolean> preparedJobs =
+  private final Cache<PreloadKey, Boolean> preloadedJobs =
       Caffeine.newBuilder().maximumSize(1000).expireAfterAccess(Duration.ofMinutes(10)).build();
   private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
 
@@ -75,6 +76,9 @@ public final class DistanceQuery {
     this.replicaNodes = replicaNodes;
     this.resources = resources;
     columns = new ColumnService(results, replicaNodes, resources);
+    pacer =
+        new ReadPacer(
+            resources.threadCount(), resources.memory()::hasStageReservations, System::nanoTime);
     hubArcs =
         Caffeine.newBuilder()
             .maximumWeight(resources.requestBytes() / 4 / BYTES_PER_ARC)
@@ -85,15 +89,18 @@ public final class DistanceQuery {
   }
 
   public Distance readDistance(String jobId, String source, String vertex) {
-    return results.readResult(jobId, result -> readDistance(result, source, vertex));
+    return pacer.runInTurn(
+        () -> results.readResult(jobId, result -> readDistance(result, source, vertex)));
   }
 
   public ShortestPath tracePath(String jobId, String source, String vertex) {
-    return results.readResult(jobId, result -> tracePath(result, source, vertex));
+    return pacer.runInTurn(
+        () -> results.readResult(jobId, result -> tracePath(result, source, vertex)));
   }
 
   private Distance readDistance(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
+    cells.startPreloading(false);
     long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     CellVertices target =
         new CellVertices(
@@ -107,9 +114,7 @@ public final class DistanceQuery {
 
   private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
-    if (preparedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null) {
-      Thread.startVirtualThread(cells::prepareReplicaNodes);
-    }
+    cells.startPreloading(true);
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
     WeightFormat format = result.layout().weightFormat();
@@ -236,26 +241,27 @@ public final class DistanceQuery {
     }
 
     /**
-     * Traces one vertex on every replica node at once, and ignores the outcome. A route meets its
-     * nodes in turn, and would otherwise wait for each to connect, open the result and load the
-     * code.
+     * Calls every first replica node once per result, and ignores the outcome. A route meets its
+     * nodes in turn, and would otherwise wait for each to connect and to decode its cells.
      */
-    void prepareReplicaNodes() {
-      List<Optional<String>> firstReplicaNodes = listFirstReplicaNodes();
-      Map<Optional<String>, Request<TraceLookup>> requests = new HashMap<>();
-      for (int cell = 0; cell < firstReplicaNodes.size(); cell++) {
-        if (result.layout().cellVertexCounts()[cell] > 0) {
-          CellVertices vertex =
-              new CellVertices(cell, new int[1], new long[] {WeightFormat.OVERFLOW});
-          TraceLookup lookup = new TraceLookup(source, vertex, 0, WARM_UP_ARC_COUNT);
-          requests.putIfAbsent(
-              firstReplicaNodes.get(cell), new Request<>(result.getBlobId(cell), lookup));
-        }
+    void startPreloading(boolean hasEdges) {
+      PreloadKey key = new PreloadKey(result.job().jobId(), hasEdges);
+      if (preloadedJobs.asMap().putIfAbsent(key, true) == null) {
+        Thread.startVirtualThread(() -> preloadCells(hasEdges));
       }
+    }
+
+    private void preloadCells(boolean hasEdges) {
+      List<Optional<String>> nodes = listFirstReplicaNodes();
+      List<Request<Preload>> requests =
+          IntStream.range(0, nodes.size()).boxed().collect(groupingBy(nodes::get)).values().stream()
+              .map(
+                  cells ->
+                      new Request<>(
+                          result.getBlobId(cells.getFirst()), new Preload(source, cells, hasEdges)))
+              .toList();
       var _ =
-          replicaNodes
-              .startRead(Workload.BACKGROUND)
-              .scatterRequests(columns.vertexTracing, List.copyOf(requests.values()));
+          replicaNodes.startRead(Workload.BACKGROUND).scatterRequests(columns.preloading, requests);
     }
 
     private List<Optional<String>> listFirstReplicaNodes() {

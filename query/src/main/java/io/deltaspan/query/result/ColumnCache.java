@@ -36,4 +36,8 @@ public final class ColumnCache {
   <T> T getValue(Key key, Supplier<Entry<T>> loader) {
     return (T) loads.getOrLoad(entries.asMap(), key, loader).value();
   }
+
+  boolean containsKey(Key key) {
+    return entries.asMap().containsKey(key);
+  }
 }

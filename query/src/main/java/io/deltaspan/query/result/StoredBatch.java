@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -43,6 +44,14 @@ final class StoredBatch {
             T value = function.get();
             return new ColumnCache.Entry<>(value, sizeInBytes.applyAsLong(value));
           });
+    }
+
+    @Override
+    public void prefetchValue(PartSource.DerivedKey<?> key, Runnable loader) {
+      if (!cache.containsKey(new ColumnCache.Key(artifactId, key))) {
+        // The reader of the value shares or repeats a failure.
+        var _ = CompletableFuture.runAsync(loader, Thread::startVirtualThread);
+      }
     }
   }
 

@@ -16,16 +16,16 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * One source's distances to any vertices, from the {@link LazySweep}s of their cells and of the
  * groups up to the stored level. They yield no checksum.
  */
 final class SourceSweeps implements SourceDistances {
-  /** What the part of a group or cell stores of the source. */
-  private record Column(long[] coreDistances, UpwardSearch seeds) {}
-
-  private record ColumnKey(int partIndex, int source) implements PartSource.DerivedKey<Column> {}
+  /** The {@link StoredColumn} of the source at {@code sourceInPart} of a batch part. */
+  private record ColumnKey(int partIndex, int sourceInPart)
+      implements PartSource.DerivedKey<long[]> {}
 
   private record HubKey(int indexPart, int hubIndex) {}
 
@@ -67,13 +67,17 @@ final class SourceSweeps implements SourceDistances {
   public long[] getDistance(int cellIndex, int localIndex) {
     LazySweep sweep = sweepOfIndexPart.get(cellIndex);
     if (sweep == null) {
+      StoredGroup group = groupOfCell.apply(cellIndex);
+      prefetchColumns(group);
       SweepProgram program = CellIndex.loadPart(indexParts, cellIndex).program();
       sweep =
           addSweep(
               cellIndex,
               program,
-              cellIndex == sourceCell ? readColumn(cellIndex, source, 0).seeds : UpwardSearch.EMPTY,
-              openMember(groupOfCell.apply(cellIndex), cellIndex));
+              cellIndex == sourceCell
+                  ? readSeeds(new ColumnKey(cellIndex, source), 0)
+                  : UpwardSearch.EMPTY,
+              openMember(group, cellIndex));
     }
     return sweep.getDistance(localIndex);
   }
@@ -84,7 +88,7 @@ final class SourceSweeps implements SourceDistances {
     StoredGroup group = groupOfCell.apply(cellIndex);
     return cellIndex == sourceCell
         || (mayEnterHub(group, hubIndex, distance)
-            && hasTightArc(cellIndex, hubIndex, distance, _ -> openMember(group, cellIndex)));
+            && hasTightArc(cellIndex, hubIndex, distance, () -> openMember(group, cellIndex)));
   }
 
   private boolean mayEnterHub(StoredGroup group, int hubIndex, long[] distance) {
@@ -95,21 +99,20 @@ final class SourceSweeps implements SourceDistances {
       result =
           group.containsCell(sourceCell)
               || ((parent == null || mayEnterHub(parent, hubIndex, distance))
-                  && hasTightArc(
-                      key.indexPart, hubIndex, distance, count -> openInputs(group, count)));
+                  && hasTightArc(key.indexPart, hubIndex, distance, () -> openInputs(group)));
       testedGroups.put(key, result);
     }
     return result;
   }
 
   private boolean hasTightArc(
-      int indexPart, int hubIndex, long[] distance, IntFunction<LazySweep.Inputs> inputsOfCount) {
+      int indexPart, int hubIndex, long[] distance, Supplier<LazySweep.Inputs> inputSupplier) {
     HubArcs core = HubArcs.load(indexParts, indexPart, layout, directed).orElse(null);
     HubArcs.Arcs arcs = core == null ? null : core.arcsOfHub().get(hubIndex);
     if (core == null || arcs == null || arcs.weights()[0] > distance[0]) {
       return core == null;
     }
-    LazySweep.Inputs inputs = inputsOfCount.apply(core.inputCount());
+    LazySweep.Inputs inputs = inputSupplier.get();
     long[] sum = new long[distance.length];
     for (int arc = 0;
         arc < arcs.tails().length && arcs.weights()[arc * sum.length] <= distance[0];
@@ -139,16 +142,18 @@ final class SourceSweeps implements SourceDistances {
     return addSweep(
         group.getIndexPart(),
         program,
-        group.containsCell(sourceCell) ? readColumn(group, storedCount).seeds : UpwardSearch.EMPTY,
-        openInputs(group, program.inputCount()));
+        group.containsCell(sourceCell)
+            ? readSeeds(createKey(group), storedCount)
+            : UpwardSearch.EMPTY,
+        openInputs(group));
   }
 
-  private LazySweep.Inputs openInputs(StoredGroup group, int inputCount) {
+  private LazySweep.Inputs openInputs(StoredGroup group) {
     StoredGroup parent = group.findParent();
     if (parent != null) {
       return openMember(parent, group.groupIndex());
     }
-    long[] distances = readColumn(group, inputCount).coreDistances;
+    long[] distances = readColumn(createKey(group));
     return (core, output, index) -> layout.copyDistance(distances, core, output, index);
   }
 
@@ -160,22 +165,33 @@ final class SourceSweeps implements SourceDistances {
     return sweep;
   }
 
-  private Column readColumn(StoredGroup group, int coreCount) {
-    StoredLevels levels = group.levels();
-    return readColumn(
-        levels.findPartIndex(group.level(), group.groupIndex(), source),
-        source % levels.getPartWidth(group.level()),
-        coreCount);
+  /** The columns of a cell's groups are on several nodes, and would be fetched in turn. */
+  private void prefetchColumns(StoredGroup firstGroup) {
+    for (StoredGroup group = firstGroup;
+        group != null && !sweepOfIndexPart.containsKey(group.getIndexPart());
+        group = group.findParent()) {
+      if (group.findParent() == null || group.containsCell(sourceCell)) {
+        ColumnKey key = createKey(group);
+        cache.prefetchValue(key, () -> readColumn(key));
+      }
+    }
   }
 
-  private Column readColumn(int partIndex, int sourceInPart, int coreCount) {
+  private ColumnKey createKey(StoredGroup group) {
+    StoredLevels levels = group.levels();
+    return new ColumnKey(
+        levels.findPartIndex(group.level(), group.groupIndex(), source),
+        source % levels.getPartWidth(group.level()));
+  }
+
+  private UpwardSearch readSeeds(ColumnKey key, int coreCount) {
+    return StoredColumn.decodeSearch(layout, readColumn(key), coreCount);
+  }
+
+  private long[] readColumn(ColumnKey key) {
     return cache.getValue(
-        new ColumnKey(partIndex, source),
-        () -> {
-          long[] words =
-              SourceBatchPart.readColumn(batchParts, partIndex, sourceInPart).distances();
-          return new Column(words, StoredColumn.decodeSearch(layout, words, coreCount));
-        },
-        column -> 8L * (column.coreDistances.length + 2L * column.seeds.distances().length));
+        key,
+        () -> SourceBatchPart.readColumn(batchParts, key.partIndex, key.sourceInPart).distances(),
+        words -> 8L * words.length);
   }
 }

@@ -8,4 +8,7 @@ import java.util.function.ToLongFunction;
 public interface SweepCache {
   /** Has the contract of {@link PartSource#getDerived}. */
   <T> T getValue(PartSource.DerivedKey<T> key, Supplier<T> function, ToLongFunction<T> sizeInBytes);
+
+  /** May run {@code loader}, which gets the value of {@code key}, on another thread. */
+  default void prefetchValue(PartSource.DerivedKey<?> key, Runnable loader) {}
 }
