@@ -146,6 +146,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Exports that other tools read correctly](export-encodings.md)
 - [Output files and Python tables](client-files.md)
 - [Bounding what requests take from a node](request-limits.md)
+- [Backups](backups.md)
 
 ## Bugs
 

@@ -20,7 +20,15 @@ from deltaspan.errors import (
     WaitTimeoutError,
 )
 from deltaspan.exports import ServerExport, UnfinishedExport
-from deltaspan.models import ClusterRecovery, ClusterStatus, Job, LoadPreview, PrunePlan, Snapshot
+from deltaspan.models import (
+    BackupSummary,
+    ClusterRecovery,
+    ClusterStatus,
+    Job,
+    LoadPreview,
+    PrunePlan,
+    Snapshot,
+)
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.tokens import DashboardToken, Identity, Token
@@ -28,6 +36,7 @@ from deltaspan.tokens import DashboardToken, Identity, Token
 __version__ = "0.3.0"
 
 __all__ = [
+    "BackupSummary",
     "BusyError",
     "Client",
     "ClientConfig",

@@ -12,6 +12,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal, Self
 
+from deltaspan.backups import BackupMethods
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
 from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
@@ -47,7 +48,7 @@ from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse
 _PAGE_SIZE = 1000
 
 
-class Client(ExportMethods, TokenMethods):
+class Client(BackupMethods, ExportMethods, TokenMethods):
     """A thread-safe client that fails over between nodes and waits while the cluster is busy.
 
     Args:

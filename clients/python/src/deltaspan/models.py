@@ -110,6 +110,19 @@ class SourceSummary(Model):
     distance_sum: str
 
 
+class BackupSummary(Model):
+    """What a job has backed up, verified or restored. A shared part counts once."""
+
+    location: str
+    backup_id: str
+    created_at: datetime
+    snapshot_count: int
+    job_count: int
+    part_count: int
+    transferred_part_count: int
+    transferred_bytes: int
+
+
 class JobSummary(Model):
     """Ids and distances are strings here; the result classes convert them."""
 
@@ -122,6 +135,7 @@ class JobSummary(Model):
     lower_bound: str | None = None
     valid: bool | None = None
     violations: list[str] = []
+    backup: BackupSummary | None = None
 
 
 class JobMetrics(Model):

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job. Ids and distances are strings, since they can exceed 2^53.
  *
- * @param kind load, index, plan, sssp, mst, verify or export
+ * @param kind load, index, plan, sssp, mst, verify, export, backup, verify_backup or restore
  * @param state queued, running, complete, failed or cancelled
  * @param snapshotId the snapshot that the job reads, or that a complete load has created; absent
  *     for other loads, and for the loads of a list
@@ -59,7 +59,12 @@ public record Job(
       @Nullable List<String> violations,
       SsspRequest.@Nullable Direction direction,
       @Nullable Integer terminalCount,
-      @Nullable String lowerBound) {
+      @Nullable String lowerBound,
+      @Nullable BackupSummary backup) {
+    public static Summary forBackup(@Nullable BackupSummary backup) {
+      return new Summary(null, null, null, null, null, null, null, null, null, backup);
+    }
+
     public Summary(
         @Nullable List<SourceSummary> sources,
         @Nullable Long edgeCount,
@@ -67,7 +72,17 @@ public record Job(
         @Nullable Long componentCount,
         @Nullable Boolean valid,
         @Nullable List<String> violations) {
-      this(sources, edgeCount, totalWeight, componentCount, valid, violations, null, null, null);
+      this(
+          sources,
+          edgeCount,
+          totalWeight,
+          componentCount,
+          valid,
+          violations,
+          null,
+          null,
+          null,
+          null);
     }
   }
 

@@ -101,6 +101,7 @@ public final class Main {
     commands.put("distance", DistanceCommand.class);
     commands.put("path", PathCommand.class);
     commands.put("verify", VerifyCommand.class);
+    commands.put("backup", BackupCommand.class);
     commands.put("token", TokenCommand.class);
     commands.put("dashboard", DashboardCommand.class);
     commands.put("completion", CompletionCommand.class);

@@ -35,7 +35,14 @@ final class TextFormats {
 
   static String formatJob(Job job) {
     Object[] sections =
-        Stream.of(job, job.search(), job.progress(), job.error(), job.metrics(), job.summary())
+        Stream.of(
+                job,
+                job.search(),
+                job.progress(),
+                job.error(),
+                job.metrics(),
+                job.summary(),
+                job.summary() == null ? null : job.summary().backup())
             .filter(Objects::nonNull)
             .toArray();
     TextTable fields = tabulateFields(sections);

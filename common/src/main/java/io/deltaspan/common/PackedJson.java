@@ -16,6 +16,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -53,6 +55,44 @@ public final class PackedJson {
   /** Fails with {@code INVALID_INPUT} at a field that {@code type} lacks. */
   public <T> T unpackStrictly(Class<T> type) {
     return parseWith(Json.STRICT_MAPPER, type);
+  }
+
+  /**
+   * Returns this value with other integers in the fields, or their arrays, that {@code isSelected}.
+   */
+  public PackedJson replaceIntegers(Predicate<String> isSelected, LongUnaryOperator replacement) {
+    try (JsonParser parser = Json.MAPPER.createParser(openJson())) {
+      parser.nextToken();
+      return copyValue(parser, isSelected, replacement);
+    } catch (IOException failure) {
+      throw Json.describeMalformed(failure);
+    }
+  }
+
+  private static PackedJson copyValue(
+      JsonParser parser, Predicate<String> isSelected, LongUnaryOperator replacement)
+      throws IOException {
+    ByteArrayOutputStream json = new ByteArrayOutputStream();
+    try (JsonGenerator generator = Json.MAPPER.createGenerator(json)) {
+      int depth = 0;
+      boolean replaces = false;
+      do {
+        JsonToken token = parser.currentToken();
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+        if (token == JsonToken.FIELD_NAME) {
+          replaces = isSelected.test(parser.currentName());
+        }
+        if (replaces && token == JsonToken.VALUE_NUMBER_INT) {
+          generator.writeNumber(replacement.applyAsLong(parser.getLongValue()));
+        } else if (token.isNumeric()) {
+          // A plain copy would round a decimal to a double.
+          generator.writeNumber(parser.getText());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+      } while (depth > 0 && parser.nextToken() != null);
+    }
+    return deflate(json.toByteArray());
   }
 
   /** Returns the size of the inflated text. */
@@ -119,21 +159,7 @@ public final class PackedJson {
           || parser.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
         return new PackedJson(parser.getBinaryValue());
       }
-      ByteArrayOutputStream json = new ByteArrayOutputStream();
-      try (JsonGenerator generator = Json.MAPPER.createGenerator(json)) {
-        int depth = 0;
-        do {
-          JsonToken token = parser.currentToken();
-          depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-          if (token.isNumeric()) {
-            // A plain copy would round a decimal to a double.
-            generator.writeNumber(parser.getText());
-          } else {
-            generator.copyCurrentEvent(parser);
-          }
-        } while (depth > 0 && parser.nextToken() != null);
-      }
-      return deflate(json.toByteArray());
+      return copyValue(parser, _ -> false, LongUnaryOperator.identity());
     }
   }
 }

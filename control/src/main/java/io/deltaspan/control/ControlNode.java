@@ -11,6 +11,7 @@ import io.deltaspan.control.agent.RemoteControlPlane;
 import io.deltaspan.control.agent.ReplicaHost;
 import io.deltaspan.control.agent.StageHost;
 import io.deltaspan.control.catalog.NodeEntry;
+import io.deltaspan.control.leader.BackupCatalog;
 import io.deltaspan.control.leader.LeaderService;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.AssignmentCodec;
@@ -183,6 +184,11 @@ public final class ControlNode implements AutoCloseable {
 
   public ControlPlane getControlPlane() {
     return controlPlane;
+  }
+
+  /** Fails with {@code UNAVAILABLE} unless this node leads. */
+  public BackupCatalog getBackupCatalog() {
+    return leaderService.getBackupCatalog();
   }
 
   /** See {@link ReplicatedLog#recoverLog}. */

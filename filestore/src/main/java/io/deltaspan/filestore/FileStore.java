@@ -51,6 +51,15 @@ public interface FileStore {
   /** Returns how many more bytes may be written, or {@link Long#MAX_VALUE}. */
   long getAvailableBytes();
 
+  /**
+   * Returns the files below {@code prefix}, or all if that is empty. Writes may fail until {@link
+   * #createDirectory} has been called.
+   */
+  FileStore openDirectory(String prefix);
+
+  /** Prepares {@code prefix}, which may be empty, for writes. */
+  void createDirectory(String prefix) throws IOException;
+
   /** Does nothing if the draft exists. {@code draftId} is one segment. */
   void createDraft(String draftId, String prefix) throws IOException;
 

@@ -31,11 +31,13 @@ import java.util.stream.Stream;
 
 /**
  * A directory that all nodes share. Its files get the permissions of the umask, since users read
- * them. No key leads through a symbolic link. Only {@link #createDraft} creates {@code root}.
+ * them. No key leads through a symbolic link. Only {@link #createDirectory} and {@link
+ * #createDraft} create {@code root}.
  *
- * @param isDraft whether reads bypass the page cache, since they check what the device has stored
+ * @param bypassesCache whether reads bypass the page cache, since they check what the device has
+ *     stored
  */
-public record LocalFileStore(Path root, boolean isDraft) implements FileStore {
+public record LocalFileStore(Path root, boolean bypassesCache) implements FileStore {
   private static final String DRAFT_PREFIX = ".draft-";
 
   /** Writers leave this share of the disk free, which the nodes' data may be on too. */
@@ -92,7 +94,7 @@ public record LocalFileStore(Path root, boolean isDraft) implements FileStore {
   @Override
   public InputStream openFile(FileInfo file, long offset) throws IOException {
     Path path = resolveKey(file.key());
-    if (isDraft) {
+    if (bypassesCache) {
       PageCache.evictFile(path);
     }
     FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, NOFOLLOW_LINKS);
@@ -144,12 +146,22 @@ public record LocalFileStore(Path root, boolean isDraft) implements FileStore {
   }
 
   @Override
+  public LocalFileStore openDirectory(String prefix) {
+    return new LocalFileStore(prefix.isEmpty() ? root : resolveKey(prefix), true);
+  }
+
+  @Override
   public void createDraft(String draftId, String prefix) throws IOException {
+    createDirectory(DRAFT_PREFIX + draftId);
+  }
+
+  @Override
+  public void createDirectory(String prefix) throws IOException {
     if (!Files.isDirectory(root)) {
       DurableFiles.createDirectories(root);
       FileModes.applyInheritedUmask(root);
     }
-    createDirectory(openDraft(draftId).root);
+    createDirectory(openDirectory(prefix).root);
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,23 @@ public record JobTotals(
     return job.status().kind().createsSnapshot() && job.state() == JobState.COMPLETE
         ? job.steps().getLast().artifactId()
         : null;
+  }
+
+  public JobTotals mapSnapshotId(LongUnaryOperator mapping) {
+    return new JobTotals(
+        superstepCount,
+        bytesSent,
+        frameCount,
+        relaxationsPerArc,
+        workImbalance,
+        receiveImbalance,
+        stepCount,
+        resultBytes,
+        sourceCount,
+        storedSourceCount,
+        indexUse,
+        plan,
+        createdSnapshotId == null ? null : mapping.applyAsLong(createdSnapshotId));
   }
 
   private static IndexUse findIndexUse(

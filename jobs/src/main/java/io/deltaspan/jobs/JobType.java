@@ -4,6 +4,7 @@ import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobSubmission;
 import io.deltaspan.api.SnapshotQuery;
+import io.deltaspan.common.Role;
 import io.deltaspan.control.TaskProgram;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
@@ -33,6 +34,10 @@ public interface JobType<R extends JobSubmission> {
 
   /** Returns null if no route below {@code /v1/jobs} submits this type. */
   @Nullable Endpoint<R> getEndpoint();
+
+  default Role getSubmitterRole() {
+    return Role.ANALYST;
+  }
 
   /**
    * Returns whether this type runs the jobs of {@code kind} that read the snapshot {@code

@@ -10,6 +10,8 @@ import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.filestore.FileLocations;
+import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.SpillDirectory;
@@ -18,6 +20,7 @@ import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.JobTypes;
 import io.deltaspan.jobs.NodeStageDriver;
 import io.deltaspan.jobs.SubmissionServices;
+import io.deltaspan.jobs.backup.BackupServices;
 import io.deltaspan.jobs.derive.DeriveJob;
 import io.deltaspan.jobs.export.ExportJob;
 import io.deltaspan.jobs.export.ServerExports;
@@ -89,7 +92,7 @@ public final class NodeServer implements AutoCloseable {
   private static final Duration SCRUB_READ_TIMEOUT = Duration.ofSeconds(10);
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-  private final CompletableFuture<ControlPlane> controlPlane = new CompletableFuture<>();
+  private final CompletableFuture<ControlNode> controlNode = new CompletableFuture<>();
   private final CompletableFuture<JobRows> jobRows = new CompletableFuture<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -142,19 +145,27 @@ public final class NodeServer implements AutoCloseable {
   /** Registers the job types. */
   private Stream<JobType<?>> createJobTypes(LoadInputs inputs, NodeConfig config) {
     Path exportDirectory = config.exportDirectory();
-    return Stream.of(
-        new LoadJob(inputs),
-        new DeriveJob(inputs),
-        new GenerateJob(inputs),
-        new IndexJob(config.dataDirectory()),
-        new PlanJob(),
-        new SsspJob(),
-        new MstJob(),
-        new VerifyJob(),
-        new ExportJob(
-            exportDirectory == null ? null : new LocalFileStore(exportDirectory),
-            config.advertisedAddress(),
-            jobRows::join));
+    FileLocations locations =
+        new FileLocations(
+            config.importDirectories().stream()
+                .<FileStore>map(directory -> new LocalFileStore(directory.normalize()))
+                .toList(),
+            exportDirectory == null ? null : new LocalFileStore(exportDirectory.normalize()));
+    BackupServices backups =
+        new BackupServices(
+            locations, config.advertisedAddress(), () -> controlNode.join().getBackupCatalog());
+    return Stream.concat(
+        Stream.of(
+            new LoadJob(inputs),
+            new DeriveJob(inputs),
+            new GenerateJob(inputs),
+            new IndexJob(config.dataDirectory()),
+            new PlanJob(),
+            new SsspJob(),
+            new MstJob(),
+            new VerifyJob(),
+            new ExportJob(locations.exportStore(), config.advertisedAddress(), jobRows::join)),
+        backups.createJobTypes());
   }
 
   private void startServices(NodeConfig config, List<JobType<?>> extraTypes) throws IOException {
@@ -175,7 +186,10 @@ public final class NodeServer implements AutoCloseable {
     LoadInputs inputs =
         new LoadInputs(
             new UploadService(
-                blobs, controlPlane::join, credentials.clusterSecret(), config.memoryBytes()),
+                blobs,
+                () -> controlNode.join().getControlPlane(),
+                credentials.clusterSecret(),
+                config.memoryBytes()),
             new ImportDirectories(config.importDirectories()),
             new SpillDirectory(directory));
     resources.push(timer::shutdownNow);
@@ -214,7 +228,7 @@ public final class NodeServer implements AutoCloseable {
                 stageDriver,
                 executor,
                 dataDirectory::provideSpace));
-    controlPlane.complete(node.getControlPlane());
+    controlNode.complete(node);
 
     ApiRoutes routes =
         createRoutes(config, node, endpoint, blobs, cache, executor, inputs, types, metrics);

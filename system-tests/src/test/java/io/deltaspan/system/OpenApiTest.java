@@ -155,6 +155,10 @@ class OpenApiTest {
     String search = "/v1/jobs/" + searchId;
     String forest = "/v1/jobs/" + runJob("mst", "{'snapshot': 'described'}");
     runJob("verify", "{'job_id': '" + searchId + "'}");
+    runJob("backup", "{'location': 'described-backup', 'snapshots': ['described']}");
+    runJob("verify_backup", "{'location': 'described-backup'}");
+    callOperation(
+        404, "POST /v1/jobs/restore", "{'location': 'described-backup', 'backup_id': 'absent'}");
     for (String path :
         "health ready openapi.json identity cluster jobs snapshots snapshots/described metrics metrics/cluster metrics/targets"
             .split(" ", -1)) {

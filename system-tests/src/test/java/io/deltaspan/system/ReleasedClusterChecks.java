@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -327,6 +328,28 @@ abstract class ReleasedClusterChecks {
         new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 1);
     convertedSnapshots.add("roads");
     changed.assertResults(cluster, changed.deriveSnapshot(cluster, "roads", 2));
+  }
+
+  @Test
+  @Order(20)
+  void restoresABackupOfWhatTheReleaseStored() throws Exception {
+    String location = cluster.runJob("backup", "create", "all").summary().backup().location();
+    try (ProcessCluster target =
+        new ProcessCluster(
+            "restored-" + commit, "--nodes=1", "--fault-tolerance=0", "--import-dir", location)) {
+      target.runJob("backup", "restore", location);
+      for (Submission result : expected.results()) {
+        for (Read read : result.reads()) {
+          assertOutput(target, read, resolveInputs(read.arguments()));
+        }
+      }
+      for (Read read : Objects.requireNonNullElse(expected.snapshotReads(), List.<Read>of())) {
+        assertOutput(target, read, read.arguments().toArray());
+      }
+      DerivedSnapshotTest.ChangedGraph changed =
+          new DerivedSnapshotTest.ChangedGraph(readGraph("roads"), 2);
+      changed.assertResults(target, changed.deriveSnapshot(target, "roads", 2));
+    }
   }
 
   void runDepots(String name, int depotCount) throws IOException {

@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.BackupRequest;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -231,6 +232,18 @@ public final class DeltaspanClient {
 
   public Job submitVerify(VerifyRequest request) {
     return submitJob("verify", request, createIdempotencyKey());
+  }
+
+  public Job submitBackup(BackupRequest request) {
+    return submitJob("backup", request, createIdempotencyKey());
+  }
+
+  public Job submitVerifyBackup(BackupRequest request) {
+    return submitJob("verify_backup", request, createIdempotencyKey());
+  }
+
+  public Job submitRestore(BackupRequest request) {
+    return submitJob("restore", request, createIdempotencyKey());
   }
 
   /**

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ public record ArtifactCommit(
     Map<Integer, int[]> exceptions,
     int maxGroupParts,
     @Nullable PartOrigins origins) {
+  /** The origin of a part that a sparse layer lacks. */
+  public static final long ABSENT = -1;
 
   /** Groups are the unit of balancing, so a node should hold at least about this many. */
   private static final int MIN_GROUPS_PER_NODE = 32;
@@ -76,6 +80,16 @@ public record ArtifactCommit(
                 blobCount, part -> writtenParts.get(part) ? 0 : originOfPart.applyAsLong(part)));
   }
 
+  /** Returns this commit with replica nodes for the groups of absent parts beyond {@code table}. */
+  public ArtifactCommit placeAbsentParts(PlacementTable table, IntFunction<int[]> nodeIdsOfPart) {
+    Map<Integer, int[]> placed = new TreeMap<>(exceptions);
+    IntStream.range(table.countParts(), blobCount)
+        .filter(part -> findOriginId(part) == ABSENT)
+        .forEach(part -> placed.put(part, nodeIdsOfPart.apply(part)));
+    return new ArtifactCommit(
+        tableId, tableVersion, blobCount, hasManifest, sizeBytes, placed, maxGroupParts, origins);
+  }
+
   /** Returns the artifact that already stores the part, or 0 if the part was written. */
   long findOriginId(int partIndex) {
     return origins == null ? 0 : origins.findArtifactId(partIndex);
@@ -99,6 +113,7 @@ public record ArtifactCommit(
 
   /** Returns {@code table} with groups for those blobs that have none. */
   public PlacementTable extendTable(PlacementTable table) {
+
     return table.appendGroups(
         blobCount, part -> Objects.requireNonNull(exceptions.get(part)), maxGroupParts);
   }

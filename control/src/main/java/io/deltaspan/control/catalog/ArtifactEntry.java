@@ -1,5 +1,6 @@
 package io.deltaspan.control.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.storage.PartOrigins;
 import io.deltaspan.storage.PlacementTable;
@@ -8,6 +9,8 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +76,8 @@ public record ArtifactEntry(
     return origins == null ? blobCount : origins.findParts(id).cardinality();
   }
 
-  boolean isDeleted() {
+  @JsonIgnore
+  public boolean isDeleted() {
     return retainCount < 0;
   }
 
@@ -138,11 +142,11 @@ public record ArtifactEntry(
   }
 
   /** Returns the number of parts without the manifest. */
-  int countParts() {
+  public int countParts() {
     return blobCount - (hasManifest ? 1 : 0);
   }
 
-  long findOriginId(int partIndex) {
+  public long findOriginId(int partIndex) {
     return origins == null ? id : origins.findArtifactId(partIndex);
   }
 
@@ -159,6 +163,31 @@ public record ArtifactEntry(
                     || PlacementTable.hasSameNodes(
                         entry.getValue(), table.findReplicaNodeIds(entry.getKey())));
     return copyWith(differing, references, retainCount, moveCount);
+  }
+
+  /** Returns this artifact with other ids for itself and for those that it names. */
+  public ArtifactEntry mapIds(LongUnaryOperator mapping) {
+    UnaryOperator<long[]> mapAll = ids -> Arrays.stream(ids).map(mapping).toArray();
+    return new ArtifactEntry(
+        mapping.applyAsLong(id),
+        tableId,
+        sequence,
+        blobCount,
+        hasManifest,
+        sizeBytes,
+        exceptions,
+        mapAll.apply(references),
+        retainCount,
+        moveCount,
+        origins == null
+            ? null
+            : new PartOrigins(origins.partEnds(), mapAll.apply(origins.artifactIds())),
+        layerIds == null ? null : mapAll.apply(layerIds));
+  }
+
+  /** Returns this artifact without the nodes and the owners that it has in this cluster. */
+  ArtifactEntry removePlacement() {
+    return copyWith(Map.of(), references, Math.min(0, retainCount), 0);
   }
 
   ArtifactEntry addReference(long artifactId) {

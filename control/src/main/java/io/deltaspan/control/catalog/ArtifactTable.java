@@ -173,7 +173,9 @@ final class ArtifactTable {
     int[] checkedIds = null;
     for (int part = 0; part < commit.blobCount(); part++) {
       if (commit.findOriginId(part) != 0) {
-        checkOrigin(commit, part);
+        if (commit.findOriginId(part) != ArtifactCommit.ABSENT) {
+          checkOrigin(commit, part);
+        }
         continue;
       }
       int[] replicaNodeIds = commit.exceptions().get(part);
@@ -217,12 +219,14 @@ final class ArtifactTable {
           artifact.replaceSources(
               PartOrigins.collectRuns(
                   commit.blobCount(),
-                  part -> commit.findOriginId(part) == 0 ? id : commit.findOriginId(part)),
+                  part ->
+                      commit.findOriginId(part) == 0
+                          ? id
+                          : Math.max(PartOrigins.DELETED, commit.findOriginId(part))),
               null);
     }
     if (commit.blobCount() > getTable(commit.tableId()).countParts()) {
-      extendTable(
-          commit.tableId(), commit.blobCount(), commit.exceptions(), commit.maxGroupParts());
+      extendTable(commit.extendTable(getTable(commit.tableId())));
     }
     putArtifact(artifact.replaceExceptions(getTable(commit.tableId()), commit.exceptions()));
   }
@@ -265,7 +269,12 @@ final class ArtifactTable {
   void groupAllParts() {
     for (ArtifactEntry artifact : List.copyOf(artifacts.values())) {
       if (artifact.blobCount() > getTable(artifact.tableId()).countParts()) {
-        extendTable(artifact.tableId(), artifact.blobCount(), artifact.exceptions(), 1);
+        extendTable(
+            getTable(artifact.tableId())
+                .appendGroups(
+                    artifact.blobCount(),
+                    part -> Objects.requireNonNull(artifact.exceptions().get(part)),
+                    1));
       }
     }
   }
@@ -364,6 +373,27 @@ final class ArtifactTable {
   void addReference(long fromId, long toId) {
     retain(toId);
     putArtifact(getEntry(fromId).addReference(toId));
+  }
+
+  /**
+   * Gives the sparse artifact {@code restored.id()} the origins, layers and references of {@code
+   * restored}.
+   */
+  void linkArtifact(ArtifactEntry restored) {
+    long id = restored.id();
+    ArtifactEntry stored = getEntry(id);
+    PartOrigins origins =
+        restored.origins() == null
+            ? null
+            : PartOrigins.collectRuns(
+                stored.blobCount(),
+                part -> part < stored.countParts() ? restored.findOriginId(part) : id);
+    putArtifact(stored.replaceSources(origins, restored.layerIds()));
+    if (restored.streamOriginIds().findAny().isPresent()) {
+      sharingIds.add(id);
+    }
+    restored.streamLayerIds().forEach(this::retain);
+    Arrays.stream(restored.references()).forEach(toId -> addReference(id, toId));
   }
 
   void retain(long id) {
@@ -482,13 +512,9 @@ final class ArtifactTable {
     placements = null;
   }
 
-  private void extendTable(
-      long tableId, int partCount, Map<Integer, int[]> replicaNodeIds, int maxGroupParts) {
+  private void extendTable(PlacementTable table) {
+    long tableId = table.id();
     boolean hasArtifacts = tables.containsKey(tableId);
-    PlacementTable table =
-        getTable(tableId)
-            .appendGroups(
-                partCount, part -> Objects.requireNonNull(replicaNodeIds.get(part)), maxGroupParts);
     putTable(table);
     for (ArtifactEntry artifact :
         hasArtifacts ? List.copyOf(artifacts.values()) : List.<ArtifactEntry>of()) {
@@ -510,7 +536,7 @@ final class ArtifactTable {
     placements = null;
   }
 
-  private ArtifactEntry getEntry(long id) {
+  ArtifactEntry getEntry(long id) {
     return findArtifact(id)
         .filter(artifact -> !artifact.isDeleted())
         .orElseThrow(

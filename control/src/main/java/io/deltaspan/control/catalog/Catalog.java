@@ -69,7 +69,8 @@ public final class Catalog implements ReplicatedState {
       List<SnapshotRecord> snapshots,
       TokenTable.Image tokens,
       @Nullable List<UncertainPeriods.Period> uncertainPeriods,
-      UploadTable.@Nullable Image uploads) {}
+      UploadTable.@Nullable Image uploads,
+      BackupTable.@Nullable Image backups) {}
 
   /** The uploads that no job owns, and the retention time of their latest update. */
   public record LeaseTotals(int leaseCount, long sizeBytes, long updateMillis) {}
@@ -103,7 +104,8 @@ public final class Catalog implements ReplicatedState {
   private IdempotencyTable idempotency = new IdempotencyTable();
   private SnapshotTable snapshots = new SnapshotTable(artifacts);
   private JobIndex jobIndex = new JobIndex();
-  private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
+  private BackupTable backups = new BackupTable(artifacts, snapshots, jobIndex);
+  private JobTable jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex, backups);
   private TokenTable tokens = new TokenTable();
   private UploadTable uploads = new UploadTable(artifacts);
   private UncertainPeriods uncertainPeriods = new UncertainPeriods();
@@ -183,7 +185,8 @@ public final class Catalog implements ReplicatedState {
     idempotency = new IdempotencyTable();
     snapshots = new SnapshotTable(artifacts);
     jobIndex = new JobIndex();
-    jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex);
+    backups = new BackupTable(artifacts, snapshots, jobIndex);
+    jobs = new JobTable(nodes, artifacts, idempotency, snapshots, jobIndex, backups);
     tokens = new TokenTable();
     uploads = new UploadTable(artifacts);
     uncertainPeriods = new UncertainPeriods();
@@ -206,6 +209,7 @@ public final class Catalog implements ReplicatedState {
     image.snapshots().forEach(snapshots::putSnapshot);
     tokens.restoreImage(image.tokens());
     uploads.restoreImage(image.uploads());
+    backups.restoreImage(image.backups());
     uncertainPeriods.restoreImage(image.uncertainPeriods());
   }
 
@@ -347,6 +351,13 @@ public final class Catalog implements ReplicatedState {
         jobIndex.getDetailBytes());
   }
 
+  /** Returns by how much {@code contents} would increase {@link Size#entryBytes}. */
+  public static long estimateEntryBytes(CatalogContents contents) {
+    return (long) BYTES_PER_JOB * contents.jobs().size()
+        + (long) BYTES_PER_ARTIFACT * contents.artifacts().size()
+        + contents.snapshots().stream().mapToLong(SnapshotTable::countBytes).sum();
+  }
+
   /** Returns the job that the key created, if any; fails if the key cannot be used again. */
   public synchronized Optional<JobStatus> findSubmission(
       String user, String idempotencyKey, long requestDigest) {
@@ -384,6 +395,16 @@ public final class Catalog implements ReplicatedState {
   /** Returns the first snapshots whose name sorts after {@code afterName}. */
   public synchronized List<SnapshotRecord> listSnapshots(String afterName, int limit) {
     return snapshots.streamSnapshots(afterName).limit(limit).map(this::completeDates).toList();
+  }
+
+  /** Returns what {@link Command.CaptureContents} has fixed for an unfinished job. */
+  public synchronized Optional<CatalogContents> findCapturedContents(String jobId) {
+    return backups.findCaptured(jobId);
+  }
+
+  /** Fails with {@code CONFLICT} if a snapshot or an unfinished load has one of their names. */
+  public synchronized void checkNamesUnbound(List<SnapshotRecord> restored) {
+    jobs.checkNamesUnbound(restored);
   }
 
   public synchronized List<TokenRecord> listTokens() {
@@ -471,7 +492,8 @@ public final class Catalog implements ReplicatedState {
         snapshots.listSnapshots(),
         tokens.saveImage(),
         uncertainPeriods.saveImage(),
-        uploads.saveImage());
+        uploads.saveImage(),
+        backups.saveImage());
   }
 
   private synchronized Object applyEntry(int version, LogEntry entry) {
@@ -502,6 +524,7 @@ public final class Catalog implements ReplicatedState {
     }
     Object value = executeCommand(entry.command(), nowMillis);
     uploads.releaseEndedJobs(jobIndex::isUnfinished);
+    backups.releaseEndedJobs();
     return value;
   }
 
@@ -537,6 +560,8 @@ public final class Catalog implements ReplicatedState {
       case Command.CommitLayeredStage commit -> jobs.commitLayeredStage(commit, nowMillis);
       case Command.OpenDetails open -> value = jobs.openDetails(open.jobIds(), term, nowMillis);
       case Command.CommitDetails commit -> jobs.commitDetails(commit.blobs());
+      case Command.CaptureContents capture -> backups.captureContents(capture);
+      case Command.AddRestoredPage page -> backups.addPage(page);
       case Command.RecordWaits record -> jobs.recordWaits(record.jobId(), record.waits());
       case Command.AbortStage abort -> jobs.abortOpenStage(abort.jobId(), abort.artifactId());
       case Command.RecordBackoff record -> jobs.recordBackoff(record.jobId(), record.backoff());

@@ -106,6 +106,7 @@ record CatalogSnapshotV1(
         image.jobs.snapshots(),
         image.tokens,
         null,
+        null,
         null);
   }
 

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.CommitLayeredStage.class, name = "commit_layered_stage"),
   @JsonSubTypes.Type(value = Command.OpenDetails.class, name = "open_details"),
   @JsonSubTypes.Type(value = Command.CommitDetails.class, name = "commit_details"),
+  @JsonSubTypes.Type(value = Command.CaptureContents.class, name = "capture_contents"),
+  @JsonSubTypes.Type(value = Command.AddRestoredPage.class, name = "add_restored_page"),
   @JsonSubTypes.Type(value = Command.RecordWaits.class, name = "record_waits"),
   @JsonSubTypes.Type(value = Command.RecordBackoff.class, name = "record_backoff"),
   @JsonSubTypes.Type(value = Command.FailJob.class, name = "fail_job"),
@@ -163,6 +165,12 @@ public sealed interface Command {
   record CommitDetails(List<DetailsBlob> blobs) implements Command {}
 
   record DetailsBlob(String jobId, long artifactId, byte[] summary, ArtifactCommit artifact) {}
+
+  /** Fixes what an unfinished job backs up, unless that is fixed: these snapshots, or all. */
+  record CaptureContents(String jobId, List<String> snapshotNames) implements Command {}
+
+  /** Sets one page of what an unfinished job restores, with the ids of the job's artifacts. */
+  record AddRestoredPage(String jobId, int pageIndex, CatalogContents page) implements Command {}
 
   /** Changes nothing unless the job is unfinished. */
   record RecordWaits(String jobId, JobEntry.Waits waits) implements Command {}

@@ -185,7 +185,7 @@ public record JobEntry(
 
   /** Returns the artifacts of the job's result; a build's artifact belongs to its snapshot. */
   List<Long> listResultIds() {
-    return status.kind().isBuild()
+    return status.kind().isBuild() || (status.kind().usesBackup() && status.state().isTerminal())
         ? List.of()
         : job().steps().stream().map(CommittedStage::artifactId).toList();
   }

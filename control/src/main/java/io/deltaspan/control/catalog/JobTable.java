@@ -37,6 +37,7 @@ final class JobTable {
   private final IdempotencyTable idempotency;
   private final SnapshotTable snapshots;
   private final JobIndex jobs;
+  private final BackupTable backups;
   private long lastJobNumber;
 
   /** That of the entry that is being applied. */
@@ -47,7 +48,9 @@ final class JobTable {
       ArtifactTable artifacts,
       IdempotencyTable idempotency,
       SnapshotTable snapshots,
-      JobIndex jobs) {
+      JobIndex jobs,
+      BackupTable backups) {
+    this.backups = backups;
     this.nodes = nodes;
     this.artifacts = artifacts;
     this.idempotency = idempotency;
@@ -97,7 +100,7 @@ final class JobTable {
     if (request.kind().createsSnapshot()) {
       checkNameUnbound(request.snapshotName());
       var _ = findSnapshot(request);
-    } else {
+    } else if (!request.kind().usesBackup()) {
       checkInputs(request);
     }
     checkQueueLength("the cluster", streamUnfinished().count(), MAX_UNFINISHED_JOBS);
@@ -153,6 +156,9 @@ final class JobTable {
     JobEntry entry = jobs.getJob(command.jobId());
     CommittedStage step = command.step();
     StagePlan plan = getOpenPlan(entry, step.artifactId());
+    if (command.lastStep()) {
+      checkNamesUnbound(backups.getRestored(command.jobId()).snapshots());
+    }
     artifacts.addLayers(step.artifactId(), plan.listLayers(), command.newLayers(), nodes);
     closeStage(entry, plan, step, command.lastStep(), nowMillis);
     JobStatus job = entry.status();
@@ -272,7 +278,7 @@ final class JobTable {
 
   /** Returns the snapshot that the job reads: for a load its base, if it is a derivation. */
   Optional<SnapshotRecord> findSnapshot(JobRequest request) {
-    if (!request.kind().createsSnapshot()) {
+    if (!request.kind().createsSnapshot() && !request.kind().usesBackup()) {
       return Optional.of(snapshots.getSnapshot(request.snapshotName()));
     }
     return request.snapshotArtifactId() == 0
@@ -425,6 +431,9 @@ final class JobTable {
     JobStatus job = entry.status();
     if (job.kind().buildsIndex()) {
       snapshots.replaceIndex(job.snapshotName(), lastStep);
+    } else if (job.kind().usesBackup()) {
+      lastJobNumber = backups.publishRestored(job.jobId(), lastJobNumber);
+      entry.listResultIds().forEach(artifacts::release);
     } else if (job.kind().createsSnapshot()) {
       snapshots.putSnapshot(
           new SnapshotRecord(
@@ -457,6 +466,17 @@ final class JobTable {
     } else {
       entry.listResultIds().forEach(artifacts::release);
       entry.listCheckpointIds().forEach(artifacts::release);
+    }
+  }
+
+  void checkNamesUnbound(List<SnapshotRecord> restored) {
+    for (SnapshotRecord snapshot : restored) {
+      if (snapshots.findSnapshot(snapshot.name()).isPresent()) {
+        throw createConflict(
+            "snapshot %s already exists; delete it, or select others with --snapshot"
+                .formatted(snapshot.name()));
+      }
+      checkNameUnbound(snapshot.name());
     }
   }
 

@@ -132,7 +132,7 @@ final class SnapshotTable {
             snapshot.conversion()));
   }
 
-  private static long countBytes(@Nullable SnapshotRecord snapshot) {
+  static long countBytes(@Nullable SnapshotRecord snapshot) {
     return snapshot == null
         ? 0
         : snapshot.load().output().getSizeBytes()

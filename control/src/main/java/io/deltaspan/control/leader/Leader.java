@@ -70,6 +70,7 @@ final class Leader implements AutoCloseable {
   private final Scheduler scheduler;
   private final JobReader jobReader;
   private final DetailMover detailMover;
+  private final BackupCatalog backups;
   private volatile boolean ready;
 
   Leader(LeaderContext context, LeaderService.NodeServices node) {
@@ -88,6 +89,9 @@ final class Leader implements AutoCloseable {
     specs = new SpecBudget(context, membership, node.driver());
     disk = new DiskBudget(catalog, () -> membership.getMembers().values(), node.driver());
     planner = new StagePlanner(catalog, membership, inventories);
+    SharedCopies sharedCopies =
+        new SharedCopies(context, node.blobs(), membership, inventories, reconciler);
+    backups = new BackupCatalog(context, membership, sharedCopies);
     scheduler =
         new Scheduler(
             new StageAttempt.Services(
@@ -95,7 +99,7 @@ final class Leader implements AutoCloseable {
                 membership,
                 reconciler,
                 publisher,
-                new SharedCopies(context, node.blobs(), membership, inventories, reconciler),
+                sharedCopies,
                 fences,
                 health,
                 planner,
@@ -138,6 +142,10 @@ final class Leader implements AutoCloseable {
 
   LeaderContext getContext() {
     return context;
+  }
+
+  BackupCatalog getBackupCatalog() {
+    return backups;
   }
 
   JobReader getJobReader() {

@@ -69,6 +69,11 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     return catalog;
   }
 
+  /** Fails with {@code UNAVAILABLE} unless this node leads. */
+  public BackupCatalog getBackupCatalog() {
+    return getLeader().getBackupCatalog();
+  }
+
   /** Starts to serve; {@code startedLog} may have reported leadership already. */
   public synchronized void start(ReplicatedLog startedLog) {
     log = startedLog;

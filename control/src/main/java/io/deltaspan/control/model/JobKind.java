@@ -23,7 +23,11 @@ public final class JobKind {
     /** Only the job's summary. The job needs no free disk, and pins nothing once it has ended. */
     NONE,
     /** Files outside the cluster, and otherwise as {@link #NONE}. */
-    FILES
+    FILES,
+    /** Only the summary of a job without a snapshot, which writes or checks a backup. */
+    BACKUP,
+    /** Snapshots and jobs from a backup, which the job's last commit adds to the catalog. */
+    RESTORE
   }
 
   private static final Map<String, JobKind> KINDS_BY_ENCODING = new ConcurrentHashMap<>();
@@ -108,11 +112,25 @@ public final class JobKind {
   }
 
   public boolean needsDisk() {
-    return output != Output.NONE && !writesFiles();
+    return isBuild() || storesResult() || restoresBackup();
   }
 
   public boolean writesFiles() {
     return output == Output.FILES;
+  }
+
+  /** Returns whether the job has no snapshot, and its artifacts are released when it ends. */
+  public boolean usesBackup() {
+    return output == Output.BACKUP || restoresBackup();
+  }
+
+  public boolean restoresBackup() {
+    return output == Output.RESTORE;
+  }
+
+  /** Returns whether the job reads or writes files outside the cluster, which may hang. */
+  public boolean accessesFiles() {
+    return writesFiles() || usesBackup();
   }
 
   public boolean readsIndex() {

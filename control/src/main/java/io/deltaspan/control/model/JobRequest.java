@@ -115,6 +115,26 @@ public record JobRequest(
         requestId);
   }
 
+  public JobRequest withSnapshot(long snapshotId, PackedJson newSpec) {
+    return new JobRequest(
+        kind,
+        user,
+        idempotencyKey,
+        requestDigest,
+        snapshotName,
+        snapshotId,
+        inputJobId,
+        followUp,
+        usesIndex,
+        interactive,
+        memoryBytes,
+        workerBytes,
+        diskBytes,
+        newSpec,
+        priority,
+        requestId);
+  }
+
   /** Returns this build as the job that the cluster enqueues after {@code previous} has ended. */
   public JobRequest followJob(JobStatus previous, long builtSnapshotId) {
     return enqueueBuild(previous, "follow-up", previous.snapshotName(), builtSnapshotId);

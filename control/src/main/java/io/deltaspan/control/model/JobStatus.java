@@ -150,6 +150,31 @@ public record JobStatus(
     return copyWith(user, clientTimeMillis, newSummary, newProgress);
   }
 
+  public JobStatus withIds(long newJobNumber, long newSnapshotId) {
+    return new JobStatus(
+        newJobNumber,
+        kind,
+        user,
+        snapshotName,
+        newSnapshotId,
+        requestDigest,
+        priority,
+        state,
+        attemptCount,
+        submittedAtMillis,
+        clientTimeMillis,
+        startedAtMillis,
+        finishedAtMillis,
+        failure,
+        summary,
+        progress);
+  }
+
+  /** Differs between the results that one job id has had, by a rebuild or a restore. */
+  public long computeResultVersion() {
+    return Hashing.mixBits(snapshotArtifactId) + finishedAtMillis;
+  }
+
   public JobStatus withUser(String newUser) {
     return copyWith(newUser, clientTimeMillis, summary, progress);
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.control.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -9,10 +10,18 @@ import java.util.stream.IntStream;
  *
  * @param baseArtifactId a layer of one of the stage's inputs, or 0 if the stage writes all parts
  * @param partCount the least number of parts; a written part beyond it extends the layer
+ * @param sparse whether the layer has no base, and lacks the parts that the stage does not write
  */
-public record LayerPlan(long baseArtifactId, int partCount) {
+public record LayerPlan(
+    long baseArtifactId,
+    int partCount,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sparse) {
   /** A layer that has exactly the written parts, 0 to n - 1. */
   public static final LayerPlan NEW = new LayerPlan(0, 0);
+
+  public LayerPlan(long baseArtifactId, int partCount) {
+    this(baseArtifactId, partCount, false);
+  }
 
   /** Returns a layer that starts with all parts of {@code layer} of {@code base}, if it has one. */
   public static LayerPlan inheritLayer(ArtifactRecord base, int layer) {

@@ -73,9 +73,14 @@ public record StageAssignment(
 
   /** Returns the placement table of the stage's output: the snapshot's, or a new one for a load. */
   public PlacementTable findOutputTable() {
-    return snapshot == null
-            || artifacts.isEmpty()
-            || artifacts.getFirst().table().id() == PlacementTable.NO_ID
+    return snapshot == null && !job.status().kind().restoresBackup()
+        ? PlacementTable.createEmpty(artifactId)
+        : findInputTable();
+  }
+
+  /** Returns the placement table of the first input, or else an empty one. */
+  public PlacementTable findInputTable() {
+    return artifacts.isEmpty() || artifacts.getFirst().table().id() == PlacementTable.NO_ID
         ? PlacementTable.createEmpty(artifactId)
         : artifacts.getFirst().table();
   }
@@ -100,8 +105,9 @@ public record StageAssignment(
     PlacementTable table = findOutputTable();
     int group = table.findGroup(partIndex);
     int[] preferredIds =
-        snapshot == null
-            ? ReplicaSelector.listPreferredIds(nodes, writerId, partIndex)
+        snapshot == null && table.countGroups() == 0
+            ? ReplicaSelector.listPreferredIds(
+                nodes, writerId != 0 ? writerId : selectWriterId(nodes, partIndex), partIndex)
             : movingGroups.getOrDefault(group, table.findReplicaNodeIds(partIndex));
     long key =
         table.id() << 32 | (group < table.countGroups() ? table.findFirstPart(group) : partIndex);
@@ -114,5 +120,18 @@ public record StageAssignment(
             .flatMapToInt(ids -> ids)
             .toArray();
     return ReplicaSelector.selectNodes(nodes, orderedIds, key, replicaCount);
+  }
+
+  /** Gives each node consecutive cells, like a load. The shortest sparse layer has one per part. */
+  private int selectWriterId(List<StorageNode> nodes, int partIndex) {
+    int cellCount =
+        plan.layers().stream()
+            .filter(LayerPlan::sparse)
+            .mapToInt(LayerPlan::partCount)
+            .filter(count -> count > 0)
+            .min()
+            .orElse(nodes.size());
+    long nodeIndex = (long) (partIndex % cellCount) * nodes.size() / cellCount;
+    return nodes.get(Math.floorMod(artifactId + nodeIndex, nodes.size())).id();
   }
 }

@@ -88,7 +88,11 @@ public record ArtifactPublisher(
           PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
           List<Command.NewLayer> commits = new ArrayList<>();
           for (WrittenLayer layer : newLayers) {
-            ArtifactCommit artifact = layer.describeCommit(table, manifests.get(layer.layer()));
+            ArtifactCommit artifact =
+                layer
+                    .describeCommit(table, manifests.get(layer.layer()))
+                    .placeAbsentParts(
+                        table, index -> listIds(assignment.selectReplicaNodes(index, 0)));
             commits.add(new Command.NewLayer(layer.layer(), artifact));
             // Another stage may extend any table but this stage's own first.
             table = table.id() == artifactId ? artifact.extendTable(table) : table;

@@ -76,7 +76,8 @@ public record SharedCopies(
   public List<PartPlacement> confirmCopies(
       StageAssignment assignment, List<PartPlacement> parts, long openNanos) {
     List<WrittenLayer> layers = WrittenLayer.splitParts(assignment, parts);
-    if (layers.stream().allMatch(layer -> layer.parts().size() == layer.partCount())) {
+    if (layers.stream()
+        .allMatch(layer -> layer.sparse() || layer.parts().size() == layer.partCount())) {
       return parts;
     }
     long probeNanos = membership.renewProbes(openNanos, MAX_PROBE_AGE);
@@ -100,6 +101,48 @@ public record SharedCopies(
             restoreCopies(listShortages(assignment, layers, latest), latest, epoch);
           });
     }
+  }
+
+  /** Returns once each blob that one of {@code artifactIds} stores has all copies. */
+  public void confirmArtifacts(List<Long> artifactIds) {
+    long probeNanos = membership.requestProbes();
+    for (int restorationCount = 0;
+        !listShortages(artifactIds, getView(probeNanos)).isEmpty();
+        restorationCount++) {
+      if (restorationCount == MAX_RESTORATION_COUNT) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "some of the job's parts lack a copy");
+      }
+      reconciler.runWithoutDeletions(
+          epoch -> {
+            ReplicaView latest = getView(probeNanos);
+            restoreCopies(listShortages(artifactIds, latest), latest, epoch);
+          });
+    }
+  }
+
+  private List<Shortage> listShortages(List<Long> artifactIds, ReplicaView view) {
+    BitSet soundIds = findSoundNodes(view);
+    List<Shortage> shortages = new ArrayList<>();
+    for (long artifactId : artifactIds) {
+      ArtifactEntry artifact =
+          context
+              .catalog()
+              .findArtifact(artifactId)
+              .orElseThrow(
+                  () ->
+                      new DeltaspanException(
+                          ErrorCode.UNAVAILABLE, "artifact " + artifactId + " was deleted"));
+      PlacementTable table = context.catalog().getTable(artifact.tableId());
+      for (int index = 0; index < artifact.blobCount(); index++) {
+        BlobId id = new BlobId(artifactId, index);
+        int[] namedIds = artifact.findReplicaNodeIds(table, index);
+        if (artifact.storesPart(index)
+            && !view.isReplicated(selectHolders(id, namedIds, view, soundIds))) {
+          shortages.add(new Shortage(index, id, namedIds));
+        }
+      }
+    }
+    return shortages;
   }
 
   private List<PartPlacement> rewriteParts(

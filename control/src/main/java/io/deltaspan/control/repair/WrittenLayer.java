@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base the layer that has the parts that were not written
  * @param parts the written parts, in order
+ * @param sparse see {@link LayerPlan}
  */
 record WrittenLayer(
-    int layer, ArtifactRecord.Layer base, int partCount, List<PartPlacement> parts) {
+    int layer,
+    ArtifactRecord.Layer base,
+    int partCount,
+    List<PartPlacement> parts,
+    boolean sparse) {
   /** Fails unless the bases have all parts that are not among the ordered {@code parts}. */
   static List<WrittenLayer> splitParts(StageAssignment assignment, List<PartPlacement> parts) {
     List<WrittenLayer> layers = new ArrayList<>();
@@ -30,17 +35,20 @@ record WrittenLayer(
       int start = end;
       int nextIndex = 0;
       ArtifactRecord.Layer base = findLayer(assignment.artifacts(), plan.baseArtifactId());
+      int sharedCount = plan.sparse() ? plan.partCount() : base.partCount();
       for (; end < parts.size(); end++) {
         int partId = parts.get(end).partId();
         if (PartId.getLayer(partId) != layers.size()) {
           break;
         }
-        checkGap(layers.size(), base, nextIndex, PartId.getIndex(partId));
+        checkGap(layers.size(), sharedCount, nextIndex, PartId.getIndex(partId));
         nextIndex = PartId.getIndex(partId) + 1;
       }
       int partCount = Math.max(plan.partCount(), nextIndex);
-      checkGap(layers.size(), base, nextIndex, partCount);
-      layers.add(new WrittenLayer(layers.size(), base, partCount, parts.subList(start, end)));
+      checkGap(layers.size(), sharedCount, nextIndex, partCount);
+      layers.add(
+          new WrittenLayer(
+              layers.size(), base, partCount, parts.subList(start, end), plan.sparse()));
     }
     if (end < parts.size()) {
       throw new DeltaspanException(
@@ -60,23 +68,23 @@ record WrittenLayer(
   }
 
   /** Checks that the parts from {@code startIndex} to before {@code endIndex} can be shared. */
-  private static void checkGap(int layer, ArtifactRecord.Layer base, int startIndex, int endIndex) {
+  private static void checkGap(int layer, int sharedCount, int startIndex, int endIndex) {
     if (endIndex < startIndex) {
       throw new DeltaspanException(
           ErrorCode.INTERNAL,
           "the stage wrote part %d of layer %d twice".formatted(endIndex, layer));
     }
-    if (endIndex > Math.max(startIndex, base.partCount())) {
+    if (endIndex > Math.max(startIndex, sharedCount)) {
       throw new DeltaspanException(
           ErrorCode.INTERNAL,
           "the stage did not write part %d of layer %d, whose base has %d parts"
-              .formatted(Math.max(startIndex, base.partCount()), layer, base.partCount()));
+              .formatted(Math.max(startIndex, sharedCount), layer, sharedCount));
     }
   }
 
   /** Returns whether the layer is a new artifact, rather than absent or its base as a whole. */
   boolean isNew() {
-    return layer == 0 || !parts.isEmpty() || partCount != base.partCount();
+    return layer == 0 || sparse || !parts.isEmpty() || partCount != base.partCount();
   }
 
   /** Describes a new layer relative to {@code table}. */
@@ -86,6 +94,6 @@ record WrittenLayer(
         Stream.concat(parts.stream(), Stream.ofNullable(manifest)).toList(),
         partCount + (manifest != null ? 1 : 0),
         manifest != null,
-        _ -> base.artifactId());
+        _ -> sparse ? ArtifactCommit.ABSENT : base.artifactId());
   }
 }

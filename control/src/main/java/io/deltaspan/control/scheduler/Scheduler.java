@@ -613,7 +613,7 @@ public final class Scheduler {
           (!getGrant(scheduled).isTaskStage() && getGrant(scheduled).memoryShare() == 1)
               || scheduled.retryPolicy.isExclusive();
       scheduled.failure =
-          job.status().kind().writesFiles()
+          job.status().kind().accessesFiles()
               ? scheduled.retryPolicy.recordFileFailure(failure, attempt).orElse(null)
               : scheduled.retryPolicy.recordFailure(failure, attempt, !hadAllMemory).orElse(null);
       if (hadAllMemory

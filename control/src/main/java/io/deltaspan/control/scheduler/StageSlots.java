@@ -69,14 +69,14 @@ final class StageSlots {
       Priority priority,
       boolean interactive,
       boolean isBuild,
-      boolean writesFiles,
+      boolean accessesFiles,
       boolean isTaskStage) {
     static SlotClass classifyStage(JobRequest request, boolean isTaskStage) {
       return new SlotClass(
           request.priority(),
           request.interactive(),
           request.kind().isBuild(),
-          request.kind().writesFiles(),
+          request.kind().accessesFiles(),
           isTaskStage && !request.interactive());
     }
   }

@@ -23,7 +23,7 @@ final class StageLayout {
 
   StageLayout(StageAssignment assignment) {
     this.assignment = assignment;
-    table = assignment.findOutputTable();
+    table = assignment.findInputTable();
     assignment
         .participants()
         .forEach(each -> indexesById.put(each.node().id(), indexesById.size()));

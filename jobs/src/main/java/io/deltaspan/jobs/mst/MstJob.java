@@ -124,7 +124,8 @@ public final class MstJob implements JobType<MstRequest> {
         null,
         null,
         spec.terminalAddresses() == null ? null : spec.terminalAddresses().length,
-        forest.lowerBound() == null ? null : format.formatSum(forest.lowerBound()));
+        forest.lowerBound() == null ? null : format.formatSum(forest.lowerBound()),
+        null);
   }
 
   private static ResourceEstimate estimateTerminalResources(SnapshotLayout layout) {

@@ -224,6 +224,7 @@ public final class SsspJob implements JobType<SsspRequest> {
         null,
         spec.inbound() ? SsspRequest.Direction.INBOUND : null,
         null,
+        null,
         null);
   }
 }

@@ -105,11 +105,7 @@ public final class ResultCatalog {
    * @param hasLargeDetails whether a replica node must read the job's blob instead of a description
    */
   public record Reference(
-      String jobId,
-      long finishedAtMillis,
-      String address,
-      long memoryBytes,
-      boolean hasLargeDetails) {}
+      String jobId, long version, String address, long memoryBytes, boolean hasLargeDetails) {}
 
   private record Description(
       JobRecord job, SnapshotRecord snapshot, CatalogLocator.Placements placements) {}
@@ -207,25 +203,25 @@ public final class ResultCatalog {
 
   private boolean isCached(Result result) {
     Result current = findResult(result.job().jobId());
-    return current != null && getFinishTime(current) == getFinishTime(result);
+    return current != null && getVersion(current) == getVersion(result);
   }
 
-  /** A rebuilt catalog may have lost a job's completion, and the job then has a second result. */
-  private void dropOtherResult(String jobId, long finishedAtMillis) {
+  /** A job has a second result after a restore, or if a rebuilt catalog lost its completion. */
+  private void dropOtherResult(String jobId, long version) {
     Result cached = findResult(jobId);
-    if (cached != null && getFinishTime(cached) != finishedAtMillis) {
+    if (cached != null && getVersion(cached) != version) {
       cache.invalidateValue(createKey(jobId));
       descriptions.invalidate(jobId);
     }
   }
 
-  private static long getFinishTime(Result result) {
-    return result.job().status().finishedAtMillis();
+  private static long getVersion(Result result) {
+    return result.job().status().computeResultVersion();
   }
 
   private void checkJob(String jobId) {
     JobStatus job = control.getJobStatus(jobId);
-    dropOtherResult(jobId, job.finishedAtMillis());
+    dropOtherResult(jobId, job.computeResultVersion());
     JobKind kind = job.kind();
     if (kind != JobKind.SSSP && kind != JobKind.MST) {
       throw new DeltaspanException(
@@ -251,7 +247,7 @@ public final class ResultCatalog {
   public Reference createReference(Result result) {
     return new Reference(
         result.job().jobId(),
-        getFinishTime(result),
+        getVersion(result),
         endpoint.getAddress(),
         result.memoryBytes(),
         result.job().details().countBytes() > MAX_DESCRIBED_DETAIL_BYTES);
@@ -279,7 +275,7 @@ public final class ResultCatalog {
     if (reference.address().equals(endpoint.getAddress())) {
       return loadResult(reference.jobId());
     }
-    dropOtherResult(reference.jobId(), reference.finishedAtMillis());
+    dropOtherResult(reference.jobId(), reference.version());
     return cache.getOrLoad(
         createKey(reference.jobId()),
         Duration.ZERO,

@@ -41,6 +41,8 @@ import io.deltaspan.server.job.PrunePlanner;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The requests for snapshots, jobs and results; see docs/http-api.md. */
@@ -293,9 +295,12 @@ public record ApiRoutes(
     boolean isQuery = SnapshotQuery.class.isAssignableFrom(endpoint.requestClass());
     return Stream.of(
         declare(
-                ANALYST,
+                type.getSubmitterRole(),
                 "POST /v1/jobs/" + name + (isQuery ? "?[snapshot_id]" : ""),
-                "submit" + Character.toUpperCase(name.charAt(0)) + name.substring(1),
+                "submit"
+                    + Pattern.compile("(?:^|_)(.)")
+                        .matcher(name)
+                        .replaceAll(word -> word.group(1).toUpperCase(Locale.ROOT)),
                 endpoint.summary())
             .withResponse(Job.class)
             .withIdempotencyKey()

@@ -38,10 +38,10 @@ public final class JobDescriber {
     if (status.state() != JobState.COMPLETE) {
       return readJob(jobId, _ -> {});
     }
-    // A complete job can change its user, and a rebuilt catalog can complete it again.
+    // A complete job can change its user, and a rebuild or a restore its result.
     return cache.getOrLoad(
         new DecodedJobCache.Key<>(
-            jobId, Job.class, List.of(status.user(), status.finishedAtMillis())),
+            jobId, Job.class, List.of(status.user(), status.computeResultVersion())),
         DecodedJobCache.REQUEST_TIMEOUT,
         reserveBytes -> readJob(jobId, reserveBytes));
   }

@@ -71,7 +71,9 @@ public final class JobViews {
   }
 
   private static @Nullable Long selectSnapshotId(JobStatus job, @Nullable Long createdId) {
-    return job.kind().createsSnapshot() ? createdId : Long.valueOf(job.snapshotArtifactId());
+    return job.kind().createsSnapshot() || job.kind().usesBackup()
+        ? createdId
+        : Long.valueOf(job.snapshotArtifactId());
   }
 
   private static Job createJob(

@@ -1,0 +1,60 @@
+package io.deltaspan.filestore;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The stores that an operator has given a node, which serves only locations under them. */
+public record FileLocations(List<FileStore> importStores, @Nullable FileStore exportStore) {
+  /** Returns the directory {@code location} of the export store, which it creates. */
+  public FileStore createDirectory(String location) throws IOException {
+    FileStore store = exportStore;
+    String key = store == null ? null : findKey(store, location);
+    if (store == null || key == null) {
+      throw createRefusal(location, "--export-dir", Stream.ofNullable(store));
+    }
+    store.createDirectory(key);
+    return store.openDirectory(key);
+  }
+
+  /** Returns the directories that {@code location} may name, that of the export store first. */
+  public List<FileStore> openDirectories(String location) {
+    List<FileStore> stores =
+        Stream.concat(Stream.ofNullable(exportStore), importStores.stream()).toList();
+    List<FileStore> directories =
+        stores.stream()
+            .flatMap(store -> Stream.ofNullable(findKey(store, location)).map(store::openDirectory))
+            .toList();
+    if (directories.isEmpty()) {
+      throw createRefusal(location, "--export-dir or --import-dir", stores.stream());
+    }
+    return directories;
+  }
+
+  /** Returns the key of {@code location}, which is absolute or relative to {@code store}. */
+  public static @Nullable String findKey(FileStore store, String location) {
+    String root = removeTrailingSlashes(store.getLocation("")) + "/";
+    String directory = removeTrailingSlashes(location) + "/";
+    if (directory.startsWith(root)) {
+      return removeTrailingSlashes(directory.substring(root.length()));
+    }
+    return directory.startsWith("/") || directory.contains("://")
+        ? null
+        : removeTrailingSlashes(location);
+  }
+
+  private static String removeTrailingSlashes(String location) {
+    return location.replaceFirst("(?<!/)/+$", "");
+  }
+
+  private static DeltaspanException createRefusal(
+      String location, String options, Stream<FileStore> stores) {
+    return new DeltaspanException(
+        ErrorCode.INVALID_INPUT,
+        "'%s' is not under the nodes' %s %s"
+            .formatted(location, options, stores.map(store -> store.getLocation("")).toList()));
+  }
+}

@@ -1,0 +1,28 @@
+# Backups
+
+**Problem.** An operator had only copies of data directories: three copies of each part, the cluster's secrets and identity, and no way into a cluster of another size.
+
+## Artifact ids
+
+| Option | Verdict |
+|---|---|
+| A restore keeps the ids | Nothing to rewrite. But the commonest restore, of a snapshot that was deleted by mistake, meets tombstones, and nodes trust whatever copy they have under an id |
+| Restore each artifact as a derivation of an earlier one | Needs no new command, but has one base per layer. Two children of a deleted snapshot would store its parts twice |
+| **New ids, as sparse layers of task stages** | The stage already confirms copies, survives a leader and repairs after a loss. Up to 127 artifacts go into one stage. The last commit sets origins and references, and then releases the job's hold on all of them, so a deleted base ends with exactly its shared parts |
+
+No part contains an artifact id. The JSON of specifications and outputs has them in `index_artifact_id` and `base_id`, which are replaced by name, so a new job type needs no code for backups.
+
+Three things depended on ids in ways that were not planned for:
+
+- `prune --keep-latest` orders snapshots by id. Restoring table by table would have made it delete the wrong ones, so snapshots go first, in their old order.
+- Nodes cache results by job id and finish time. A job that is deleted and restored has both again, and other artifacts. The version now includes the snapshot's id.
+- The first idea gave the placement group of an absent part the nodes of the next written one. A long layer with one written part would have put a whole snapshot on three nodes.
+
+## The location
+
+| Question | Options | Choice |
+|---|---|---|
+| A part's key | Its content's hash would also span restores. But the manifests have 64 bits, which users can make collide, and the first release's artifacts have none | The cluster's hash, the artifact and the index. A listing tells what is missing, so a second backup reads no old part, and a failed one resumes |
+| One backup or many | Replacing the backup bounds the size. A scheduled job on the new, empty cluster would then destroy it | Nothing is deleted, and an empty cluster refuses |
+| One state | Pinning by stage inputs would put all artifacts into one plan | One entry makes each voter keep references to its immutable records, and retain their artifacts until the job ends |
+| The restored entries | One entry has 16 MB, and 300 large snapshots about twice that | Pages of 1 MB, which the last commit publishes together |
