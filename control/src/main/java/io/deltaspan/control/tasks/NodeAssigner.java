@@ -24,10 +24,11 @@ public final class NodeAssigner {
   }
 
   /**
-   * Returns the node of each item, as an index into {@code threadCounts}.
+   * Returns the node of each item, as an index into {@code capacities}.
    *
    * @param order the order in which the items choose
    * @param replicaNodesOfItem the nodes that store an item
+   * @param capacities the threads of each node, or fewer for a slow one
    * @param prefersFirstReplicaNode whether an item goes to its first replica node while that has
    *     room
    */
@@ -35,12 +36,12 @@ public final class NodeAssigner {
       int[] order,
       long[] sizes,
       IntFunction<int[]> replicaNodesOfItem,
-      int[] threadCounts,
+      double[] capacities,
       boolean prefersFirstReplicaNode) {
-    double share = (double) Arrays.stream(sizes).sum() / Arrays.stream(threadCounts).sum();
+    double share = (double) Arrays.stream(sizes).sum() / Arrays.stream(capacities).sum();
     double limit = TOLERANCE * Math.max(share, (double) Arrays.stream(sizes).max().orElse(0));
-    int[] allNodes = IntStream.range(0, threadCounts.length).toArray();
-    double[] loadsPerThread = new double[threadCounts.length];
+    int[] allNodes = IntStream.range(0, capacities.length).toArray();
+    double[] loadsPerThread = new double[capacities.length];
     int[] nodeOfItem = new int[sizes.length];
     Arrays.fill(nodeOfItem, -1);
     // The passes try the first replica node, the least loaded replica node, and the least loaded
@@ -55,7 +56,7 @@ public final class NodeAssigner {
         double bestLoad = Double.POSITIVE_INFINITY;
         for (int index = 0; index < candidates.length && (pass > 0 || index == 0); index++) {
           int node = candidates[index];
-          double load = loadsPerThread[node] + (double) sizes[item] / threadCounts[node];
+          double load = loadsPerThread[node] + (double) sizes[item] / capacities[node];
           if (load < bestLoad) {
             bestNode = node;
             bestLoad = load;

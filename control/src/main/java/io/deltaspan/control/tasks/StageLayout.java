@@ -75,7 +75,7 @@ final class StageLayout {
             NodeAssigner.sortBySize(costs),
             costs,
             task -> Arrays.stream(listHomeIds(tasks.get(task))).map(indexesById::get).toArray(),
-            nodes.stream().mapToInt(NodeRecord::threadCount).toArray(),
+            nodes.stream().mapToDouble(NodeRecord::threadCount).toArray(),
             true);
     return Arrays.stream(indexes).map(index -> nodes.get(index).node().id()).toArray();
   }

@@ -2,6 +2,7 @@ package io.deltaspan.ingest.derive;
 
 import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 
+import java.util.function.Function;
 import io.deltaspan.api.Change;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.Hashing;
@@ -55,13 +56,15 @@ final class ChangeRouter implements ChangeTable.Router {
   private final Worker worker;
   private final Exchange exchange;
   private final LoadMemory memory;
-  private final BaseSnapshot base;
+  private final Function<ChangeTable, int[]> cellAssigner;
   private final int cellCount;
   private final EdgeDirectory directory;
   private final RowViolations violations;
   private final List<RowPartitions> routedTables = new ArrayList<>();
+  private BaseSnapshot base;
 
-  ChangeRouter(Worker worker, LoadMemory memory, BaseSnapshot base, RowViolations violations) {
+  ChangeRouter(Worker worker, LoadMemory memory, BaseSnapshot base, Function<ChangeTable, int[]> cellAssigner, RowViolations violations) {
+    this.cellAssigner = cellAssigner;
     this.worker = worker;
     this.memory = memory;
     this.base = base;
@@ -79,8 +82,16 @@ final class ChangeRouter implements ChangeTable.Router {
     return routedTables;
   }
 
+  /** Returns the base with the ranks to which the rows were sent. */
+  BaseSnapshot getBase() {
+    return base;
+  }
+
   @Override
   public void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer) {
+    if (routedTables.isEmpty()) {
+      base = base.withRankOfCell(cellAssigner.apply(table));
+    }
     worker.reportProgress("finding the changed edges", 0);
     int batchLength =
         Math.clamp(memory.budgetBytes() / BUDGET_PER_BATCH_ROW, MIN_BATCH_LENGTH, MAX_BATCH_LENGTH);

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.derive;
 
+import java.util.function.Function;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
@@ -112,18 +113,24 @@ public final class SnapshotDeriver {
     writer = new SnapshotWriter(worker::writePart);
   }
 
-  /** Collective: applies the files of a validated {@code request}. */
+  /**
+   * Collective: applies the files of a validated {@code request}.
+   *
+   * @param cellAssigner collective: returns the rank of each cell, once the first table is parsed
+   */
   public static Result deriveSnapshot(
       Worker worker,
       LoadMemory memory,
-      BaseSnapshot base,
+      BaseSnapshot initialBase,
       LoadRequest request,
-      InputReader.NodeContext context) {
+      InputReader.NodeContext context,
+      Function<ChangeTable, int[]> cellAssigner) {
     List<String> notes = new ArrayList<>();
     RowViolations violations = new RowViolations(worker.getExchange());
-    ChangeRouter router = new ChangeRouter(worker, memory, base, violations);
+    ChangeRouter router = new ChangeRouter(worker, memory, initialBase, cellAssigner, violations);
     List<ChangeTable> tables =
-        new ChangeReader(worker, context, memory, base, router, notes).readTables(request);
+        new ChangeReader(worker, context, memory, initialBase, router, notes).readTables(request);
+    BaseSnapshot base = router.getBase();
     router.findRepeatedIds(tables);
     ValueTable addedEdges = tables.isEmpty() ? null : tables.getLast().attributes;
     ColumnWriter columns =

@@ -30,6 +30,10 @@ public record BaseSnapshot(
     PartSource parts,
     int[] rankOfCell,
     int[] rankOfEdgeShard) {
+  public BaseSnapshot withRankOfCell(int[] ranks) {
+    return new BaseSnapshot(layout, textIds, schema, columns, parts, ranks, rankOfEdgeShard);
+  }
+
   public EdgeDirectory openEdgeDirectory() {
     return EdgeDirectory.open(parts, Objects.requireNonNull(layout.layers()));
   }

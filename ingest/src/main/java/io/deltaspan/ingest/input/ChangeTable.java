@@ -116,6 +116,11 @@ public final class ChangeTable {
         : vertexRowIds.longStream();
   }
 
+  /** Returns the rows per second that this worker has parsed, or 0 if it has none. */
+  public long getParseRate() {
+    return input.getParseRate();
+  }
+
   public BigDecimal getMaxWeight() {
     return format.toExactDecimal(maxWeight);
   }

@@ -38,6 +38,7 @@ final class ParallelParser {
       new TreeMap<>(Comparator.comparingInt(Chunk::index));
   private final Map<Chunk, byte[]> sentRemainders = new HashMap<>();
   private long rowCount;
+  private long parseNanos;
 
   ParallelParser(Worker worker, InputPlan plan, ChunkReader reader, LoadMemory memory) {
     this.memory = memory;
@@ -65,7 +66,7 @@ final class ParallelParser {
           });
       failures.throwFirstFailure();
     } while (passRemainders(prefixes));
-    return new ParsedInput(exchange, plan, parsedChunks);
+    return new ParsedInput(exchange, plan, parsedChunks, (long) (1e9 * rowCount / Math.max(1, parseNanos)));
   }
 
   private void parseChunk(Chunk chunk, byte[] prefix) {
@@ -75,7 +76,9 @@ final class ParallelParser {
       previous.discardRows();
     }
     memory.requireParserCapacity(reader.getDeclaredRowCount(chunk), rowCount);
+    long startNanos = System.nanoTime();
     ParsedChunk parsed = reader.parseChunk(chunk, prefix);
+    parseNanos += System.nanoTime() - startNanos;
     parsed.moveToStore(memory.store());
     parsedChunks.put(chunk, parsed);
     rowCount += parsed.getRowCount();

@@ -43,10 +43,11 @@ final class ParsedInput {
   private final Map<Chunk, ParsedChunk> ownChunks;
   private final long[] rowOffsets;
   private final long[] lineOffsets;
+  private final long parseRate;
 
   /** A collective call. {@code ownChunks} iterates in the order of the input. */
-  ParsedInput(Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks) {
-
+  ParsedInput(Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks, long parseRate) {
+    this.parseRate = parseRate;
     this.exchange = exchange;
     this.plan = plan;
 
@@ -64,6 +65,10 @@ final class ParsedInput {
 
   Map<Chunk, ParsedChunk> getOwnChunks() {
     return ownChunks;
+  }
+
+  long getParseRate() {
+    return parseRate;
   }
 
   int getFileCount() {

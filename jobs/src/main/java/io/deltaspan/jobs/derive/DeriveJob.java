@@ -1,5 +1,8 @@
 package io.deltaspan.jobs.derive;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.function.Function;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
@@ -52,6 +55,8 @@ import org.jspecify.annotations.Nullable;
  * derivation as a job of the kind {@code load} that reads a snapshot.
  */
 public final class DeriveJob extends LoadJob {
+  private static final Logger LOG = LoggerFactory.getLogger(DeriveJob.class);
+
   private final ChangeSurveyor surveyor;
 
   public DeriveJob(LoadInputs inputs) {
@@ -234,25 +239,34 @@ public final class DeriveJob extends LoadJob {
     SnapshotLayers layers = Objects.requireNonNull(detail.layout().layers());
     long[] shardCosts = new long[layers.edgeShardCount()];
     Arrays.fill(shardCosts, 1);
+    Function<Map<Integer, Double>, int[]> cellAssigner =
+        shares -> context.assignParts(stage.artifactId(), 0, cellCosts, shares, CellAssigner.Order.CONTIGUOUS);
     BaseSnapshot base =
         openBase(
             detail,
             context.getReader().openArtifact(stage.artifactId()),
-            context.assignParts(stage.artifactId(), 0, cellCosts, CellAssigner.Order.CONTIGUOUS),
+            cellAssigner.apply(Map.of()),
             // The workers parse consecutive chunks at once, so a sorted file needs its shards
             // spread.
             context.assignParts(
                 stage.artifactId(),
                 layers.findEdgeShardPart(0),
                 shardCosts,
-                CellAssigner.Order.INTERLEAVED));
+ Map.of(),               CellAssigner.Order.INTERLEAVED));
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
             worker,
             memory,
             base,
             inheritNormalization(detail, request),
-            node.withDigester(digester));
+            node.withDigester(digester),
+            table -> {
+              Map<Integer, Double> shares = ParseRates.measureShares(worker.getExchange(), node.nodeIdOfRank(), table);
+              if (!shares.isEmpty() && worker.getExchange().getRank() == 0) {
+                LOG.info("these node ids have parsed slowly, and write this share of their cells: {}", shares);
+              }
+              return shares.isEmpty() ? base.rankOfCell() : cellAssigner.apply(shares);
+            });
     Map<ColumnRole, String> columnNames = new TreeMap<>(result.columnNames());
     columnNames.putAll(Objects.requireNonNullElse(detail.columnNames(), Map.of()));
     return new LoadDetail(

@@ -24,19 +24,23 @@ public final class CellAssigner {
    *
    * @param replicaNodesOfCell indexes into {@code threadCounts} of the nodes that store a cell
    * @param threadCounts workers of each node; ranks are consecutive in this order
+   * @param shareOfNode 1, or less for a node that should get fewer cells
    */
   static int[] assignCells(
       long[] cellSizes,
       IntFunction<int[]> replicaNodesOfCell,
       int[] threadCounts,
+      IntToDoubleFunction shareOfNode,
       Order cellOrder) {
     boolean isContiguous = cellOrder == Order.CONTIGUOUS;
     int[] order =
         isContiguous
             ? NodeAssigner.sortBySize(cellSizes)
             : IntStream.range(0, cellSizes.length).toArray();
+    double[] capacities = new double[threadCounts.length];
+    Arrays.setAll(capacities, node -> threadCounts[node] * shareOfNode.applyAsDouble(node));
     int[] nodeOfCell =
-        NodeAssigner.assignNodes(order, cellSizes, replicaNodesOfCell, threadCounts, isContiguous);
+        NodeAssigner.assignNodes(order, cellSizes, replicaNodesOfCell, capacities, isContiguous);
     int[] endRanks = threadCounts.clone();
     Arrays.parallelPrefix(endRanks, Integer::sum);
     long[] workerLoads = new long[endRanks[endRanks.length - 1]];

@@ -138,12 +138,12 @@ public final class StageContext {
     long[] cellCosts =
         Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
     return new AssignedSnapshot(
-        layout, reader.openArtifact(artifactId), assignParts(artifactId, 0, cellCosts, order));
+        layout, reader.openArtifact(artifactId), assignParts(artifactId, 0, cellCosts, Map.of(), order));
   }
 
-  /** Returns the rank of each part from {@code firstPartId}, preferably on a replica node. */
+  /** Returns the rank of each part from {@code firstPartId}, preferably on a replica node. A node in {@code sharesByNodeId} gets only that share of its parts. */
   public int[] assignParts(
-      long artifactId, int firstPartId, long[] costs, CellAssigner.Order order) {
+      long artifactId, int firstPartId, long[] costs, Map<Integer, Double> sharesByNodeId, CellAssigner.Order order) {
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
     return CellAssigner.assignCells(
@@ -154,6 +154,7 @@ public final class StageContext {
                 .filter(nodeIndex -> nodeIndex >= 0)
                 .toArray(),
         assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
+        index -> sharesByNodeId.getOrDefault(participants.get(index).id(), 1.0),
         order);
   }
 
