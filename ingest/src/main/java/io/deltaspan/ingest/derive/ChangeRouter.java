@@ -2,7 +2,6 @@ package io.deltaspan.ingest.derive;
 
 import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 
-import java.util.function.Function;
 import io.deltaspan.api.Change;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.Hashing;
@@ -27,6 +26,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Moves each row that names an edge id to the workers of the edge's cells. The rows of a sorted
@@ -63,7 +63,12 @@ final class ChangeRouter implements ChangeTable.Router {
   private final List<RowPartitions> routedTables = new ArrayList<>();
   private BaseSnapshot base;
 
-  ChangeRouter(Worker worker, LoadMemory memory, BaseSnapshot base, Function<ChangeTable, int[]> cellAssigner, RowViolations violations) {
+  ChangeRouter(
+      Worker worker,
+      LoadMemory memory,
+      BaseSnapshot base,
+      Function<ChangeTable, int[]> cellAssigner,
+      RowViolations violations) {
     this.cellAssigner = cellAssigner;
     this.worker = worker;
     this.memory = memory;

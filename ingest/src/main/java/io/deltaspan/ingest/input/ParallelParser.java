@@ -66,7 +66,8 @@ final class ParallelParser {
           });
       failures.throwFirstFailure();
     } while (passRemainders(prefixes));
-    return new ParsedInput(exchange, plan, parsedChunks, (long) (1e9 * rowCount / Math.max(1, parseNanos)));
+    return new ParsedInput(
+        exchange, plan, parsedChunks, (long) (1e9 * rowCount / Math.max(1, parseNanos)));
   }
 
   private void parseChunk(Chunk chunk, byte[] prefix) {

@@ -46,7 +46,8 @@ final class ParsedInput {
   private final long parseRate;
 
   /** A collective call. {@code ownChunks} iterates in the order of the input. */
-  ParsedInput(Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks, long parseRate) {
+  ParsedInput(
+      Exchange exchange, InputPlan plan, Map<Chunk, ParsedChunk> ownChunks, long parseRate) {
     this.parseRate = parseRate;
     this.exchange = exchange;
     this.plan = plan;

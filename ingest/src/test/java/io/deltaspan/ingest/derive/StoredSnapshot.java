@@ -205,9 +205,16 @@ record StoredSnapshot(
             budgetBytes,
             (worker, memory) ->
                 SnapshotDeriver.deriveSnapshot(
-                    worker, memory, base, request, createContext(directory, WORKER_COUNT),
- // As after a slow node's parsing, every cell moves to another worker.
- _ -> IntStream.of(base.rankOfCell()).map(rank -> (rank + 1) % WORKER_COUNT).toArray()));
+                    worker,
+                    memory,
+                    base,
+                    request,
+                    createContext(directory, WORKER_COUNT),
+                    // As after a slow node's parsing, every cell moves to another worker.
+                    _ ->
+                        IntStream.of(base.rankOfCell())
+                            .map(rank -> (rank + 1) % WORKER_COUNT)
+                            .toArray()));
     Set<Integer> written = output.listPartIds();
     return new StoredSnapshot(
         directory,

@@ -1,8 +1,5 @@
 package io.deltaspan.jobs.derive;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.function.Function;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
@@ -47,7 +44,10 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Derives a snapshot from a base and files of changes, in one stage: on few nodes if the change is
@@ -240,7 +240,9 @@ public final class DeriveJob extends LoadJob {
     long[] shardCosts = new long[layers.edgeShardCount()];
     Arrays.fill(shardCosts, 1);
     Function<Map<Integer, Double>, int[]> cellAssigner =
-        shares -> context.assignParts(stage.artifactId(), 0, cellCosts, shares, CellAssigner.Order.CONTIGUOUS);
+        shares ->
+            context.assignParts(
+                stage.artifactId(), 0, cellCosts, shares, CellAssigner.Order.CONTIGUOUS);
     BaseSnapshot base =
         openBase(
             detail,
@@ -252,7 +254,8 @@ public final class DeriveJob extends LoadJob {
                 stage.artifactId(),
                 layers.findEdgeShardPart(0),
                 shardCosts,
- Map.of(),               CellAssigner.Order.INTERLEAVED));
+                Map.of(),
+                CellAssigner.Order.INTERLEAVED));
     SnapshotDeriver.Result result =
         SnapshotDeriver.deriveSnapshot(
             worker,
@@ -261,9 +264,12 @@ public final class DeriveJob extends LoadJob {
             inheritNormalization(detail, request),
             node.withDigester(digester),
             table -> {
-              Map<Integer, Double> shares = ParseRates.measureShares(worker.getExchange(), node.nodeIdOfRank(), table);
+              Map<Integer, Double> shares =
+                  ParseRates.measureShares(worker.getExchange(), node.nodeIdOfRank(), table);
               if (!shares.isEmpty() && worker.getExchange().getRank() == 0) {
-                LOG.info("these node ids have parsed slowly, and write this share of their cells: {}", shares);
+                LOG.info(
+                    "these node ids have parsed slowly, and write this share of their cells: {}",
+                    shares);
               }
               return shares.isEmpty() ? base.rankOfCell() : cellAssigner.apply(shares);
             });

@@ -138,12 +138,21 @@ public final class StageContext {
     long[] cellCosts =
         Arrays.stream(layout.cellEdgeCounts()).mapToLong(edgeCount -> edgeCount + 1L).toArray();
     return new AssignedSnapshot(
-        layout, reader.openArtifact(artifactId), assignParts(artifactId, 0, cellCosts, Map.of(), order));
+        layout,
+        reader.openArtifact(artifactId),
+        assignParts(artifactId, 0, cellCosts, Map.of(), order));
   }
 
-  /** Returns the rank of each part from {@code firstPartId}, preferably on a replica node. A node in {@code sharesByNodeId} gets only that share of its parts. */
+  /**
+   * Returns the rank of each part from {@code firstPartId}, preferably on a replica node. A node in
+   * {@code sharesByNodeId} gets only that share of its parts.
+   */
   public int[] assignParts(
-      long artifactId, int firstPartId, long[] costs, Map<Integer, Double> sharesByNodeId, CellAssigner.Order order) {
+      long artifactId,
+      int firstPartId,
+      long[] costs,
+      Map<Integer, Double> sharesByNodeId,
+      CellAssigner.Order order) {
     Map<Integer, Integer> indexOfNode = new HashMap<>();
     participants.forEach(node -> indexOfNode.put(node.id(), indexOfNode.size()));
     return CellAssigner.assignCells(

@@ -2,9 +2,9 @@ package io.deltaspan.jobs.stage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.IntFunction;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +25,8 @@ class CellAssignerTest {
         CellAssigner.assignCells(
             SIZES,
             cell -> new int[] {cell % 4, 0},
-            new int[] {2, 2, 2, 2}, _ -> 1,
+            new int[] {2, 2, 2, 2},
+            _ -> 1,
             CellAssigner.Order.CONTIGUOUS);
     IntStream.range(0, SIZES.length)
         .forEach(cell -> assertThat(ranks[cell] / 2).isEqualTo(cell % 4));
@@ -37,7 +38,11 @@ class CellAssignerTest {
     IntFunction<int[]> replicaNodes = cell -> new int[] {cell % 4, (cell + 1 + cell / 4 % 3) % 4};
     int[] ranks =
         CellAssigner.assignCells(
-            SIZES, replicaNodes, new int[] {1, 1, 1, 1}, node -> node == 0 ? 0.25 : 1, CellAssigner.Order.CONTIGUOUS);
+            SIZES,
+            replicaNodes,
+            new int[] {1, 1, 1, 1},
+            node -> node == 0 ? 0.25 : 1,
+            CellAssigner.Order.CONTIGUOUS);
     long[] loads = new long[4];
     for (int cell = 0; cell < SIZES.length; cell++) {
       assertThat(replicaNodes.apply(cell)).contains(ranks[cell]);
@@ -60,7 +65,11 @@ class CellAssignerTest {
     int[] threadCounts = {2, 2, 2, 2, 2, 2, 2, 2};
     int[] ranks =
         CellAssigner.assignCells(
-            SIZES, cell -> replicaNodes[cell], threadCounts, _ -> 1, CellAssigner.Order.INTERLEAVED);
+            SIZES,
+            cell -> replicaNodes[cell],
+            threadCounts,
+            _ -> 1,
+            CellAssigner.Order.INTERLEAVED);
     for (int first = 0; first < SIZES.length; first += 40) {
       assertThat(Arrays.stream(ranks, first, first + 40).distinct().count())
           .isGreaterThanOrEqualTo(14);
@@ -80,7 +89,8 @@ class CellAssignerTest {
   @EnumSource(CellAssigner.Order.class)
   void nodeWithoutCopiesGetsWork(CellAssigner.Order order) {
     int[] ranks =
-        CellAssigner.assignCells(SIZES, cell -> new int[] {cell % 2}, new int[] {2, 2, 4}, _ -> 1, order);
+        CellAssigner.assignCells(
+            SIZES, cell -> new int[] {cell % 2}, new int[] {2, 2, 4}, _ -> 1, order);
     assertThat(computeImbalance(ranks, 8)).isLessThan(1.1);
   }
 }
