@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
 from typing import Any, TypeVar
 
@@ -26,13 +27,16 @@ from pydantic import ValidationError
 from urllib3.exceptions import HTTPError, ProtocolError
 
 from deltaspan.config import ClientConfig
-from deltaspan.errors import InvalidInputError
+from deltaspan.errors import ConflictError, InvalidInputError
 from deltaspan.models import Model
 from deltaspan.parallel import complete_future
 
 MAX_CONNECTION_COUNT = 32
 REQUEST_ID_HEADER = "Deltaspan-Request-Id"
 _REVISION_HEADER = "Deltaspan-Api-Revision"
+_CLUSTER_HEADER = "Deltaspan-Cluster-Id"
+_OTHER_CLUSTER_HEADER = "Deltaspan-Other-Cluster"
+_CLUSTER_CHECK_TIMEOUT_SECONDS = 2
 _MIN_REVISION = 2
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
@@ -148,6 +152,7 @@ class NodeConnector:
             self._pool_options["ssl_context"] = _pin_certificate(config.certificate)
             self._pool_options["server_hostname"] = "deltaspan"
         self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
+        self._addresses = config.addresses
 
     def close(self) -> None:
         self._get_pools().clear()
@@ -242,6 +247,42 @@ class NodeConnector:
         return has_revision(response), _parse_health(response).leader_time_millis
 
     def _send(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
+        """Keep the client on the first cluster that answers, since a rebuilt one shares tokens."""
+        response = self._open_url(address, request, timeout)
+        if cluster_id := response.headers.get(_CLUSTER_HEADER):
+            try:
+                if _CLUSTER_HEADER not in self._headers and _OTHER_CLUSTER_HEADER in response.headers:
+                    self._check_addresses(address, cluster_id)
+                if (expected_id := self._headers.setdefault(_CLUSTER_HEADER, cluster_id)) != cluster_id:
+                    raise HTTPError(
+                        f"the node belongs to cluster {cluster_id}, and this client has used"
+                        f" cluster {expected_id}; after a rebuild, restart the client"
+                    )
+            except (ConflictError, HTTPError):
+                response.close()
+                raise
+        return response
+
+    def _check_addresses(self, responding_address: str, cluster_id: str) -> None:
+        def fetch_cluster_id(address: str) -> str:
+            try:
+                request = Request("GET", "/v1/health")
+                response = self._open_url(address, request, _CLUSTER_CHECK_TIMEOUT_SECONDS)
+                response.drain_conn()
+            except HTTPError:
+                return cluster_id
+            return response.headers.get(_CLUSTER_HEADER, cluster_id)
+
+        futures = [_start_thread(partial(fetch_cluster_id, address)) for address in self._addresses]
+        for address, future in zip(self._addresses, futures, strict=True):
+            if future.result() != cluster_id:
+                raise ConflictError(
+                    f"the client's addresses lead to two clusters: {responding_address} to"
+                    f" {cluster_id}, and {address} to {future.result()}. Remove the addresses of one"
+                    " from the client configuration, or stop its nodes; see docs/voter-recovery.md"
+                )
+
+    def _open_url(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:
         response = self._get_pools().urlopen(
             request.method,
             f"{self._scheme}://{address}{request.path}",

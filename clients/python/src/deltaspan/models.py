@@ -202,6 +202,7 @@ class ClusterStatus(Model):
     ``headroom_bytes`` is the part of ``capacity_bytes`` that new jobs may take, per copy. It is
     negative if the disks lack the room to restore the copies of lost machines.
     ``collection_suspension`` names a lost commit for which garbage collection is suspended.
+    ``fork_notice`` names running nodes of another history of this cluster, or of another cluster.
     """
 
     version: str
@@ -214,6 +215,7 @@ class ClusterStatus(Model):
     write_refusal: str | None = None
     collection_suspension: str | None = None
     suspension_id: str | None = None
+    fork_notice: str | None = None
 
 
 class ClusterRecovery(Model):

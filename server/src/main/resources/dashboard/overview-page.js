@@ -89,9 +89,12 @@ function renderHealth(cluster, runningCount, queuedCount) {
     createTile(
       "Voters up",
       `${voterCount} of ${expectedVoterCount}`,
-      cluster.collection_suspension ??
+      cluster.fork_notice ??
+        cluster.collection_suspension ??
         `${cluster.nodes.find((node) => node.leader)?.machine ?? "no node"} leads`,
-      cluster.collection_suspension ? "down" : getState(voterCount >= expectedVoterCount),
+      cluster.fork_notice || cluster.collection_suspension
+        ? "down"
+        : getState(voterCount >= expectedVoterCount),
     ),
     createTile(
       "Workers",

@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param headroomBytes what stored data and unfinished jobs leave of that; a larger job is refused.
  *     Negative if the room for repair is short
  * @param writeRefusal why loads and jobs are refused now; absent when they are accepted
- * @param collectionSuspension present while garbage collection is suspended, because a voter has
- *     returned with a commit that the cluster lacks
+ * @param collectionSuspension present while garbage collection is suspended, because a node has
+ *     seen a commit that the cluster lacks
  * @param suspensionId present after a rebuild or a lost commit, until it is used to resume
+ * @param forkNotice present while nodes run that have another history of this cluster, or belong to another cluster
  */
 public record ClusterStatus(
     String version,
@@ -30,7 +31,7 @@ public record ClusterStatus(
     long headroomBytes,
     @Nullable String writeRefusal,
     @Nullable String collectionSuspension,
-    @Nullable String suspensionId) {
+    @Nullable String suspensionId, @Nullable String forkNotice) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out.

@@ -40,7 +40,7 @@ class RedundancyTest {
                         null,
                         null))
             .toList();
-    return new ClusterStatus("1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, null, null, null);
+    return new ClusterStatus("1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, null, null, null, null);
   }
 
   @Test
@@ -48,11 +48,11 @@ class RedundancyTest {
     List<ClusterStatus.Node> threeVoters = createStatus(0, "up", "up", "up").nodes();
     assertThat(
             Redundancy.findDeficit(
-                new ClusterStatus("1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, null, null, null)))
+                new ClusterStatus("1.0.0", threeVoters, 3, 7, 1, 0, 0, 0, null, null, null, null)))
         .hasValue("parts have no copy left on a machine that is up");
     assertThat(
             Redundancy.findDeficit(
-                new ClusterStatus("1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, null, null, null)))
+                new ClusterStatus("1.0.0", threeVoters, 2, 0, 0, 1, 0, 0, null, null, null, null)))
         .hasValue("parts have two copies in one zone");
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -12,19 +13,21 @@ import java.util.function.Supplier;
  * @param seedAddresses a few nodes to survey besides the stored voters, ideally current voters
  * @param knownVoters the voters that a leader last named to this node, if any
  * @param knownLeader the leader that named them
+ * @param followedVersion the latest that a leader has announced to this node
  * @param knownFaultTolerance the machines that the cluster may lose, as that leader named them
  * @param faultToleranceOption applies if neither a leader nor the log gives that number
  * @param isRegistered whether a leader has accepted this process, which it does for no copy
- * @param detachHandler makes the node forget all of this, and belong to the cluster of a rebuild
+ * @param detachHandler makes the node forget all of this, and follow another node
  */
 public record KnownClusterState(
     Supplier<List<String>> seedAddresses,
     Supplier<List<String>> knownVoters,
     Supplier<Optional<KnownLeader>> knownLeader,
+    Supplier<Optional<CatalogVersion>> followedVersion,
     Supplier<Optional<Integer>> knownFaultTolerance,
     int faultToleranceOption,
     BooleanSupplier isRegistered,
-    Consumer<RebuiltCluster> detachHandler) {
+    Consumer<Adoption> detachHandler) {
   /**
    * A leader that has committed an entry in {@code term}, which is 0 if unknown.
    *
@@ -33,8 +36,12 @@ public record KnownClusterState(
    */
   public record KnownLeader(String catalogId, long term) {}
 
-  /** The cluster that the node at {@code sourceAddress} is about to form. */
-  public record RebuiltCluster(String clusterId, String sourceAddress) {}
+  /**
+   * The cluster that the node at {@code sourceAddress} leads, or is about to form by a rebuild.
+   *
+   * @param version absent in a rebuild
+   */
+  public record Adoption(String clusterId, String sourceAddress, @Nullable CatalogVersion version) {}
 
   Optional<String> findCatalogId() {
     return knownLeader.get().map(KnownLeader::catalogId);

@@ -3,7 +3,7 @@ package io.deltaspan.consensus;
 import java.util.Comparator;
 
 /** The position of a log entry. A later generation outranks every entry of an earlier one. */
-record LogPosition(long generation, long term, long index) implements Comparable<LogPosition> {
+public record LogPosition(long generation, long term, long index) implements Comparable<LogPosition> {
   /** Precedes every entry. */
   static final LogPosition ORIGIN = new LogPosition(0, 0, 0);
 
@@ -17,7 +17,7 @@ record LogPosition(long generation, long term, long index) implements Comparable
     return ORDER.compare(this, other);
   }
 
-  boolean isAfter(LogPosition other) {
+  public boolean isAfter(LogPosition other) {
     return compareTo(other) > 0;
   }
 }

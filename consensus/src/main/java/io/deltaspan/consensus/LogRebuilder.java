@@ -4,7 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.GenerationHistory.Fork;
-import io.deltaspan.consensus.KnownClusterState.RebuiltCluster;
+import io.deltaspan.consensus.KnownClusterState.Adoption;
 import io.deltaspan.consensus.ReplicatedLog.Rebuild;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
@@ -62,7 +62,7 @@ final class LogRebuilder {
     if (!plan.sourceAddress().equals(localAddress)) {
       throw new IOException("the best log is now on " + plan.sourceAddress());
     }
-    RebuiltCluster rebuilt = new RebuiltCluster(UUID.randomUUID().toString(), localAddress);
+    Adoption rebuilt = new Adoption(UUID.randomUUID().toString(), localAddress, null);
     // No other node leaves its cluster unless the source can write.
     host.handleDetach(rebuilt);
     List<String> others =
@@ -73,7 +73,7 @@ final class LogRebuilder {
     LOG.warn("rebuilding a new cluster from {}: {}", source.last(), plan);
     long generation =
         Math.max(RecoveryRules.chooseGeneration(reports), source.last().generation() + 1);
-    Fork fork = new Fork(generation, source.last(), true, RecoveryRules.chooseFirstTerm(reports));
+    Fork fork = new Fork(generation, source.last(), true, RecoveryRules.chooseFirstTerm(reports), null);
     GenerationHistory history = new GenerationHistory(rebuilt.clusterId(), List.of(fork));
     // The seal makes this node accept the installation, and no other.
     SealRequest seal = new SealRequest(history.clusterId(), generation);

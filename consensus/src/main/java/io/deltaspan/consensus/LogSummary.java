@@ -14,4 +14,8 @@ record LogSummary(
     LogPosition last,
     LogPosition committed,
     Configuration configuration,
-    boolean damaged) {}
+    boolean damaged) {
+  CatalogVersion toVersion() {
+    return new CatalogVersion(history, committed);
+  }
+}

@@ -132,16 +132,12 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(VoterMethods.SURVEY, (voter, caller) -> voter.host.handleSurvey(caller));
     log.registerMethod(VoterMethods.SEAL, (voter, request) -> voter.host.handleSeal(request));
     log.registerMethod(VoterMethods.INSTALL, (voter, chunk) -> voter.host.handleInstall(chunk));
-    log.registerMethod(
-        VoterMethods.JOIN,
-        (voter, request) -> {
-          voter.client.checkNotOverruled(request.history());
-          return voter.host.handleJoin(request);
-        });
+    log.registerMethod(VoterMethods.JOIN, (voter, request) -> voter.host.handleJoin(request));
     log.registerMethod(VoterMethods.VERIFY, (voter, request) -> voter.host.handleVerify(request));
     log.registerMethod(
         VoterMethods.RECOVER, (voter, request) -> voter.coordinator.handleRecover(request));
-    log.registerMethod(VoterMethods.DETACH, (voter, rebuilt) -> voter.host.handleDetach(rebuilt));
+    log.registerMethod(VoterMethods.DETACH, (voter, adoption) -> voter.host.handleDetach(adoption));
+    log.registerMethod(VoterMethods.ADOPT, (voter, adoption) -> voter.coordinator.handleAdopt(adoption));
     log.registerMethod(
         VoterMethods.REBUILD, (voter, addresses) -> voter.rebuilder.handleRebuild(addresses));
     log.registerMethod(
@@ -245,27 +241,27 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
-  public void reportLostCommits(Consumer<String> reporter) {
-    try {
-      for (Path diverged : VoterStore.listDivergedDirectories(directory)) {
-        Path retained = VoterStore.getRetainedPath(diverged);
-        reporter.accept(retained.toString());
-        Files.move(diverged, retained);
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+  public CatalogVersion getLeaderVersion() {
+    VoterReport.ServerStatus status =
+        Futures.awaitResult(
+            callLeader(leader -> CompletableFuture.completedFuture(leader.getStatus())));
+    return new CatalogVersion(status.history(), status.applied());
   }
 
   @Override
-  public boolean mayHaveLostCommits() {
-    try {
-      return !loadedVoter.isCompletedExceptionally()
-          && (Futures.awaitResult(loadedVoter).host.hasUncheckedLogs()
-              || !VoterStore.listDivergedDirectories(directory).isEmpty());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+  public List<CatalogVersion> listLoggedVersions() {
+    return loadedVoter
+        .handle((voter, _) -> voter == null ? List.<CatalogVersion>of() : voter.host.getLoggedVersions())
+        .join();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> adoptNode(String address, String clusterId) {
+    return endpoint.call(
+        address,
+        VoterMethods.ADOPT,
+        new KnownClusterState.Adoption(clusterId, endpoint.getAddress(), getLeaderVersion()),
+        settings.getCallTimeout(0));
   }
 
   @Override
@@ -289,7 +285,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
       host = new VoterHost(store, endpoint, state, events, settings, knownState, stalls);
-
+      var _ = host.createReport();
     } catch (RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
       refusalReason = failure.toString();

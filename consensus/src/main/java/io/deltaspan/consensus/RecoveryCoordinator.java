@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.consensus.KnownClusterState.Adoption;
+import java.util.Objects;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -31,8 +33,16 @@ final class RecoveryCoordinator {
    *
    * @param responses by the address that was called
    * @param reports those that count in a recovery of the local cluster
+   * @param forkedAddresses the nodes of that cluster that have another history
    */
-  private record Survey(Map<String, VoterReport> responses, List<VoterReport> reports) {}
+  private record Survey(Map<String, VoterReport> responses, List<VoterReport> reports, List<String> forkedAddresses) {
+    String describeFork() {
+      return forkedAddresses.isEmpty()
+          ? ""
+          : "; %s respond, but count as absent, since they have another history of this cluster"
+              .formatted(forkedAddresses);
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
 
@@ -68,14 +78,12 @@ final class RecoveryCoordinator {
       bootstrapCluster(local, client.surveyNodes(local));
     } else {
       Survey survey = surveyCluster(local);
-      host.checkLogs(
-          RecoveryRules.streamServers(survey.reports).toList(),
-          log -> RecoveryRules.isAbandoned(log, survey.responses.values()));
+      host.checkLogs(RecoveryRules.streamServers(survey.reports).toList());
       switch (RecoveryRules.proposeRecovery(survey.reports, local.address())) {
         case FollowLeader _ -> resetDelay("");
-        case Refuse refusal -> resetDelay(refusal.reason());
+        case Refuse refusal -> resetDelay(refusal.reason() + survey.describeFork());
         case Recover recovery when recovery.needsConfirmation() ->
-            resetDelay(RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses())));
+            resetDelay(RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses())) + survey.describeFork());
         case Recover recovery -> recoverAfterDelay(recovery, local, survey);
       }
     }
@@ -120,11 +128,33 @@ final class RecoveryCoordinator {
     if (decision instanceof Recover recovery && recovery.needsConfirmation()) {
       return recovery;
     }
+    if (decision instanceof Refuse refusal) {
+      // The client then tries the other addresses, whose history may have enough logs.
+      throw new DeltaspanException(
+          survey.forkedAddresses.isEmpty() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
+          "a confirmation is not enough: %s%s; see docs/voter-recovery.md"
+              .formatted(refusal.reason(), survey.describeFork()));
+    }
     throw new DeltaspanException(
         ErrorCode.CONFLICT,
-        decision instanceof Refuse refusal
-            ? "a confirmation is not enough: " + refusal.reason() + "; see docs/voter-recovery.md"
-            : "the cluster waits for no absent voter: it has a leader, or recovers by itself");
+        "the cluster waits for no absent voter: it has a leader, or recovers by itself");
+  }
+
+  /** Abandons the node's history, unless that has a leader or gets one without an operator. */
+  boolean handleAdopt(Adoption adoption) throws IOException {
+    VoterReport local = host.createReport();
+    if (!Objects.requireNonNull(adoption.version()).conflictsWithAny(local.listVersions())) {
+      return true;
+    }
+    Decision decision = RecoveryRules.proposeRecovery(surveyCluster(local).reports, "");
+    if (decision instanceof FollowLeader
+        || (decision instanceof Recover recovery && !recovery.needsConfirmation())) {
+      throw new DeltaspanException(
+          ErrorCode.CONFLICT,
+          "the history of " + local.address() + " has a leader, or recovers by itself");
+    }
+    LOG.warn("an operator abandons this node's history for that of {}", adoption.sourceAddress());
+    return host.handleDetach(adoption);
   }
 
   private Survey surveyCluster(VoterReport local) {
@@ -133,7 +163,10 @@ final class RecoveryCoordinator {
         VoterClient.listReports(responses).stream()
             .filter(report -> RecoveryRules.isSameCluster(local, report))
             .toList();
-    return new Survey(responses, RecoveryRules.omitOverruledNodes(reports));
+    List<VoterReport> counted = RecoveryRules.omitForkedNodes(local, reports);
+    List<String> forkedAddresses =
+        reports.stream().filter(report -> !counted.contains(report)).map(VoterReport::address).toList();
+    return new Survey(responses, counted, forkedAddresses);
   }
 
   private void recoverAfterDelay(Recover proposal, VoterReport local, Survey survey)
@@ -156,7 +189,7 @@ final class RecoveryCoordinator {
         && !fallback.needsConfirmation()
         && fallback.source().configuration().equals(proposal.source().configuration())
         && isDue(fallback, remaining)) {
-      recoverAutomatically(fallback, new Survey(survey.responses, remaining));
+      recoverAutomatically(fallback, new Survey(survey.responses, remaining, survey.forkedAddresses));
     }
   }
 
@@ -221,7 +254,7 @@ final class RecoveryCoordinator {
       // The random part tells apart two histories that start from one backup.
       generation +=
           ThreadLocalRandom.current()
-              .nextLong(ReplicatedLog.LOST_HISTORY_GAP, RecoveryRules.MAX_GENERATION_JUMP);
+              .nextLong(GenerationHistory.LOST_HISTORY_GAP, RecoveryRules.MAX_GENERATION_JUMP);
     }
     List<String> voters =
         proposal.source().configuration().streamAllMembers().map(Member::address).toList();
@@ -255,7 +288,7 @@ final class RecoveryCoordinator {
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
-    GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm);
+    GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
     client.installGeneration(
         new Generation(history, source.configuration().members(), seal.sealId()),
         targets,

@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * <p>Every commit is on a majority of a configuration, but one of those disks may have been rolled
  * back, which no file shows. So a recovery needs logs that intersect every majority twice, or once
  * in a process that has kept running, or a response from every voter. With fewer, but with a
- * majority, an operator must confirm that the absent voters are gone. See docs/voter-recovery.md,
+ * majority, an operator must confirm that the absent voters are gone. Nodes whose {@link
+ * CatalogVersion}s conflict count as absent to each other. See docs/voter-recovery.md,
  * journal/voter-rejoin.md and journal/recovery-confirmation.md.
  */
 final class RecoveryRules {
@@ -93,11 +94,12 @@ final class RecoveryRules {
    * it. They hold no log for the majority, but show that the best log lacks none of their entries.
    */
   static Decision decideRecovery(
-      Collection<VoterReport> reports, Collection<VoterReport> unsealed) {
-    if (streamServers(reports).anyMatch(ServerStatus::leaderActive)
-        || reports.stream().anyMatch(VoterReport::replaying)) {
+      Collection<VoterReport> allReports, Collection<VoterReport> unsealed) {
+    if (streamServers(allReports).anyMatch(ServerStatus::leaderActive)
+        || allReports.stream().anyMatch(VoterReport::replaying)) {
       return new FollowLeader();
     }
+    List<VoterReport> reports = selectBestHistory(allReports);
     LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
     if (best == null) {
       return new Refuse(
@@ -120,12 +122,10 @@ final class RecoveryRules {
           "recovery needs the logs of %d of the voters %s, and found those of %s%s"
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
-    // A detached log, or one whose history lacks a commit of the best log, is of a second cluster.
     List<String> laterHolders =
         listLogsWithLaterCommits(
             best,
             streamAttachedLogs(reports)
-                .filter(log -> !log.history().lacksCommit(best))
                 .filter(log -> log.history().clusterId().equals(best.history().clusterId())));
     if (!laterHolders.isEmpty()) {
       return new Refuse(
@@ -133,7 +133,16 @@ final class RecoveryRules {
                   + " no usable log has; start the other voters, undo the move, or run 'deltaspan cluster rebuild'")
               .formatted(laterHolders));
     }
-    List<VoterReport> diverged = listDivergedVoters(reports, best);
+    List<String> laterFollowers =
+        reports.stream()
+            .filter(report -> voters.contains(report.address()) && report.hasFollowedBeyond(best))
+            .map(VoterReport::address)
+            .toList();
+    if (!laterFollowers.isEmpty()) {
+      return new Refuse(
+          "the voters %s have seen commits that no usable log has; start the other voters, or run 'deltaspan cluster rebuild'"
+              .formatted(laterFollowers));
+    }
     Stream<VoterReport> coveredUnsealed =
         unsealed.stream()
             .filter(report -> report.server() == null && !report.replaying())
@@ -147,7 +156,7 @@ final class RecoveryRules {
     List<String> memberAddresses = configuration.streamAllMembers().map(Member::address).toList();
     List<VoterReport> responses =
         Stream.concat(reports.stream(), coveredUnsealed)
-            .filter(report -> !report.logUnreadable() && !diverged.contains(report))
+            .filter(report -> !report.logUnreadable())
             .filter(report -> memberAddresses.contains(report.address()))
             .toList();
     List<VoterReport> formerVoters = listFormerVoters(responses, best);
@@ -172,18 +181,29 @@ final class RecoveryRules {
         needsConfirmation);
   }
 
-  /**
-   * Returns the nodes with a commit of a generation from which {@code best} does not descend,
-   * unless a majority has the generation of {@code best}. Each confirmation skips a random number
-   * of generations, so the higher one may be the earlier one, and only an operator can choose.
-   */
-  private static List<VoterReport> listDivergedVoters(
-      Collection<VoterReport> reports, LogSummary best) {
-    return hasQuorumInGeneration(best, reports)
-        ? List.of()
-        : reports.stream()
-            .filter(report -> report.logs().stream().anyMatch(best.history()::divergesFrom))
-            .toList();
+  /** Omits the other nodes that conflict with {@code local}, and then those of a third history. */
+  static List<VoterReport> omitForkedNodes(VoterReport local, Collection<VoterReport> reports) {
+    List<CatalogVersion> versions = local.listVersions();
+    return selectBestHistory(
+        reports.stream()
+            .filter(
+                report ->
+                    report.address().equals(local.address())
+                        || report.listVersions().stream()
+                            .noneMatch(version -> version.conflictsWithAny(versions)))
+            .toList());
+  }
+
+  /** Members keep their ids in a recovery, so the logs of another history must not be counted. */
+  private static List<VoterReport> selectBestHistory(Collection<VoterReport> reports) {
+    LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
+    return reports.stream()
+        .filter(
+            report ->
+                best == null
+                    || report.logs().contains(best)
+                    || !best.toVersion().conflictsWithAny(report.listVersions()))
+        .toList();
   }
 
   /**
@@ -214,38 +234,6 @@ final class RecoveryRules {
       List<VoterReport> responses, Stream<String> voters) {
     List<String> addresses = responses.stream().map(VoterReport::address).toList();
     return voters.filter(address -> !addresses.contains(address)).distinct().sorted().toList();
-  }
-
-  /** Omits the nodes with a log that {@link #isOverruled}, so that they cannot stop the others. */
-  static List<VoterReport> omitOverruledNodes(List<VoterReport> reports) {
-    return reports.stream()
-        .filter(
-            report -> report.logs().stream().noneMatch(log -> isOverruled(log.history(), reports)))
-        .toList();
-  }
-
-  /**
-   * Returns whether a majority of some voters has a commit that {@code history} lacks. It then
-   * stems from several old disks, or from a confirmation of voters that were only cut off.
-   */
-  static boolean isOverruled(GenerationHistory history, Collection<VoterReport> reports) {
-    List<LogSummary> logs = streamLogs(reports).filter(history::lacksCommit).toList();
-    List<Member> members = logs.stream().map(LogSummary::member).toList();
-    return logs.stream().anyMatch(log -> log.configuration().hasQuorum(members));
-  }
-
-  /** Returns whether {@code log} is overruled, and too few voters respond to continue it. */
-  static boolean isAbandoned(LogSummary log, Collection<VoterReport> reports) {
-    return isOverruled(log.history(), reports) && !hasQuorumInGeneration(log, reports);
-  }
-
-  private static boolean hasQuorumInGeneration(LogSummary log, Collection<VoterReport> reports) {
-    List<Member> members =
-        streamLogs(reports)
-            .filter(other -> other.history().equals(log.history()))
-            .map(LogSummary::member)
-            .toList();
-    return log.configuration().hasQuorum(members);
   }
 
   /**
@@ -295,7 +283,7 @@ final class RecoveryRules {
       for (VoterReport report : listReportsWithLaterLeader(recovery.source(), reports)) {
         if (!report.hasVoterMajorityIn(addresses)) {
           return new Refuse(
-              "%s remembers a later leader than the log of %s has, so recovery needs a majority of its voters %s"
+              "%s remembers a later leader or commit than the log of %s has, so recovery needs a majority of its voters %s"
                   .formatted(
                       report.address(),
                       recovery.source().member().address(),
@@ -306,10 +294,10 @@ final class RecoveryRules {
     return decision;
   }
 
-  /** Returns the reports that prove a commit in a term after the end of {@code log}. */
+  /** Returns the reports that prove a commit after the end of {@code log}. */
   static List<VoterReport> listReportsWithLaterLeader(
       LogSummary log, Collection<VoterReport> reports) {
-    return reports.stream().filter(report -> report.knowsLeaderAfter(log.last().term())).toList();
+    return reports.stream().filter(report -> report.knowsLeaderAfter(log.last().term()) || report.hasFollowedBeyond(log)).toList();
   }
 
   /**
@@ -422,7 +410,7 @@ final class RecoveryRules {
             .filter(Objects::nonNull)
             .mapToLong(KnownClusterState.KnownLeader::term);
     LongStream logTerms = streamAllLogs(reports).mapToLong(log -> log.last().term());
-    return LongStream.concat(knownTerms, logTerms).max().orElse(0) + ReplicatedLog.LOST_HISTORY_GAP;
+    return LongStream.concat(knownTerms, logTerms).max().orElse(0) + GenerationHistory.LOST_HISTORY_GAP;
   }
 
   /** Each generation is promised once, so two coordinators cannot both obtain a majority. */

@@ -52,9 +52,6 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   record RecoveryPlan(String recoveryId, List<String> absentVoters) {}
 
-  /** A history that may replace a lost one skips at least this many terms and generations. */
-  long LOST_HISTORY_GAP = 1000;
-
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);
 
@@ -99,14 +96,17 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   RecoveryPlan recoverLog(@Nullable String recoveryId);
 
-  /**
-   * Passes the directory of each local log with a commit that the cluster lacks to {@code
-   * reporter}, until that has returned once for it. Only one thread may call it.
-   */
-  void reportLostCommits(Consumer<String> reporter);
+  /** Leader only: returns its history and its last commit. */
+  CatalogVersion getLeaderVersion();
 
-  /** Returns whether such a log is unreported, or the logs are not yet compared with a leader's. */
-  boolean mayHaveLostCommits();
+  /** Returns the versions of this node's logs, once they have been read. */
+  List<CatalogVersion> listLoggedVersions();
+
+  /**
+   * Leader only: makes the node at {@code address} retain its logs and follow this leader. Fails
+   * with {@code CONFLICT} if the node's history has a leader, or recovers by itself.
+   */
+  CompletableFuture<Boolean> adoptNode(String address, String clusterId);
 
   /**
    * The last resort, on any node: starts a new cluster on the responding nodes, from the best log

@@ -125,18 +125,6 @@ final class VoterClient {
     return checkSoleVoter(local, surveyNodes(local)).isPresent();
   }
 
-  /** Fails if this node is among a majority with commits that {@code history} lacks. */
-  void checkNotOverruled(GenerationHistory history) {
-    VoterReport local = host.createReport();
-    if (local.logs().stream().anyMatch(history::lacksCommit)
-        && RecoveryRules.isOverruled(history, surveyNodes(local).values())) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "generation %d lacks a commit of a majority of the voters"
-              .formatted(history.computeGeneration()));
-    }
-  }
-
   /**
    * Asks the sole voter of {@code recovery}, if it has one, since only that node knows its seeds.
    */

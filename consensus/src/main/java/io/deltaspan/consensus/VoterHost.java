@@ -65,8 +65,8 @@ final class VoterHost {
   private boolean isStateLoaded;
   private boolean hasObsoleteLogs;
 
-  /** Whether the logs were compared with a leader's history since this node last knew no leader. */
-  private volatile boolean areLogsChecked;
+  /** Those of the latest report; probes read them without waiting for the disk. */
+  private volatile List<CatalogVersion> loggedVersions = List.of();
 
   private boolean closed;
 
@@ -111,7 +111,7 @@ final class VoterHost {
     Optional<RaftMember> running = findMember();
     running.flatMap(RaftMember::summarizeLog).ifPresent(logs::add);
     synchronized (contactAddresses) {
-      return new VoterReport(
+      VoterReport report = new VoterReport(
           endpoint.getAddress(),
           logs,
           List.copyOf(store.getMovedLogs().values()),
@@ -128,8 +128,15 @@ final class VoterHost {
           knownState.knownVoters().get(),
           sealFailed,
           knownState.knownLeader().get().orElse(null),
+          knownState.followedVersion().get().orElse(null),
           store.isLatestLogUnreadable());
+      loggedVersions = report.streamLoggedVersions().toList();
+      return report;
     }
+  }
+
+  List<CatalogVersion> getLoggedVersions() {
+    return loggedVersions;
   }
 
   VoterReport handleSurvey(String callerAddress) {
@@ -174,8 +181,8 @@ final class VoterHost {
     return true;
   }
 
-  /** Stops the server, and leaves the cluster for {@code rebuilt}. */
-  synchronized boolean handleDetach(KnownClusterState.RebuiltCluster rebuilt) throws IOException {
+  /** Stops the server, and leaves the logs only to a rebuild. */
+  synchronized boolean handleDetach(KnownClusterState.Adoption adoption) throws IOException {
     checkOpen();
     checkNotReplaying();
     stopMember();
@@ -183,7 +190,8 @@ final class VoterHost {
     provideSpace();
     sealedGeneration = 0;
     store.detachLogs();
-    knownState.detachHandler().accept(rebuilt);
+    loggedVersions = List.of();
+    knownState.detachHandler().accept(adoption);
     return true;
   }
 
@@ -193,6 +201,7 @@ final class VoterHost {
             createReport(), request.generation().history().computeGeneration())) {
       return false;
     }
+    checkSuccessor(request.generation().history());
     installChunk(request);
     return true;
   }
@@ -213,7 +222,6 @@ final class VoterHost {
       stopMember();
       checkSuccessor(history);
       provideSpace();
-      retainDivergedLogs(history);
       Member joining = Member.createAt(endpoint.getAddress());
       running = startMember(store.createMember(joining, history), List.of());
     }
@@ -338,51 +346,20 @@ final class VoterHost {
     }
   }
 
-  /**
-   * Compares the local logs with the {@code servers} that a node without a leader has found.
-   *
-   * @param isAbandoned see {@link RecoveryRules#isAbandoned}
-   */
-  synchronized void checkLogs(List<ServerStatus> servers, Predicate<LogSummary> isAbandoned)
-      throws IOException {
-    areLogsChecked = false;
+  /** Compares the local logs with the {@code servers} that a node without a leader has found. */
+  synchronized void checkLogs(List<ServerStatus> servers) throws IOException {
     if (replayDeadlineNanos != null) {
       return;
     }
     for (ServerStatus server : servers) {
-      if (server.leaderActive() && server.applied().isAfter(LogPosition.ORIGIN)) {
-        long generation = server.history().computeGeneration();
-        retainAbandonedLogs(isAbandoned.and(log -> log.last().generation() > generation));
-        retainDivergedLogs(server.history());
-        // A copy that the leader refuses needs its log for a rebuild.
-        if (knownState.isRegistered().getAsBoolean()) {
-          store.retainMovedLogs();
-        }
+      // A copy that the leader refuses needs its log for a rebuild.
+      if (server.leaderActive()
+          && server.applied().isAfter(LogPosition.ORIGIN)
+          && knownState.isRegistered().getAsBoolean()) {
+        store.retainMovedLogs();
       }
       releaseIfRemoved(server);
     }
-  }
-
-  private void retainAbandonedLogs(Predicate<LogSummary> isAbandoned) throws IOException {
-    if (findMember().flatMap(RaftMember::summarizeLog).filter(isAbandoned).isPresent()) {
-      stopMember();
-    }
-    store.retainAbandonedLogs(isAbandoned);
-  }
-
-  /** Sets aside the logs with a commit that {@code history}, which has had a leader, lacks. */
-  private void retainDivergedLogs(GenerationHistory history) throws IOException {
-    if (findMember().flatMap(RaftMember::summarizeLog).filter(history::lacksCommit).isPresent()) {
-      stopMember();
-    }
-    store.retainDivergedLogs(history);
-    // The history says nothing about the commits of a higher generation.
-    areLogsChecked = !hasLogAfter(history);
-  }
-
-  /** Takes no lock first, since the loss could be reported while a deletion waits for it. */
-  boolean hasUncheckedLogs() {
-    return !areLogsChecked && hasVoterRole();
   }
 
   /** Stops the server and deletes every log if {@code remote} proves that the node was removed. */
@@ -408,12 +385,6 @@ final class VoterHost {
   /** Releases a server that failed, and removes the logs that the running member replaced. */
   synchronized void maintainMember() throws IOException {
     RaftMember running = member;
-    if (running != null
-        && !areLogsChecked
-        && running.getStatus().applied().isAfter(LogPosition.ORIGIN)
-        && running.getStatus().leaderActive()) {
-      retainDivergedLogs(running.getDirectory().history());
-    }
     if (running != null && !running.isAlive()) {
       stopMember();
     } else if (running != null && hasObsoleteLogs) {
@@ -531,17 +502,18 @@ final class VoterHost {
     }
   }
 
-  /** Throws unless {@code history} supersedes or continues every local log. */
+  /** Throws unless {@code history} continues every local log, and has every commit seen here. */
   private void checkSuccessor(GenerationHistory history) {
-    if (hasLogAfter(history) || store.hasUnreadableLogAfter(history.computeGeneration())) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "generation " + history.computeGeneration() + " is obsolete");
+    long generation = history.computeGeneration();
+    VoterReport local = createReport();
+    if (local.logs().stream().anyMatch(log -> log.last().generation() > generation) || store.hasUnreadableLogAfter(generation)) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "generation " + generation + " is obsolete");
     }
-  }
-
-  private boolean hasLogAfter(GenerationHistory history) {
-    return createReport().logs().stream()
-        .anyMatch(log -> log.last().generation() > history.computeGeneration());
+    if (!local.isContinuedBy(history)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "generation %d lacks a commit that %s has seen".formatted(generation, local.address()));
+    }
   }
 
   private void checkCluster(String clusterId) throws IOException {

@@ -3,7 +3,7 @@ package io.deltaspan.consensus;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Json;
-import io.deltaspan.consensus.KnownClusterState.RebuiltCluster;
+import io.deltaspan.consensus.KnownClusterState.Adoption;
 import io.deltaspan.transport.rpc.RpcMethod;
 import io.deltaspan.transport.rpc.RpcMethod.Codec;
 import java.time.Duration;
@@ -101,8 +101,12 @@ final class VoterMethods {
           "consensus.recover", RecoverRequest.class, ReplicatedLog.RecoveryPlan.class);
 
   /** Makes a node leave its cluster for that of a rebuild. */
-  static final RpcMethod<RebuiltCluster, Boolean> DETACH =
-      RpcMethod.forJson("consensus.detach", RebuiltCluster.class, Boolean.class);
+  static final RpcMethod<Adoption, Boolean> DETACH =
+      RpcMethod.forJson("consensus.detach", Adoption.class, Boolean.class);
+
+  /** Like {@link #DETACH}, for a leader of the same cluster; refused if the node's history goes on. */
+  static final RpcMethod<Adoption, Boolean> ADOPT =
+      RpcMethod.forJson("consensus.adopt", Adoption.class, Boolean.class);
 
   static final RpcMethod<InstallRequest, Boolean> INSTALL =
       new RpcMethod<>(

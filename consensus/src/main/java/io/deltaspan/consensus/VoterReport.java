@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param knownVoters the voters that a leader last named to it
  * @param sealFailed whether it could not write its latest promise, and has run no server since
  * @param knownLeader the leader that named {@code knownVoters}
+ * @param followedVersion the latest that a leader has announced to it
  * @param logUnreadable whether an I/O error hides a log that may be later than {@code logs}
  */
 record VoterReport(
@@ -38,7 +39,28 @@ record VoterReport(
     List<String> knownVoters,
     boolean sealFailed,
     KnownClusterState.@Nullable KnownLeader knownLeader,
+    @Nullable CatalogVersion followedVersion,
     boolean logUnreadable) {
+  Stream<CatalogVersion> streamLoggedVersions() {
+    return Stream.concat(logs.stream(), movedLogs.stream()).map(LogSummary::toVersion);
+  }
+
+  List<CatalogVersion> listVersions() {
+    return Stream.concat(streamLoggedVersions(), Stream.ofNullable(followedVersion)).toList();
+  }
+
+  /** The node may start a member of {@code history} only if this is true. */
+  boolean isContinuedBy(GenerationHistory history) {
+    return listVersions().stream().allMatch(history::contains);
+  }
+
+  /** Returns whether a leader has announced a commit after the end of {@code log}. */
+  boolean hasFollowedBeyond(LogSummary log) {
+    return followedVersion != null
+        && followedVersion.history().clusterId().equals(log.history().clusterId())
+        && followedVersion.committed().isAfter(log.last());
+  }
+
   Stream<LogSummary> streamAllLogs() {
     return Stream.of(logs, movedLogs, detachedLogs).flatMap(List::stream);
   }

@@ -39,9 +39,6 @@ final class VoterStore {
   private static final Pattern MEMBER_NAME = Pattern.compile(MEMBER_PREFIX + "(\\d{1,18})-");
   private static final String RETAINED_PREFIX = "retained-";
 
-  /** Precedes the name of a retained directory until the catalog has recorded its lost commit. */
-  private static final String UNREPORTED_PREFIX = "unreported-";
-
   /** With a member directory's name, the marker that retains it if it cannot be moved. */
   private static final String UNUSED_PREFIX = "unused-";
 
@@ -373,7 +370,6 @@ final class VoterStore {
    * were lost, and is only set aside.
    */
   void removeMembers(@Nullable Path running, GenerationHistory history) throws IOException {
-    retainDivergedLogs(history);
     retainMovedLogs();
     stoppedLogs.clear();
     cancelRestore();
@@ -382,7 +378,7 @@ final class VoterStore {
     for (Path path : listMemberPaths(root)) {
       if (uncheckedPaths.contains(path)
           || parseGeneration(path).filter(history::mayLackCommitsOf).isPresent()) {
-        retainMember(path, RETAINED_PREFIX);
+        retainMember(path);
       } else if (!path.equals(running)) {
         MemberDirectory.deleteDirectory(path);
       }
@@ -399,55 +395,16 @@ final class VoterStore {
   }
 
   void retainMovedLogs() throws IOException {
-    retainLogs(movedLogs, _ -> true, RETAINED_PREFIX);
-    retainLogs(detachedLogs, _ -> true, RETAINED_PREFIX);
-  }
-
-  /** Sets aside the logs with a commit that {@code history} lacks, marked as unreported. */
-  void retainDivergedLogs(GenerationHistory history) throws IOException {
-    retainLogs(stoppedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
-    retainLogs(movedLogs, history::lacksCommit, UNREPORTED_PREFIX + RETAINED_PREFIX);
-  }
-
-  /** Sets aside the logs of an abandoned generation, marked as unreported if they have a commit. */
-  void retainAbandonedLogs(Predicate<LogSummary> isAbandoned) throws IOException {
-    retainLogs(
-        stoppedLogs,
-        isAbandoned.and(log -> log.committed().isAfter(LogPosition.ORIGIN)),
-        UNREPORTED_PREFIX + RETAINED_PREFIX);
-    retainLogs(stoppedLogs, isAbandoned, RETAINED_PREFIX);
-  }
-
-  /** Omits an empty directory, which a report must not rename before its log has moved in. */
-  static List<Path> listDivergedDirectories(Path root) throws IOException {
-    List<Path> directories = new ArrayList<>();
-    for (Path path : MemberDirectory.listFiles(root)) {
-      if (String.valueOf(path.getFileName()).startsWith(UNREPORTED_PREFIX)
-          && !MemberDirectory.listFiles(path).isEmpty()) {
-        directories.add(path);
-      }
-    }
-    return directories;
-  }
-
-  static Path getRetainedPath(Path divergedDirectory) {
-    return divergedDirectory.resolveSibling(
-        String.valueOf(divergedDirectory.getFileName()).substring(UNREPORTED_PREFIX.length()));
-  }
-
-  private void retainLogs(
-      Map<MemberDirectory, LogSummary> logs, Predicate<LogSummary> filter, String prefix)
-      throws IOException {
-    for (Map.Entry<MemberDirectory, LogSummary> log : Map.copyOf(logs).entrySet()) {
-      if (filter.test(log.getValue())) {
-        retainMember(log.getKey().path(), prefix);
-        logs.remove(log.getKey());
+    for (Map<MemberDirectory, LogSummary> logs : List.of(movedLogs, detachedLogs)) {
+      for (MemberDirectory directory : List.copyOf(logs.keySet())) {
+        retainMember(directory.path());
+        logs.remove(directory);
       }
     }
   }
 
-  private void retainMember(Path path, String prefix) throws IOException {
-    Path directory = Files.createTempDirectory(root, prefix);
+  private void retainMember(Path path) throws IOException {
+    Path directory = Files.createTempDirectory(root, RETAINED_PREFIX);
     Path target = directory.resolve(path.getFileName());
     try {
       Files.move(path, target);

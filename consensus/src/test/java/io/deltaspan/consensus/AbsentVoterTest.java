@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.consensus.VoterMethods.JoinRequest;
 import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +58,6 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.startNodes(3, 4);
     cluster.awaitVoters(VOTERS);
     cluster.assertNoCommandLost();
-    assertThat(collectLostCommits(3)).isEmpty();
   }
 
   @Test
@@ -86,7 +86,7 @@ final class AbsentVoterTest extends FormedClusterTest {
       SealRequest seal = new SealRequest(log.history().clusterId(), 100);
       assertThat(caller.call(address, VoterMethods.SEAL, seal, RaftCluster.TIMEOUT).join())
           .isTrue();
-      GenerationHistory history = log.history().addFork(100, log.last(), null);
+      GenerationHistory history = log.history().addFork(100, log.last(), null, seal.sealId());
       Generation generation = new Generation(history, log.configuration().members(), seal.sealId());
       requests.add(new InstallRequest(generation, 0, new byte[1], false));
     }
@@ -107,7 +107,7 @@ final class AbsentVoterTest extends FormedClusterTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"voter", "replaced", "restarted"})
-  void returningVoterRetainsAndReportsItsCommitAndStopsNothing(String role) throws IOException {
+  void returningVoterKeepsItsCommitUntilItIsAdoptedAndStopsNothing(String role) throws IOException {
     rollBackThirdVoter();
     cluster.startNodes(0, 1, 2);
     cluster.acceptAbsentVoters(0);
@@ -120,20 +120,22 @@ final class AbsentVoterTest extends FormedClusterTest {
       cluster.startNodes(0, 1, 2);
     }
     cluster.startNodes(4);
-    assertThat(collectLostCommits(4)).singleElement().asString().contains("/retained-");
-    assertThat(collectLostCommits(4)).as("a second report").isEmpty();
+    if (role.equals("restarted")) {
+      cluster.acceptAbsentVoters(0);
+    }
+    adoptForkedNode(4);
     assertThat(cluster.listRetainedLogs(4)).singleElement().matches(log -> !log.damaged());
     cluster.commitCommands(1);
     assertThat(cluster.awaitLeader().state().getCommandIds()).containsSequence(expected);
   }
 
   @Test
-  void voterOfAForgottenHigherGenerationReportsItsCommitAndRejoins() throws IOException {
+  void voterOfAForgottenHigherGenerationRejoinsOnceItIsAdopted() throws IOException {
     confirmLowerGenerationAfterHigher();
     List<Long> expected = cluster.awaitLeader().state().getCommandIds();
 
     cluster.startNodes(0, 1);
-    assertThat(collectLostCommits(0)).singleElement().asString().contains("/retained-");
+    IntStream.of(0, 1).forEach(this::adoptForkedNode);
     cluster.awaitVoters(VOTERS);
     assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
   }
@@ -147,10 +149,12 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.killNodes(2, 3, 4);
 
     cluster.startNodes(0, 1, 2, 3);
-    cluster.assertRefusal(0, "host4:7000, which may have commits");
+    cluster.assertRefusal(0, "[host2:7000, host3:7000] respond, but count as absent");
+    cluster.assertRefusal(2, "[host0:7000, host1:7000] respond, but count as absent");
     cluster.startNodes(4);
     cluster.awaitRefusal(2, "waits for the voters host0:7000, host1:7000");
     cluster.acceptAbsentVoters(2);
+    IntStream.of(0, 1).forEach(this::adoptForkedNode);
     cluster.awaitVoters(VOTERS);
     assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
   }
@@ -216,6 +220,12 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.startNodes(3, 4, 5, 6, 7);
     cluster.network.healLinks();
     cluster.awaitVoters(3, 4, 5, 6, 7);
+    ReplicatedLog minority =
+        cluster.getNode(cluster.leadingNodes.stream().min(Integer::compare).orElseThrow()).log();
+    assertThat(minority.adoptNode(RaftCluster.getAddress(3), RaftCluster.CATALOG_ID))
+        .failsWithin(RaftCluster.TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("has a leader");
     cluster.killNodes(0, 1, 2);
     cluster.assertNoCommandLost();
   }
@@ -239,6 +249,8 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.restoreDisk(2, originals.get(2));
     cluster.restoreDisk(3, originals.get(3));
     cluster.startNodes(VOTERS);
+    cluster.awaitVoters(0, 1, 2, 3);
+    adoptForkedNode(4);
     cluster.awaitVoters(VOTERS);
     cluster.assertNoCommandLost();
   }
@@ -299,16 +311,17 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.startNodes(0, 1, 2);
   }
 
-  /** Waits until the node has compared its logs with a leader's, and returns its reports. */
-  private List<String> collectLostCommits(int index) {
-    List<String> directories = new ArrayList<>();
-    ReplicatedLog log = cluster.getNode(index).log();
-    waitUntil(
-        "the logs are checked",
-        () -> {
-          log.reportLostCommits(directories::add);
-          return !log.mayHaveLostCommits();
-        });
-    return directories;
+  /** Asserts that the node refuses to join the leader, and retains its log once it is adopted. */
+  private void adoptForkedNode(int index) {
+    cluster.awaitRefusal(index, "another history");
+    ReplicatedLog leader = cluster.awaitLeader().log();
+    String address = RaftCluster.getAddress(index);
+    JoinRequest join = new JoinRequest(leader.getLeaderVersion().history(), 1, null, null);
+    assertThat(cluster.getNode(index).endpoint().call(address, VoterMethods.JOIN, join, RaftCluster.TIMEOUT))
+        .failsWithin(RaftCluster.TIMEOUT);
+    assertThat(cluster.surveyNode(index).logs()).isNotEmpty();
+    leader.adoptNode(address, RaftCluster.CATALOG_ID).join();
+    cluster.setSeeds(0, 1, 2, 3, 4);
+    waitUntil("the log is retained", () -> cluster.surveyNode(index).detachedLogs().isEmpty());
   }
 }

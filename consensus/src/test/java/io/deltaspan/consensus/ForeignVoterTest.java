@@ -47,18 +47,7 @@ final class ForeignVoterTest extends FormedClusterTest {
   void movedVoterOfAnotherClusterKeepsItsLogUntilItRegisters() throws IOException {
     createForeignVoter();
     IntStream.of(VOTERS).forEach(cluster::rememberLeader);
-    AtomicInteger surveyCount = new AtomicInteger();
-    try (RpcEndpoint seed = cluster.network.openEndpoint(getAddress(11))) {
-      seed.register(
-          VoterMethods.SURVEY,
-          caller -> {
-            surveyCount.addAndGet(caller.equals(getAddress(10)) ? 1 : 0);
-            return cluster.surveyNode(0);
-          });
-      cluster.setSeeds(11);
-      cluster.startNodes(10);
-      waitUntil("the foreign node has ended a survey", () -> surveyCount.get() > 1);
-    }
+    startAndAwaitSurvey(10);
     assertThat(cluster.surveyNode(10).movedLogs()).hasSize(1);
     assertThatThrownBy(
             () -> cluster.awaitLeader().log().changeVoters(getAddresses(0, 1, 2, 3, 4, 10)).join())
@@ -82,13 +71,27 @@ final class ForeignVoterTest extends FormedClusterTest {
     cluster.awaitEqualStates(VOTERS);
     cluster.restoreDisk(7, cluster.backUpDisk(0));
     cluster.unregisteredNodes.add(7);
-    cluster.startNodes(7);
-    waitUntil("the copy finds the leader", () -> !cluster.getNode(7).log().mayHaveLostCommits());
+    startAndAwaitSurvey(7);
     assertThat(cluster.surveyNode(7).movedLogs()).hasSize(1);
 
     cluster.unregisteredNodes.remove(7);
     waitUntil("the log is retained", () -> !cluster.surveyNode(7).hasLog());
     assertThat(cluster.listRetainedLogs(7)).hasSize(1);
+  }
+
+  private void startAndAwaitSurvey(int index) {
+    AtomicInteger surveyCount = new AtomicInteger();
+    try (RpcEndpoint seed = cluster.network.openEndpoint(getAddress(11))) {
+      seed.register(
+          VoterMethods.SURVEY,
+          caller -> {
+            surveyCount.addAndGet(caller.equals(getAddress(index)) ? 1 : 0);
+            return cluster.surveyNode(0);
+          });
+      cluster.setSeeds(11);
+      cluster.startNodes(index);
+      waitUntil("the node has ended a survey", () -> surveyCount.get() > 1);
+    }
   }
 
   private void createForeignVoter() throws IOException {

@@ -180,9 +180,9 @@ final class LogRebuilderTest extends FormedClusterTest {
                 .getBytes(StandardCharsets.UTF_8),
             GenerationHistory.class);
     assertThat(rebuilt.computeStart()).isEqualTo(new LogPosition(1002, 1002, 6));
-    assertThat(rebuilt.lacksCommit(replaced)).isFalse();
+    assertThat(rebuilt.contains(replaced.toVersion())).isTrue();
     assertThat(rebuilt.mayLackCommitsOf(1)).isTrue();
-    assertThat(original.addFork(2, new LogPosition(1, 2, 5), null).lacksCommit(replaced)).isTrue();
+    assertThat(original.addFork(2, new LogPosition(1, 2, 5), null, "seal").contains(replaced.toVersion())).isFalse();
   }
 
   private void rebuildFromFirstVoter() {

@@ -18,7 +18,15 @@ final class ModelState {
   static final int CLUSTER_SIZE = 6;
 
   /** {@code entries} includes those that earlier generations passed on. */
-  record Log(LogSummary summary, long currentTerm, List<LogPosition> entries) {}
+  record Log(LogSummary summary, long currentTerm, List<LogPosition> entries) {
+    /** Returns whether this can never have an entry that {@code other} records as committed. */
+    boolean lacksCommitOf(Log other) {
+      LogPosition committed = other.summary.committed();
+      return !summary.history().equals(other.summary.history())
+          && summary.last().generation() >= other.summary.last().generation()
+          && !entries.containsAll(other.entries.subList(0, other.entries.indexOf(committed) + 1));
+    }
+  }
 
   record Disk(List<Log> logs, long promisedGeneration) {
     static final Disk EMPTY = new Disk(List.of(), 0);
@@ -75,6 +83,9 @@ final class ModelState {
   /** The members of the last committed configuration and of every later one. */
   int voterMask = 0b11111;
 
+  /** Once an operator has confirmed beyond the fault assumption, commits may be lost. */
+  boolean mayBeForked;
+
   PendingSeal pendingSeal;
   PendingInstall pendingInstall;
 
@@ -108,6 +119,7 @@ final class ModelState {
     committedEntries = source.committedEntries;
     nextMemberId = source.nextMemberId;
     voterMask = source.voterMask;
+    mayBeForked = source.mayBeForked;
     pendingSeal = source.pendingSeal;
     pendingInstall = source.pendingInstall;
     trace = source.trace + "\n" + step;
@@ -166,6 +178,7 @@ final class ModelState {
         List.of(),
         false,
         null,
+        null,
         false);
   }
 
@@ -204,6 +217,9 @@ final class ModelState {
   /** Starts a server with a new log, beside the node's other logs. */
   void startServer(int index, Log log, Damage damage) {
     Disk disk = nodes[index].disk();
+    if (disk.logs().stream().anyMatch(log::lacksCommitOf)) {
+      throw new AssertionError("a commit is lost: node " + index + " switches to a log without it" + trace);
+    }
     List<Log> logs = Stream.concat(disk.logs().stream(), Stream.of(log)).toList();
     long promise = Math.max(disk.promisedGeneration(), log.summary().last().generation());
     updateNode(index, new Disk(logs, promise), Role.FOLLOWER, 0, damage);
@@ -213,6 +229,6 @@ final class ModelState {
   /** Returns a value that is equal for equal states, whatever their traces. */
   List<Object> createKey() {
     return Arrays.asList(
-        List.of(nodes), committedEntries, nextMemberId, voterMask, pendingSeal, pendingInstall);
+        List.of(nodes), committedEntries, nextMemberId, voterMask, mayBeForked, pendingSeal, pendingInstall);
   }
 }

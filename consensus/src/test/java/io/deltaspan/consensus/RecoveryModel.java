@@ -29,7 +29,8 @@ import java.util.stream.IntStream;
  *
  * <p>The fault assumption: if no disk is rolled back, any number of voters may be absent or wiped.
  * Otherwise at most two may be absent, wiped or rolled back; or, in a recovery that no operator
- * confirms, one is rolled back, one more may be wiped, and any number are absent.
+ * confirms, one is rolled back, one more may be wiped, and any number are absent. After a
+ * false confirmation, the model only requires that the two histories stay apart.
  */
 record RecoveryModel(Defect defect) {
   enum Defect {
@@ -53,7 +54,9 @@ record RecoveryModel(Defect defect) {
     /** During a change of members, the previous ones need not be covered. */
     NO_JOINT_CHECK,
     /** An install request is accepted under any seal for its generation. */
-    NO_SEAL_ID
+    NO_SEAL_ID,
+    /** A node joins a leader that lacks its commit. */
+    NO_HISTORY_CHECK
   }
 
   /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
@@ -122,6 +125,20 @@ record RecoveryModel(Defect defect) {
     }
   }
 
+  /** An operator confirms any survey, and the generation jumps by a large or a small number. */
+  void confirmFalsely(ModelState state, Consumer<ModelState> successors) {
+    for (int mask = 0; mask < 1 << CLUSTER_SIZE; mask++) {
+      if (Integer.bitCount(mask) == 3) {
+        for (long jump : new long[] {100, 10_000}) {
+          ModelState next = state.copyState("an operator confirms");
+          next.mayBeForked = true;
+          long generation = RecoveryRules.chooseGeneration(state.createReports(mask)) + jump + 10L * next.nextMemberId++;
+          recoverWith(next, mask, generation, null, successors);
+        }
+      }
+    }
+  }
+
   /** A delayed install request arrives. */
   void deliverInstall(ModelState state, Consumer<ModelState> successors) {
     for (int index = 0; state.pendingInstall != null && index < CLUSTER_SIZE; index++) {
@@ -134,6 +151,10 @@ record RecoveryModel(Defect defect) {
    * operator if there is only one, if all voters respond, or if the others have kept running.
    */
   void checkSurveys(ModelState state) {
+    checkForks(state);
+    if (state.mayBeForked) {
+      return;
+    }
     for (int mask : listSurveys(state)) {
       List<VoterReport> reports = state.createReports(mask);
       findSource(state, reports, mask);
@@ -154,6 +175,29 @@ record RecoveryModel(Defect defect) {
       if (!(decision instanceof Recover recovery) || (recovery.needsConfirmation() && !mayWait)) {
         throw new AssertionError(
             "recovery is refused by " + formatMask(mask) + ": " + decision + state.trace);
+      }
+    }
+  }
+
+  /**
+   * Asserts that no node counts one whose entries conflict with its own, so that it neither loses a
+   * commit to that node nor waits for it, and that it omits no node without a fork.
+   */
+  private void checkForks(ModelState state) {
+    List<VoterReport> reports = state.createReports((1 << CLUSTER_SIZE) - 1);
+    for (int index = 0; index < CLUSTER_SIZE && defect == Defect.NONE; index++) {
+      for (int otherIndex = 0; otherIndex < CLUSTER_SIZE; otherIndex++) {
+        List<Log> otherLogs = state.nodes[otherIndex].disk().logs();
+        boolean isForked =
+            state.nodes[index].disk().logs().stream()
+                .anyMatch(log -> otherLogs.stream().anyMatch(other -> log.lacksCommitOf(other) || other.lacksCommitOf(log)));
+        VoterReport other = reports.get(otherIndex);
+        boolean isCounted =
+            RecoveryRules.omitForkedNodes(reports.get(index), List.of(reports.get(index), other)).contains(other);
+        if (isCounted ? isForked : !state.mayBeForked) {
+          throw new AssertionError(
+              "node %d %s node %d%s".formatted(index, isCounted ? "counts the forked" : "omits", otherIndex, state.trace));
+        }
       }
     }
   }
@@ -183,7 +227,7 @@ record RecoveryModel(Defect defect) {
           .ifPresent(
               source -> {
                 LogSummary log = source.summary();
-                GenerationHistory history = log.history().addFork(generation, log.last(), null);
+                GenerationHistory history = log.history().addFork(generation, log.last(), null, "");
                 next.pendingInstall =
                     new PendingInstall(
                         new Generation(history, log.configuration().members(), ""),
@@ -208,7 +252,7 @@ record RecoveryModel(Defect defect) {
       summary = RecoveryRules.streamLogs(reports).findFirst();
     }
     Optional<Log> source = summary.flatMap(chosen -> findLog(state, chosen));
-    if (source.isPresent() && !source.get().entries().containsAll(state.committedEntries)) {
+    if (!state.mayBeForked && source.isPresent() && !source.get().entries().containsAll(state.committedEntries)) {
       throw new AssertionError(
           "a commit is lost: "
               + formatMask(mask)
@@ -249,6 +293,7 @@ record RecoveryModel(Defect defect) {
     for (int index : listIndexes(mask & state.pendingInstall.sealedMask())) {
       Optional<Member> member = configuration.findMember(ModelState.getAddress(index));
       if (member.isPresent()
+          && (!next.mayBeForked || next.createReport(index).isContinuedBy(history))
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
         LogSummary summary =
             new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration, false);
@@ -284,7 +329,7 @@ record RecoveryModel(Defect defect) {
 
   /** Returns whether an operator's confirmation must lose nothing. */
   private static boolean isConfirmable(ModelState state, int respondingMask) {
-    return state.findDamaged(Damage.ROLLED_BACK) == 0 || state.countFailures(respondingMask) <= 2;
+    return state.mayBeForked || state.findDamaged(Damage.ROLLED_BACK) == 0 || state.countFailures(respondingMask) <= 2;
   }
 
   private static boolean isAssumed(ModelState state, int respondingMask) {

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,11 +26,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dmodel.schedule} and {@code -Dmodel.walkCount} select a larger search.
  */
 final class RecoveryModelTest {
-  /** Append, elect, change members, restart, delete, seal one node, recover, install. */
+  /** Append, elect, change members, restart, delete, seal one node, recover, install. F confirms falsely. */
   private static final String STEP_KINDS = "AEMRDSCI";
 
   static Stream<String> listSchedules() {
-    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR").split(",", -1));
+    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR,AF").split(",", -1));
   }
 
   @ParameterizedTest
@@ -65,6 +66,7 @@ final class RecoveryModelTest {
           NO_PROMISE | CCCE | [0, 1, 2] are sealed for 2;[0] install 2;[0, 1, 2] are sealed for 3;[0] install 3;[1, 2, 3] are sealed for 2;[1, 2, 3] install 2;[1, 2, 3] elect 1;commit on [1, 2, 3]
           NO_SEAL_ID | CERSI | [0, 1, 2] are sealed for 2;[0, 1, 2] install 2;[0, 1, 2] elect 0;commit on [0, 1, 2];2 restarts with damage ROLLED_BACK;2 is sealed for 2;[2] install 2
           NO_JOINT_CHECK | MER | 0 gives a new id to 5;joint;[1, 2, 3] elect 1;commit on [0, 1, 2];0 restarts with damage ROLLED_BACK
+          NO_HISTORY_CHECK | ARFEM | 0 appends;commit on [0, 1, 2];2 restarts with damage ROLLED_BACK;an operator confirms;[2, 3, 4] are sealed for 102;[2, 3, 4] install 102;[2, 3, 4] elect 2;commit on [2, 3, 4];2 gives a new id to 0
           """)
   void executionLosesCommitOnlyWhenRuleIsRemoved(Defect defect, String schedule, String steps) {
     Predicate<ModelState> filter =
@@ -75,23 +77,24 @@ final class RecoveryModelTest {
         .hasMessageStartingWith("a commit is lost");
   }
 
-  @Test
-  void noRandomWalkLosesCommitOrRefusesRecovery() {
+  @ParameterizedTest
+  @ValueSource(strings = {STEP_KINDS, STEP_KINDS + "AEMRF"})
+  void noRandomWalkLosesCommitOrRefusesRecovery(String stepKinds) {
     RecoveryModel model = new RecoveryModel(Defect.NONE);
     LongAdder commitCount = new LongAdder();
     IntStream.range(0, Integer.getInteger("model.walkCount", 300))
         .parallel()
-        .forEach(seed -> commitCount.add(walkRandomly(model, new SplittableRandom(seed))));
+        .forEach(seed -> commitCount.add(walkRandomly(model, stepKinds, new SplittableRandom(seed))));
     System.out.printf("random walks: %d commits%n", commitCount.sum());
     assertThat(commitCount.sum()).isGreaterThan(300);
   }
 
-  private static int walkRandomly(RecoveryModel model, SplittableRandom random) {
+  private static int walkRandomly(RecoveryModel model, String stepKinds, SplittableRandom random) {
     ModelState state = new ModelState();
     for (int step = 0; step < 60; step++) {
       List<ModelState> successors = new ArrayList<>();
       takeStep(
-          model, STEP_KINDS.charAt(random.nextInt(STEP_KINDS.length())), state, successors::add);
+          model, stepKinds.charAt(random.nextInt(stepKinds.length())), state, successors::add);
       if (!successors.isEmpty()) {
         state = successors.get(random.nextInt(successors.size()));
         model.checkSurveys(state);
@@ -140,11 +143,12 @@ final class RecoveryModelTest {
     switch (kind) {
       case 'A' -> RaftModel.appendCommand(state, successors);
       case 'E' -> RaftModel.electLeader(state, successors);
-      case 'M' -> RaftModel.changeMembers(state, successors);
+      case 'M' -> RaftModel.changeMembers(state, model.defect() != Defect.NO_HISTORY_CHECK, successors);
       case 'R' -> model.restartNode(state, successors);
       case 'D' -> model.releaseNode(state, successors);
       case 'S' -> model.sealOneNode(state, successors);
       case 'C' -> model.recoverCluster(state, successors);
+      case 'F' -> model.confirmFalsely(state, successors);
       case 'I' -> model.deliverInstall(state, successors);
       default -> throw new IllegalArgumentException("unknown step kind " + (char) kind);
     }

@@ -211,6 +211,10 @@ public final class ControlNode implements AutoCloseable {
     agent.checkReady();
   }
 
+  public ClusterAffiliation getAffiliation() {
+    return agent.getAffiliation();
+  }
+
   /** Returns whether the leader last announced a fault of this node. Makes no call. */
   public boolean isExcluded() {
     return endpoint.getPeerHealth().getExcludedAddresses().contains(endpoint.getAddress());

@@ -178,7 +178,7 @@ class ReplacedNodeTest {
         .call(
             getAddress(0),
             LeaderProtocol.REGISTER_NODE,
-            new LeaderProtocol.RegistrationRequest(command, null),
+            new LeaderProtocol.RegistrationRequest(command, null, List.of()),
             ControlCluster.TIMEOUT)
         .join()
         .nodeId();

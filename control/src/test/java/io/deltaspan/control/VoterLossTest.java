@@ -176,9 +176,29 @@ class VoterLossTest {
   }
 
   @Test
-  void runningWorkerAcceptsTheLeaderOfRestoredVoters() throws IOException {
+  void votersThatHaveSeenLaterCommitsDoNotRecoverFromRestoredLogs() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path log = cluster.getDirectory(0).resolve("raft");
+      cluster.killNode(0);
+      copyTree(log, directory.resolve("backup"));
+      var earlierLeader = readIdentity(cluster, 0).findKnownLeader();
+      cluster.startNode(0);
+      cluster.waitUntilHealthy();
+      waitUntil(
+          "the leader is stored",
+          () -> !readIdentity(cluster, 0).findKnownLeader().equals(earlierLeader));
+      cluster.killNode(0);
+      Files.move(log, directory.resolve("lost"));
+      Files.move(directory.resolve("backup"), log);
+      cluster.startNode(0);
+      assertThat(findsLeaderBeforeRefusal(cluster, 0, "have seen commits")).isFalse();
+    }
+  }
+
+  @Test
+  void runningWorkerAcceptsTheLeaderOfRestoredVotersOnceItIsResumed() throws IOException {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
+      Path log = cluster.getDirectory(0);
       Path backup = directory.resolve("backup");
       cluster.killNode(0);
       copyTree(log, backup);
@@ -199,7 +219,7 @@ class VoterLossTest {
       Files.move(log, directory.resolve("lost"));
       Files.move(backup, log);
       cluster.startNode(0);
-      cluster.waitUntilHealthy();
+      resumeAfterFork(cluster);
       assertThat(cluster.loadSnapshot("roads").load().artifactId()).isBetween(1L, 1L << 53);
       waitUntil(
           "both nodes know the restored leader",
@@ -275,11 +295,8 @@ class VoterLossTest {
       source.rebuildCatalog(false);
       waitUntil("the source leads", () -> catchThrowable(source::checkReady) == null);
       cluster.network.healLinks();
-      CompletableFuture<?> read =
-          CompletableFuture.supplyAsync(
-              lateNode.getControlPlane()::listTokens, Thread::startVirtualThread);
-      awaitRepeatedCalls(cluster, LeaderProtocol.LIST_TOKENS);
-      assertThat(read).as("a read of the other cluster's catalog").isNotDone();
+      assertFails(
+          ErrorCode.UNAVAILABLE, "belongs to cluster", lateNode.getControlPlane()::listTokens);
 
       cluster.killNode(late);
       ControlNode.detachNode(cluster.getDirectory(late));
@@ -291,7 +308,7 @@ class VoterLossTest {
   }
 
   @Test
-  void runningWorkerFollowsRestoredVotersThatMissedItsTerm() throws IOException {
+  void runningWorkerFollowsRestoredVotersThatMissedItsTermOnceTheyAreResumed() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path backup = directory.resolve("backup");
       cluster.killNode(0);
@@ -312,9 +329,23 @@ class VoterLossTest {
           () -> catchThrowable(cluster.getNode(0).control()::checkReady) == null);
 
       cluster.network.healLinks();
-      cluster.waitUntilHealthy();
+      resumeAfterFork(cluster);
       cluster.loadSnapshot("roads");
     }
+  }
+
+  /** Asserts that the worker 1 stays out of the history of the voter 0, until that is resumed. */
+  private static void resumeAfterFork(ControlCluster cluster) {
+    ControlPlane control = cluster.getNode(0).control().getControlPlane();
+    waitUntil("the collection is suspended", () -> control.getClusterView().suspensionId() != null);
+    assertThat(control.getClusterView().forkNotice()).contains(ControlCluster.getAddress(1));
+    assertFails(
+        ErrorCode.UNAVAILABLE,
+        "another history",
+        cluster.getNode(1).control().getControlPlane()::listTokens);
+    resumeCluster(control);
+    cluster.waitUntilHealthy();
+    assertThat(control.getClusterView().suspensionId()).isNull();
   }
 
   private static void awaitRepeatedCalls(ControlCluster cluster, RpcMethod<?, ?> method) {
@@ -385,18 +416,18 @@ class VoterLossTest {
     return new NodeIdentity(cluster.getDirectory(index).resolve("node.json"));
   }
 
-  /** Backs up the logs of all voters, runs {@code lostChange}, and restarts from the backups. */
+  /** Backs up the disks of all voters, runs {@code lostChange}, and restarts from the backups. */
   private void restoreLogsAfter(ControlCluster cluster, Runnable lostChange) throws IOException {
     IntStream.range(0, 3).forEach(cluster::killNode);
     for (int index = 0; index < 3; index++) {
-      copyTree(cluster.getDirectory(index).resolve("raft"), directory.resolve("backup" + index));
+      copyTree(cluster.getDirectory(index), directory.resolve("backup" + index));
     }
     IntStream.range(0, 3).forEach(cluster::startNode);
     cluster.waitUntilHealthy();
     lostChange.run();
     for (int index = 0; index < 3; index++) {
       cluster.killNode(index);
-      Path log = cluster.getDirectory(index).resolve("raft");
+      Path log = cluster.getDirectory(index);
       Files.move(log, directory.resolve("lost" + index));
       Files.move(directory.resolve("backup" + index), log);
     }

@@ -96,7 +96,7 @@ class NodeServerTest {
               "data");
       LeaderProtocol.RegistrationRequest request =
           new LeaderProtocol.RegistrationRequest(
-              new Command.RegisterNode(replacement, null, 0), null);
+              new Command.RegisterNode(replacement, null, 0), null, List.of());
       waitUntil(
           "the replacement is registered",
           () ->

@@ -116,9 +116,11 @@ class OldDiskTest {
     cluster.run("job", "delete", earlyJob.jobId()).requireSuccess();
 
     List<Path> expectedBlobs = listAbsentBlobs();
-    cluster.startNodes();
+    absentNodes.forEach(launcher::startNode);
     waitUntil(
-        "both logs are retained", () -> absentNodes.stream().allMatch(OldDiskTest::hasRetainedLog));
+        "both nodes are reported",
+        () -> String.valueOf(cluster.getStatus().forkNotice()).contains(describeAbsentNodes()));
+    waitUntil("the collection is suspended", () -> cluster.getStatus().suspensionId() != null);
     assertThat(runStatus().output()).contains("a commit that the cluster lacks", "cluster resume");
     cluster.runJob("mst", earlySnapshot);
     assertThat(listAbsentBlobs()).containsAll(expectedBlobs);
@@ -129,6 +131,9 @@ class OldDiskTest {
     cluster.run("cluster", "resume").requireSuccess();
     assertThat(cluster.getStatus().collectionSuspension()).isNull();
     waitUntil("garbage is collected", () -> !expectedBlobs.stream().allMatch(Files::exists));
+    waitUntil(
+        "both logs are retained", () -> absentNodes.stream().allMatch(OldDiskTest::hasRetainedLog));
+    waitUntil("redundancy is full", () -> Redundancy.findDeficit(cluster.getStatus()).isEmpty());
   }
 
   private String postRequest(String path) throws Exception {

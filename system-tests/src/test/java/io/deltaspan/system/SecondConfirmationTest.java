@@ -1,5 +1,7 @@
 package io.deltaspan.system;
 
+import io.deltaspan.cli.Redundancy;
+import static org.assertj.core.api.Assertions.contentOf;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,23 +43,20 @@ class SecondConfirmationTest {
       launcher.kill();
 
       nodes.subList(0, 4).forEach(launcher::startNode);
-      awaitStatusResponse(cluster).requireFailure(4, nodes.getLast().getAddress());
-      nodes.subList(0, 2).forEach(LocalNode::kill);
+      for (LocalNode node : nodes.subList(0, 4)) {
+        waitUntil(
+            "the node refuses to recover",
+            () -> contentOf(node.getLogFile().toFile()).contains("respond, but count as absent"));
+      }
       launcher.startNode(nodes.getLast());
       confirmRecovery(cluster);
-      cluster.startNodes();
+      waitUntil(
+          "the first history is abandoned",
+          () ->
+              cluster.run("cluster", "resume").exitCode() == 0
+                  && Redundancy.findDeficit(cluster.getStatus()).isEmpty());
       assertThat(cluster.exportLines(job)).isEqualTo(expectedLines);
     }
-  }
-
-  private static CommandResult awaitStatusResponse(ProcessCluster cluster) {
-    waitUntil(
-        "the cluster has a leader or waits for voters",
-        () -> {
-          CommandResult status = cluster.run("cluster", "status");
-          return status.exitCode() == 0 || status.error().contains("--accept-absent-voters");
-        });
-    return cluster.run("cluster", "status");
   }
 
   private static void confirmRecovery(ProcessCluster cluster) {

@@ -125,10 +125,13 @@ public final class DeltaspanClient {
   /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
   public CatalogRebuild rebuildCatalog(boolean dryRun) {
     CatalogRebuild plan = sendRepair("GET", "/v1/cluster/rebuild", CatalogRebuild.class);
-    return dryRun
-        ? plan
-        : sendRepair(
-            "POST", "/v1/cluster/rebuild?generation=" + plan.generation(), CatalogRebuild.class);
+    if (dryRun) {
+      return plan;
+    }
+    CatalogRebuild rebuild =
+        sendRepair("POST", "/v1/cluster/rebuild?generation=" + plan.generation(), CatalogRebuild.class);
+    transport.forgetCluster();
+    return rebuild;
   }
 
   private <T> T sendRepair(String method, String path, Class<T> responseType) {

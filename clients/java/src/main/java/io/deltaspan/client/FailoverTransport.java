@@ -48,6 +48,10 @@ final class FailoverTransport {
     retryListener = listener;
   }
 
+  void forgetCluster() {
+    connector.forgetCluster();
+  }
+
   void failOnRecoveryWait() {
     failsOnRecoveryWait = true;
   }

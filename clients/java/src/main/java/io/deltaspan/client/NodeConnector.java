@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.ClusterHeaders;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -54,6 +55,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
+  private static final Duration CLUSTER_CHECK_TIMEOUT = Duration.ofSeconds(2);
   private static final int TLS_PROBE_MILLIS = 2000;
   private static final int TLS_ALERT_RECORD_TYPE = 21;
   private static final String HEALTH_PATH = "/v1/health";
@@ -64,6 +66,7 @@ final class NodeConnector {
 
   private final String userName;
   private final String token;
+  private final ClusterPin clusterPin;
   private final @Nullable SSLSocketFactory socketFactory;
 
   NodeConnector(ClientConfig config, String userName) {
@@ -76,6 +79,21 @@ final class NodeConnector {
           "\"token\" of the client configuration has a line break or another character that an HTTP header cannot hold");
     }
     socketFactory = config.certificate() == null ? null : pinCertificate(config.certificate());
+    clusterPin = new ClusterPin(config.addresses(), this::fetchClusterId);
+  }
+
+  void forgetCluster() {
+    clusterPin.forgetCluster();
+  }
+
+  private Optional<String> fetchClusterId(String address) {
+    try {
+      HttpURLConnection connection = openConnection(address, HEALTH_PATH, CLUSTER_CHECK_TIMEOUT, CLUSTER_CHECK_TIMEOUT);
+      var _ = fetchHealth(connection);
+      return Optional.ofNullable(connection.getHeaderField(ClusterHeaders.CLUSTER_ID));
+    } catch (IOException | DeltaspanException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns the response, or throws the node's error as a {@link DeltaspanException}. */
@@ -163,6 +181,7 @@ final class NodeConnector {
       throws IOException, InterruptedException {
     HttpURLConnection connection = openConnection(address, HEALTH_PATH, timeout, timeout);
     int status = readStatus(connection);
+    clusterPin.checkResponse(address, connection);
     boolean isSupported = status == HttpURLConnection.HTTP_OK && hasRevision(connection);
     JsonNode time = fetchHealth(connection).path("leader_time_millis");
     if (status >= HttpURLConnection.HTTP_INTERNAL_ERROR) {
@@ -228,6 +247,7 @@ final class NodeConnector {
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setRequestProperty("Deltaspan-User", userName);
     connection.setRequestProperty("Deltaspan-Request-Id", requestId);
+    clusterPin.addHeader(connection);
     if (deadlineMillis != null) {
       connection.setRequestProperty("Deltaspan-Deadline", deadlineMillis.toString());
     }
@@ -253,6 +273,7 @@ final class NodeConnector {
       }
     }
     int status = readStatus(connection);
+    clusterPin.checkResponse(address, connection);
     if (isStreamingMode && status == HttpURLConnection.HTTP_UNAUTHORIZED) {
       // Streaming mode discards the body of this status, so a read fetches the node's message.
       exchange(address, IDENTITY_CALL, requestId, null, connectTimeout, detector);

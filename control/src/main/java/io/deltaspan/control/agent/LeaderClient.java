@@ -1,5 +1,8 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.control.protocol.LeaderProtocol.ForkReport;
+import java.util.function.Supplier;
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
@@ -44,10 +47,9 @@ public final class LeaderClient {
   private final TaskGroup tasks;
   private final KnownClusterState knownState;
 
-  private final Set<String> verifyingAddresses = ConcurrentHashMap.newKeySet();
+  private final HistoryGuard history;
+  private final Set<String> reportingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal leaderChanges = new Signal();
-  private final Object discardLock = new Object();
-  private volatile Runnable discardListener = () -> {};
   private volatile Runnable detachListener = () -> {};
   private volatile @Nullable String leaderAddress;
   private volatile List<String> hintedVoterAddresses = List.of();
@@ -68,6 +70,11 @@ public final class LeaderClient {
   /** Null once a leader has accepted this process, which until then serves nothing of a catalog. */
   private volatile @Nullable String registrationFailure = "it is still trying";
 
+  /** Why this node and a leader last refused each other as forked or foreign. */
+  private volatile @Nullable String forkReason;
+
+  private volatile long forkSeenAtNanos;
+
   private long leaderTerm;
   private long probedAtNanos;
   private long discoveredAtNanos;
@@ -84,11 +91,13 @@ public final class LeaderClient {
     this.joinAddresses = joinAddresses;
     this.timings = timings;
     this.tasks = tasks;
+    history = new HistoryGuard(identity.getFollowedVersion());
     knownState =
         new KnownClusterState(
             this::getSeedAddresses,
             identity::getVoterAddresses,
             identity::findKnownLeader,
+ history::findFollowedVersion,
             identity::findFaultTolerance,
             faultToleranceOption,
             () -> registrationFailure == null,
@@ -102,27 +111,25 @@ public final class LeaderClient {
     return knownState;
   }
 
-  /** Runs {@code listener} before this process accepts a lower term than it has followed. */
-  void setDiscardListener(Runnable listener) {
-    discardListener = listener;
+  HistoryGuard getHistory() {
+    return history;
   }
 
-  /** Runs {@code listener} when a rebuild has taken this node out of its cluster. */
+  /** Runs {@code listener} when an operator has taken this node out of its cluster or history. */
   void setDetachListener(Runnable listener) {
     detachListener = listener;
   }
 
-  private void detachNode(KnownClusterState.RebuiltCluster rebuilt) {
-    registrationFailure = "a rebuild has detached it";
+  private void detachNode(KnownClusterState.Adoption adoption) {
+    registrationFailure = "an operator has detached it";
     detachListener.run();
-    identity.resetCluster(rebuilt.clusterId());
-    synchronized (discardLock) {
-      discardListener.run();
-      synchronized (this) {
-        leaderTerm = 0;
-        hintedVoterAddresses = List.of(rebuilt.sourceAddress());
-        setLeaderAddress(rebuilt.sourceAddress());
-      }
+    identity.resetCluster(adoption.clusterId());
+    synchronized (this) {
+      history.resetVersion(adoption.version());
+      forkReason = null;
+      leaderTerm = 0;
+      hintedVoterAddresses = List.of(adoption.sourceAddress());
+      setLeaderAddress(adoption.sourceAddress());
     }
   }
 
@@ -168,26 +175,81 @@ public final class LeaderClient {
     return TimeUnit.NANOSECONDS.toMillis(timings.getNanos());
   }
 
-  /** Records a message from the leader of {@code term}; returns false if it is not followed. */
-  synchronized boolean recordLeader(long term, String address, LeaderTimes times) {
-    if (term < leaderTerm) {
-      if (!isProbed()) {
-        long knownTerm = leaderTerm;
-        tasks.startExclusiveTask(
-            verifyingAddresses, address, () -> verifyLeader(address, knownTerm));
+  /** Records {@code probe}, or throws if this node does not follow its leader. */
+  void recordProbe(NodeProtocol.Probe probe) {
+    String clusterId = identity.getClusterId();
+    String address = probe.leaderAddress();
+    CatalogVersion version = history.findVersion(probe).orElse(null);
+    if (clusterId != null && !clusterId.equals(probe.clusterId())) {
+      throw refuseLeader(
+          probe,
+          version,
+          "the node belongs to cluster %s, and %s leads cluster %s".formatted(clusterId, address, probe.clusterId()));
+    }
+    // This waits for the logs, and therefore precedes the lock.
+    List<CatalogVersion> seenVersions = history.listVersions();
+    if (version != null && version.conflictsWithAny(seenVersions)) {
+      throw refuseLeader(probe, version, LeaderProtocol.FORK_REASON + " than its leader at " + address);
+    }
+    synchronized (this) {
+      long term = probe.fence().epoch().term();
+      if (clusterId == null) {
+        // The leader may be that of another cluster, so its term is not kept.
+        setLeaderAddress(address);
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the process has not registered yet");
       }
-      return false;
+      if (term < leaderTerm || version == null || !history.followVersion(version)) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the node does not follow " + address);
+      }
+      leaderTerm = term;
+      recordTimes(probe.times());
+      refusalSuffix = "";
+      probedAtNanos = System.nanoTime();
+      setLeaderAddress(address);
     }
-    // A recovery that an operator confirmed must not take nodes from a leader that is still active.
-    if (term - leaderTerm >= ReplicatedLog.LOST_HISTORY_GAP && isProbed()) {
-      return false;
+  }
+
+  /** Reports the fork to the leader of {@code probe} and to this node's own. */
+  private DeltaspanException refuseLeader(NodeProtocol.Probe probe, @Nullable CatalogVersion version, String reason) {
+    recordFork(reason);
+    String address = probe.leaderAddress();
+    tasks.startExclusiveTask(
+        reportingAddresses,
+        address,
+        () -> {
+          String ownLeader = findProbingLeader();
+          if (ownLeader != null && version != null) {
+            var _ = sendReport(ownLeader, new ForkReport(address, probe.clusterId(), List.of(version), address));
+          }
+          ForkReport report =
+              new ForkReport(endpoint.getAddress(), identity.getClusterId(), history.listVersions(), ownLeader);
+          var _ = Futures.awaitResult(sendReport(address, report));
+        });
+    return new DeltaspanException(ErrorCode.CONFLICT, reason);
+  }
+
+  private CompletableFuture<Boolean> sendReport(String address, ForkReport report) {
+    return endpoint.call(address, LeaderProtocol.REPORT_FORK, report, getDiscoveryTimeout());
+  }
+
+  private void recordFork(String reason) {
+    forkSeenAtNanos = System.nanoTime();
+    forkReason = reason;
+  }
+
+  /** A client that also has addresses of the other side must not wait for this node's timeout. */
+  private void failIfForked() {
+    String reason = forkReason;
+    if (reason != null
+        && System.nanoTime() - forkSeenAtNanos < 3 * getDiscoveryTimeout().toNanos()
+        && findProbingLeader() == null) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, endpoint.getAddress() + " has no leader; " + reason + refusalSuffix);
     }
-    leaderTerm = term;
-    recordTimes(times);
-    refusalSuffix = "";
-    probedAtNanos = System.nanoTime();
-    setLeaderAddress(address);
-    return true;
+  }
+
+  private synchronized @Nullable String findProbingLeader() {
+    return isProbed() ? leaderAddress : null;
   }
 
   /**
@@ -204,13 +266,19 @@ public final class LeaderClient {
 
   LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
     try {
-      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, request);
+      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, () -> request);
+      if (!history.followVersion(enrollment.version())) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the node follows another leader");
+      }
       registrationFailure = null;
       leaderChanges.notifyChange();
       return enrollment;
     } catch (DeltaspanException failure) {
       if (registrationFailure != null) {
         registrationFailure = failure.getMessage();
+      }
+      if (failure.getMessage().startsWith(LeaderProtocol.FORK_REASON)) {
+        recordFork(failure.getMessage());
       }
       // The leader may be that of another cluster.
       startDiscovery();
@@ -245,20 +313,23 @@ public final class LeaderClient {
   }
 
   LeaderProtocol.Enrollment forwardRegistration(LeaderProtocol.RegistrationRequest request) {
-    return retryCall(LeaderProtocol.REGISTER_NODE, request);
+    return retryCall(LeaderProtocol.REGISTER_NODE, () -> request);
   }
 
   /** Calls the leader, and retries after {@code UNAVAILABLE} until the call timeout. */
   <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
-    return retryCall(ClusterRequest.wrapMethod(method), wrapRequest(request));
-  }
-
-  private <Q> ClusterRequest<Q> wrapRequest(Q request) {
-    return new ClusterRequest<>(Objects.requireNonNullElse(identity.getClusterId(), ""), request);
+    return retryCall(
+        ClusterRequest.wrapMethod(method),
+        () -> {
+          failIfForked();
+          return new ClusterRequest<>(
+              history.findFollowedVersion().map(version -> version.history().computeGenerationId()).orElse(""),
+              request);
+        });
   }
 
   /** Only a registration goes on once a voter has said that it waits for absent ones. */
-  private <Q, R> R retryCall(RpcMethod<Q, R> method, Q request) {
+  private <Q, R> R retryCall(RpcMethod<Q, R> method, Supplier<Q> requestSupplier) {
     boolean isRegistration = method.equals(LeaderProtocol.REGISTER_NODE);
     long startNanos = System.nanoTime();
     ControlTimings scaled = timings.scaleBy(endpoint.getTimeoutScale());
@@ -269,6 +340,7 @@ public final class LeaderClient {
     String cause = "no node at " + getSeedAddresses() + " knows a leader";
     while (!tasks.isClosed() && deadlineNanos - System.nanoTime() > 0) {
       long seenVersion = leaderChanges.getVersion();
+      Q request = requestSupplier.get();
       String address = leaderAddress;
       String failureReason = isRegistration ? null : registrationFailure;
       if (address != null && failureReason != null) {
@@ -376,35 +448,6 @@ public final class LeaderClient {
     if (address != null && !isProbed()) {
       setLeaderAddress(address);
     }
-  }
-
-  /**
-   * A leader whose quorum confirms a term below {@code knownTerm} has another history, as after a
-   * restore of all voters. The node then forgets what a restart would.
-   */
-  private void verifyLeader(String address, long knownTerm) {
-    long term =
-        Futures.awaitResult(
-            endpoint.call(
-                address,
-                ClusterRequest.wrapMethod(LeaderProtocol.CONFIRM_TERM),
-                wrapRequest(true),
-                timings.callTimeout()));
-    // The listener takes the locks of stages, which may call the leader.
-    synchronized (discardLock) {
-      if (term < knownTerm && isLastUnprobedTerm(knownTerm)) {
-        discardListener.run();
-        synchronized (this) {
-          if (isLastUnprobedTerm(knownTerm)) {
-            leaderTerm = term;
-          }
-        }
-      }
-    }
-  }
-
-  private synchronized boolean isLastUnprobedTerm(long term) {
-    return leaderTerm == term && !isProbed();
   }
 
   private void recordRefusal(String reason) {

@@ -1,5 +1,6 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
@@ -37,7 +38,7 @@ public final class NodeAgent {
   private static final int COLLECTION_PAUSE_FACTOR = 4;
 
   private static final NodeProtocol.Directory NO_DIRECTORY =
-      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of());
+      new NodeProtocol.Directory(NodeProtocol.Epoch.ZERO, List.of(), 1, List.of(), false, null);
 
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
@@ -59,7 +60,6 @@ public final class NodeAgent {
   private volatile long probedAtNanos = System.nanoTime();
   private volatile long tombstoneCount;
   private volatile boolean isStoreFailureLogged;
-  private volatile boolean hasReportedLostCommit;
 
   private volatile NodeProtocol.Directory directory = NO_DIRECTORY;
   private NodeProtocol.Epoch knownNodesVersion = NodeProtocol.Epoch.ZERO;
@@ -95,17 +95,14 @@ public final class NodeAgent {
   }
 
   public void start(ReplicatedLog log, TaskGroup tasks) {
-    leader.setDiscardListener(
-        () -> {
-          LOG.warn("the history of the leader that this node followed has been discarded");
-          steps.resetFence();
-          blobs.resetEpoch();
-        });
+    leader.getHistory().setLoggedVersions(log::listLoggedVersions);
     leader.setDetachListener(
         () -> {
           nodeId = 0;
           directory = NO_DIRECTORY;
           registrationNeeded = true;
+          steps.resetFence();
+          blobs.resetEpoch();
         });
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
@@ -128,12 +125,7 @@ public final class NodeAgent {
         });
     endpoint.register(NodeProtocol.LIST_COPIES, blobs::listCopies);
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
-    endpoint.register(
-        NodeProtocol.DELETE_COPIES,
-        request -> {
-          checkDeletionAllowed(log);
-          return blobs.deleteCopies(request);
-        });
+    endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", voterChanges, MAINTENANCE_INTERVAL, this::maintainRegistration);
     health.start(tasks);
     tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
@@ -146,10 +138,6 @@ public final class NodeAgent {
           identity.scrubFile();
           storeLeader();
           if (nodeId != 0) {
-            log.reportLostCommits(this::reportLostCommit);
-          }
-          // The blobs that a lost commit names may be garbage to the catalog.
-          if (nodeId != 0 && !log.mayHaveLostCommits()) {
             collectGarbage();
           }
         });
@@ -184,6 +172,16 @@ public final class NodeAgent {
     }
   }
 
+  /** Makes no call. */
+  public ClusterAffiliation getAffiliation() {
+    NodeProtocol.Directory latest = directory;
+    return new ClusterAffiliation(
+        identity.getClusterId(),
+        nodeId != 0 && System.nanoTime() - probedAtNanos <= getTimings().probeTimeout().toNanos(),
+        latest.seesOtherCluster(),
+        latest.requestRefusal());
+  }
+
   /** Pushing each change to all nodes would cost the leader the square of their number. */
   public synchronized List<NodeRecord> getKnownNodes() {
     NodeProtocol.Epoch version = directory.nodeListVersion();
@@ -205,15 +203,7 @@ public final class NodeAgent {
   }
 
   private NodeProtocol.Heartbeat answerProbe(NodeProtocol.Probe probe) {
-    String clusterId = identity.getClusterId();
-    if (clusterId != null && !clusterId.equals(probe.clusterId())) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
-          "the node belongs to cluster " + clusterId + ", not " + probe.clusterId());
-    }
-    if (!leader.recordLeader(probe.fence().epoch().term(), probe.leaderAddress(), probe.times())) {
-      throw new DeltaspanException(ErrorCode.UNAVAILABLE, probe.leaderAddress() + " was deposed");
-    }
+    leader.recordProbe(probe);
     probedAtNanos = System.nanoTime();
     steps.updateFence(probe.fence());
     List<String> previousVoters = directory.voterAddresses();
@@ -270,7 +260,7 @@ public final class NodeAgent {
     }
     try {
       identity.updateLeader(
-          latest.nodeListVersion().term(), latest.voterAddresses(), clusterFaultTolerance);
+          latest.nodeListVersion().term(), latest.voterAddresses(), clusterFaultTolerance, leader.getHistory().findFollowedVersion().orElse(null));
       isStoreFailureLogged = false;
     } catch (UncheckedIOException failure) {
       // A node with a full disk must still collect garbage.
@@ -302,7 +292,7 @@ public final class NodeAgent {
     LeaderProtocol.Enrollment enrollment;
     try {
       enrollment =
-          leader.registerNode(new LeaderProtocol.RegistrationRequest(command, previousAddress));
+          leader.registerNode(new LeaderProtocol.RegistrationRequest(command, previousAddress, leader.getHistory().listVersions()));
     } catch (DeltaspanException failure) {
       if (!Objects.equals(command.clusterId(), identity.getClusterId())) {
         // A rebuild has adopted the node during the call.
@@ -323,30 +313,6 @@ public final class NodeAgent {
     registrationNeeded = false;
     registeredAtNanos = System.nanoTime();
     LOG.info("registered as node {} of cluster {}", nodeId, enrollment.clusterId());
-  }
-
-  /** A deletion may have been requested before the leader received this node's report. */
-  private void checkDeletionAllowed(ReplicatedLog log) {
-    if (log.mayHaveLostCommits()
-        || (hasReportedLostCommit
-            && leader.callLeader(LeaderProtocol.GET_CLUSTER_VIEW, false).collectionSuspension()
-                != null)) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, "the node may have a commit that the catalog lacks");
-    }
-  }
-
-  private void reportLostCommit(String logDirectory) {
-    hasReportedLostCommit = true;
-    String notice =
-        ("machine %s returned with a commit that the cluster lacks, and retains that log in %s;"
-                + " garbage collection is suspended until 'deltaspan cluster resume'; see docs/voter-recovery.md")
-            .formatted(registration.machine(), logDirectory);
-    leader.callLeader(
-        LeaderProtocol.COMMIT_COMMAND,
-        new LeaderProtocol.TimedCommand(
-            new Command.RecordLostCommit(notice), ControlPlane.NO_DEADLINE));
-    LOG.error("{}", notice);
   }
 
   /**

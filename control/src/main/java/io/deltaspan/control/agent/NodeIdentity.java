@@ -1,5 +1,6 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FileStatus;
@@ -29,6 +30,7 @@ public final class NodeIdentity extends FileScrubber {
    *
    * @param leaderTerm the term of the leader that named {@code voterAddresses}
    * @param faultTolerance that of the cluster, which the node's option need not equal
+   * @param followedVersion the latest that a leader has announced
    */
   record Content(
       int version,
@@ -36,14 +38,14 @@ public final class NodeIdentity extends FileScrubber {
       @Nullable String clusterId,
       List<String> voterAddresses,
       @Nullable Long leaderTerm,
-      @Nullable Integer faultTolerance) {}
+      @Nullable Integer faultTolerance, @Nullable CatalogVersion followedVersion) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
   /** The version of the whole data directory: a release stops at a later one than its own. */
   private static final int FORMAT_VERSION = 4;
 
-  /** They have the same fields. */
+  /** They have a subset of the fields. */
   private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2, 3);
 
   private final Path file;
@@ -54,7 +56,7 @@ public final class NodeIdentity extends FileScrubber {
     super(file);
     this.file = file;
     content =
-        new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of(), null, null);
+        new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of(), null, null, null);
     Content stored = readContent(file).orElse(null);
     if (stored == null) {
       if (Files.exists(file)) {
@@ -70,7 +72,7 @@ public final class NodeIdentity extends FileScrubber {
             stored.clusterId(),
             stored.voterAddresses(),
             stored.leaderTerm(),
-            stored.faultTolerance());
+            stored.faultTolerance(), stored.followedVersion());
     if (RELEASED_VERSIONS.contains(stored.version())) {
       try {
         writeContent(content);
@@ -105,6 +107,10 @@ public final class NodeIdentity extends FileScrubber {
     return Optional.ofNullable(content.faultTolerance());
   }
 
+  @Nullable CatalogVersion getFollowedVersion() {
+    return content.followedVersion();
+  }
+
   synchronized void updateCluster(String clusterId, List<String> voterAddresses) {
     updateContent(
         new Content(
@@ -113,10 +119,10 @@ public final class NodeIdentity extends FileScrubber {
             clusterId,
             voterAddresses,
             content.leaderTerm(),
-            content.faultTolerance()));
+            content.faultTolerance(), content.followedVersion()));
   }
 
-  synchronized void updateLeader(long term, List<String> voterAddresses, int faultTolerance) {
+  synchronized void updateLeader(long term, List<String> voterAddresses, int faultTolerance, @Nullable CatalogVersion version) {
     updateContent(
         new Content(
             FORMAT_VERSION,
@@ -124,12 +130,12 @@ public final class NodeIdentity extends FileScrubber {
             content.clusterId(),
             voterAddresses,
             term,
-            faultTolerance));
+            faultTolerance, version));
   }
 
   /** Keeps only the disk's id. With a null {@code clusterId}, any cluster may register it. */
   public synchronized void resetCluster(@Nullable String clusterId) {
-    updateContent(new Content(FORMAT_VERSION, content.diskId(), clusterId, List.of(), null, null));
+    updateContent(new Content(FORMAT_VERSION, content.diskId(), clusterId, List.of(), null, null, null));
   }
 
   private void updateContent(Content updated) {

@@ -1,5 +1,6 @@
 package io.deltaspan.control.leader;
 
+import io.deltaspan.control.membership.ForkMonitor;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -57,6 +58,7 @@ final class Leader implements AutoCloseable {
 
   private final LeaderContext context;
   private final Catalog catalog;
+  private final ForkMonitor forks;
   private final Membership membership;
   private final HealthMonitor health;
   private final List<NodeFault> inheritedFaults;
@@ -78,7 +80,8 @@ final class Leader implements AutoCloseable {
     catalog = context.catalog();
     AttemptFences fences = new AttemptFences(context.term(), catalog.listUnfinishedJobs());
     inheritedFaults = node.health().getFaults();
-    membership = new Membership(context, fences);
+    forks = new ForkMonitor(context);
+    membership = new Membership(context, fences, forks);
     health = new HealthMonitor(context, membership, fences);
     inventories = new InventoryCollector(context, membership);
     reconciler = new Reconciler(context, membership, inventories, fences);
@@ -113,6 +116,7 @@ final class Leader implements AutoCloseable {
   /** Does not block. */
   void start() {
     membership.start(inheritedFaults);
+    forks.start();
     health.start();
     inventories.start();
     context
@@ -146,6 +150,10 @@ final class Leader implements AutoCloseable {
 
   BackupCatalog getBackupCatalog() {
     return backups;
+  }
+
+  ForkMonitor getForks() {
+    return forks;
   }
 
   JobReader getJobReader() {
@@ -242,6 +250,9 @@ final class Leader implements AutoCloseable {
       Admission.checkDrain(drain.nodeId(), catalog.getSettings(), membership.getMembers().values());
       disk.checkDrain(drain.nodeId());
     }
+    if (command instanceof Command.RunOnce(_, Command.Resume resume)) {
+      return forks.resumeCluster(resume, () -> context.commitCommand(command, deadlineMillis));
+    }
     return context.commitCommand(command, deadlineMillis);
   }
 
@@ -287,7 +298,7 @@ final class Leader implements AutoCloseable {
                 disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null),
                 settings.lostCommitNotice(),
-                settings.findSuspensionId()));
+                settings.findSuspensionId(), forks.describeForks()));
   }
 
   /** Discards the read if the term ended during it, since the log may then reset the catalog. */

@@ -79,9 +79,19 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     log = startedLog;
     endpoint.register(
         LeaderProtocol.REGISTER_NODE,
-        request ->
-            new NodeRegistrar(getLeader().getContext())
-                .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress()));
+        request -> {
+          Leader current = getLeader();
+          current.getForks().checkRegistration(request);
+          return new NodeRegistrar(current.getContext())
+              .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress());
+        });
+    endpoint.register(LeaderProtocol.REPORT_FORK, report -> getLeader().getForks().recordReport(report));
+    endpoint.register(
+        LeaderProtocol.CONFIRM_VERSION,
+        _ -> {
+          getLeader().getContext().confirmLeadership();
+          return startedLog.getLeaderVersion();
+        });
     registerCall(LeaderProtocol.RESERVE_SPEC, spec -> getLeader().reserveSpec(spec));
     registerCall(LeaderProtocol.SUBMIT_JOB, timed -> getLeader().submitJob(timed));
     registerCall(
@@ -97,7 +107,6 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     registerCall(LeaderProtocol.RELEASE_UPLOAD, id -> getLeader().releaseUpload(id));
     registerCall(LeaderProtocol.LIST_NODES, _ -> getLeader().listNodes());
     registerRead(LeaderProtocol.GET_TIME, _ -> getLeader().getContext().clock().readTimes());
-    registerRead(LeaderProtocol.CONFIRM_TERM, _ -> getLeader().getContext().term());
     registerRead(LeaderProtocol.HAS_OUTCOME, catalog::hasOutcome);
     registerRead(LeaderProtocol.GET_SNAPSHOT, catalog::getSnapshot);
     registerRead(LeaderProtocol.LIST_JOBS, filter -> getLeader().getJobReader().listJobs(filter));
@@ -192,12 +201,12 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(
         ClusterRequest.wrapMethod(method),
         wrapped -> {
-          String clusterId = getLeader().readCatalog(catalog::getSettings).clusterId();
-          if (!wrapped.clusterId().isEmpty() && !wrapped.clusterId().equals(clusterId)) {
+          String generationId = getLeader().getContext().log().getLeaderVersion().history().computeGenerationId();
+          if (!wrapped.generationId().isEmpty() && !wrapped.generationId().equals(generationId)) {
             throw new DeltaspanException(
                 ErrorCode.UNAVAILABLE,
-                "%s leads cluster %s, and this node belongs to cluster %s"
-                    .formatted(endpoint.getAddress(), clusterId, wrapped.clusterId()));
+                "%s leads generation %s of a catalog, and this node follows generation %s"
+                    .formatted(endpoint.getAddress(), generationId, wrapped.generationId()));
           }
           return handler.apply(wrapped.request());
         });

@@ -1,5 +1,6 @@
 package io.deltaspan.control.membership;
 
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
@@ -97,6 +98,7 @@ public final class Membership {
 
   private final LeaderContext context;
   private final AttemptFences fences;
+  private final ForkMonitor forks;
   private final TimeoutScale timeoutScale = new TimeoutScale();
   private final HealthCheckQueue suspects = new HealthCheckQueue();
   private final Exclusions exclusions;
@@ -110,10 +112,11 @@ public final class Membership {
   private long clockNanos;
   private long tickedAtNanos;
 
-  public Membership(LeaderContext context, AttemptFences fences) {
+  public Membership(LeaderContext context, AttemptFences fences, ForkMonitor forks) {
     this.context = context;
     tickedAtNanos = context.getNanos();
     this.fences = fences;
+    this.forks = forks;
     exclusions = new Exclusions(() -> context.timings().exclusionDuration());
   }
 
@@ -342,6 +345,8 @@ public final class Membership {
     boolean isBuilding =
         context.catalog().listUnfinishedJobs().stream()
             .anyMatch(entry -> entry.job().request().kind().isBuild());
+    CatalogVersion version = context.log().getLeaderVersion();
+    String requestRefusal = forks.findRequestRefusal();
     List<Runnable> sends = new ArrayList<>();
     synchronized (this) {
       advanceClock();
@@ -354,11 +359,11 @@ public final class Membership {
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
               voterAddresses,
               context.endpoint().getTimeoutScale(),
-              exclusions.listFaults(context.getNanos()));
+              exclusions.listFaults(context.getNanos()), forks.seesOtherCluster(), requestRefusal);
       NodeProtocol.LeaderTimes times = context.clock().readTimes();
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
-          sends.add(prepareProbe(peer, tombstoneCount, directory, times));
+          sends.add(prepareProbe(peer, tombstoneCount, directory, times, version));
         }
       }
     }
@@ -488,7 +493,7 @@ public final class Membership {
   }
 
   private Runnable prepareProbe(
-      Peer peer, long tombstoneCount, Directory directory, NodeProtocol.LeaderTimes times) {
+      Peer peer, long tombstoneCount, Directory directory, NodeProtocol.LeaderTimes times, CatalogVersion version) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
@@ -497,7 +502,7 @@ public final class Membership {
             fences.getFence(),
             tombstoneCount,
             directory,
-            times);
+            times, version.history().computeGenerationId(), peer.detector.isLive() ? null : version.history(), version.committed());
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
     RpcMethod<NodeProtocol.Probe, Heartbeat> method =
         peer.probing ? NodeProtocol.URGENT_PROBE : NodeProtocol.PROBE;

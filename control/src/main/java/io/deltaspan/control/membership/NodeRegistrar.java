@@ -32,8 +32,6 @@ public final class NodeRegistrar {
   public LeaderProtocol.Enrollment registerNode(
       Command.RegisterNode command, @Nullable String previousAddress) {
     Registration registration = command.registration();
-    // A cluster and one that was rebuilt from it have the same disk ids, but are not copies.
-    catalog.getSettings().checkClusterId(command);
     if (isReplaced(registration)) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
@@ -52,7 +50,7 @@ public final class NodeRegistrar {
     }
     int nodeId = context.commitCommand(command).asInt();
     ClusterSettings settings = catalog.getSettings();
-    return new LeaderProtocol.Enrollment(settings.clusterId(), nodeId, settings.faultTolerance());
+    return new LeaderProtocol.Enrollment(settings.clusterId(), nodeId, settings.faultTolerance(), context.log().getLeaderVersion());
   }
 
   /**

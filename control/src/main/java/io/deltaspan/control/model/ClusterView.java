@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param writeRefusal why loads and jobs are refused now, or null when they are accepted
  * @param collectionSuspension names a lost commit that suspends garbage collection, or is null
  * @param suspensionId null unless a rebuild or a lost commit has suspended the cluster
+ * @param forkNotice names the running nodes of another history or cluster, or is null
  */
 public record ClusterView(
     List<NodeRecord> nodes,
@@ -25,4 +26,4 @@ public record ClusterView(
     DiskStatus disk,
     @Nullable String writeRefusal,
     @Nullable String collectionSuspension,
-    @Nullable String suspensionId) {}
+    @Nullable String suspensionId, @Nullable String forkNotice) {}

@@ -5,13 +5,13 @@ import io.deltaspan.common.ByteWriter;
 import io.deltaspan.transport.rpc.RpcMethod;
 
 /**
- * A request to the leader of {@code clusterId}. After a rebuild, two clusters share their
- * credentials and may share addresses, and a node must not use the other one's catalog.
+ * A request to the leader of the generation that the caller follows. After a rebuild or a false
+ * confirmation, two catalogs share their credentials, and a node must not use the other one.
  *
- * @param clusterId empty if the caller belongs to no cluster yet
+ * @param generationId empty if the caller has followed no leader yet
  */
-public record ClusterRequest<Q>(String clusterId, Q request) {
-  /** Returns the form in which {@code method} is sent; only registrations are sent as they are. */
+public record ClusterRequest<Q>(String generationId, Q request) {
+  /** Returns the form in which {@code method} is sent; a call that a leader takes from any node is not. */
   public static <Q, R> RpcMethod<ClusterRequest<Q>, R> wrapMethod(RpcMethod<Q, R> method) {
     RpcMethod.Codec<Q> codec = method.requestCodec();
     return new RpcMethod<>(
@@ -19,7 +19,7 @@ public record ClusterRequest<Q>(String clusterId, Q request) {
         new RpcMethod.Codec<>(
             wrapped ->
                 new ByteWriter()
-                    .putString(wrapped.clusterId)
+                    .putString(wrapped.generationId)
                     .putByteArray(codec.encoder().apply(wrapped.request))
                     .toByteArray(),
             bytes -> {

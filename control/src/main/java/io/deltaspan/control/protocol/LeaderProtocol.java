@@ -1,5 +1,6 @@
 package io.deltaspan.control.protocol;
 
+import io.deltaspan.consensus.CatalogVersion;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
 public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
-  public record Enrollment(String clusterId, int nodeId, int faultTolerance) {}
+  public record Enrollment(String clusterId, int nodeId, int faultTolerance, CatalogVersion version) {}
 
   /**
    * A submission that the leader does not append to its log from {@code deadlineMillis} on.
@@ -71,7 +72,15 @@ public final class LeaderProtocol {
 
   /** {@code previousAddress} is the one from which the operator has moved the data directory. */
   public record RegistrationRequest(
-      Command.RegisterNode command, @Nullable String previousAddress) {}
+      Command.RegisterNode command, @Nullable String previousAddress, List<CatalogVersion> versions) {}
+
+  /**
+   * A node that may have another history than the leader, or belong to another cluster.
+   *
+   * @param leaderAddress the leader that it follows
+   */
+  public record ForkReport(
+      String address, @Nullable String clusterId, List<CatalogVersion> versions, @Nullable String leaderAddress) {}
 
   public record UploadSize(long artifactId, int sizeBytes) {}
 
@@ -83,6 +92,9 @@ public final class LeaderProtocol {
   /** Starts the message of a refused registration after which the process exits. */
   public static final String COPY_REASON =
       "a copy of a data directory cannot join its original's cluster";
+
+  /** Starts the message of a refusal between a node and a leader whose versions conflict. */
+  public static final String FORK_REASON = "the node has another history of the cluster";
 
   public static final RpcMethod<RegistrationRequest, Enrollment> REGISTER_NODE =
       RpcMethod.forJson("control.register_node", RegistrationRequest.class, Enrollment.class);
@@ -146,9 +158,13 @@ public final class LeaderProtocol {
   public static final RpcMethod<Boolean, NodeRecord[]> LIST_NODES =
       RpcMethod.forJson("control.list_nodes", Boolean.class, NodeRecord[].class);
 
-  /** Returns the term once a quorum has confirmed it. */
-  public static final RpcMethod<Boolean, Long> CONFIRM_TERM =
-      RpcMethod.forJson("control.confirm_term", Boolean.class, Long.class);
+  /** Any node may call this. */
+  public static final RpcMethod<ForkReport, Boolean> REPORT_FORK =
+      RpcMethod.forJson("control.report_fork", ForkReport.class, Boolean.class);
+
+  /** Any node may call this. Returns once a quorum has confirmed the leader. */
+  public static final RpcMethod<Boolean, CatalogVersion> CONFIRM_VERSION =
+      RpcMethod.forJson("control.confirm_version", Boolean.class, CatalogVersion.class);
 
   public static final RpcMethod<Integer, Upload.Grant> OPEN_UPLOAD =
       RpcMethod.forJson("control.open_upload", Integer.class, Upload.Grant.class);

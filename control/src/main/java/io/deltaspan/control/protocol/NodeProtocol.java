@@ -1,5 +1,7 @@
 package io.deltaspan.control.protocol;
 
+import io.deltaspan.consensus.LogPosition;
+import io.deltaspan.consensus.GenerationHistory;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.StageResult;
@@ -41,12 +43,14 @@ public final class NodeProtocol {
    * @param nodeListVersion the version of the list of nodes, which a node fetches when it needs it
    * @param timeoutScale see {@link RpcEndpoint#getTimeoutScale}
    * @param faults those of the excluded machines
+   * @param seesOtherCluster whether the leader knows nodes of another cluster
+   * @param requestRefusal why the nodes must leave clients to another history of this cluster
    */
   public record Directory(
       Epoch nodeListVersion,
       List<String> voterAddresses,
       int timeoutScale,
-      List<NodeFault> faults) {}
+      List<NodeFault> faults, boolean seesOtherCluster, @Nullable String requestRefusal) {}
 
   /**
    * The leader's clocks.
@@ -60,6 +64,8 @@ public final class NodeProtocol {
    * The leader's periodic message to a node.
    *
    * @param incarnation the process that is registered at the node's address
+   * @param history that of {@code generationId}; omitted while the node is live, and so knows it
+   * @param committed the leader's last commit
    */
   public record Probe(
       String clusterId,
@@ -68,7 +74,7 @@ public final class NodeProtocol {
       Fence fence,
       long tombstoneCount,
       Directory directory,
-      LeaderTimes times) {}
+      LeaderTimes times, String generationId, @Nullable GenerationHistory history, LogPosition committed) {}
 
   /**
    * A node's answer to a probe.

@@ -1,5 +1,9 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.common.Role;
+import java.util.function.Supplier;
+import io.deltaspan.api.ClusterHeaders;
+import io.deltaspan.control.ClusterAffiliation;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.common.DeltaspanException;
@@ -34,15 +38,17 @@ public final class ApiServer {
   private final List<Route> routes;
   private final Authenticator authenticator;
   private final NodeMetrics metrics;
+  private final Supplier<ClusterAffiliation> affiliationSupplier;
   private final RequestMemory memory;
   private final OpenExchanges openExchanges = new OpenExchanges();
 
   /** {@code memoryBytes} is the node's budget, of which requests get a part. */
   public ApiServer(
-      List<Route> routes, Authenticator authenticator, NodeMetrics metrics, long memoryBytes) {
+      List<Route> routes, Authenticator authenticator, NodeMetrics metrics, Supplier<ClusterAffiliation> affiliationSupplier, long memoryBytes) {
     this.routes = routes;
     this.authenticator = authenticator;
     this.metrics = metrics;
+    this.affiliationSupplier = affiliationSupplier;
     memory = new RequestMemory(memoryBytes);
   }
 
@@ -106,6 +112,7 @@ public final class ApiServer {
     HttpExchange exchange = request.getExchange();
     long startNanos = System.nanoTime();
     try (request) {
+      checkCluster(route, exchange);
       request.checkRole(route.role());
       // Browsers and health checkers add parameters of their own to the public routes.
       if (route.role() != null) {
@@ -126,6 +133,27 @@ public final class ApiServer {
           error, route.description().hasIdempotencyKey() ? SUBMISSION_RETRY_SECONDS : 1);
     } finally {
       metrics.recordRequest(route.getName(), exchange.getStatus(), System.nanoTime() - startNanos);
+    }
+  }
+
+  /** Precedes the check of the token, which another catalog may lack. */
+  private void checkCluster(Route route, HttpExchange exchange) {
+    ClusterAffiliation affiliation = affiliationSupplier.get();
+    exchange.setAffiliation(affiliation);
+    String clusterId = affiliation.clusterId();
+    String expectedId = exchange.getHead().headers().get(ClusterHeaders.CLUSTER_ID);
+    if (expectedId != null && clusterId != null && !expectedId.equals(clusterId)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "the node belongs to cluster %s, and this client has used cluster %s; after a rebuild, restart the client"
+              .formatted(clusterId, expectedId));
+    }
+    boolean isForOperators =
+        route.role() == null
+            || route.role() == Role.MONITOR
+            || route.template().startsWith("/v1/cluster");
+    if (affiliation.requestRefusal() != null && !isForOperators) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, affiliation.requestRefusal());
     }
   }
 

@@ -1,5 +1,7 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.api.ClusterHeaders;
+import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
@@ -44,6 +46,7 @@ final class HttpExchange implements AutoCloseable {
   private final HttpRequest head;
   private final RequestBody body;
   private HttpResponse response = createResponse(200);
+  private ClusterAffiliation affiliation = ClusterAffiliation.NONE;
   private @Nullable ByteBuf block;
   private @Nullable ChannelFuture lastWrite;
   private boolean isComplete;
@@ -65,6 +68,10 @@ final class HttpExchange implements AutoCloseable {
   /** Any thread may call this; see {@link HttpConnection#isActive}. */
   boolean isActive() {
     return connection.isActive();
+  }
+
+  void setAffiliation(ClusterAffiliation affiliation) {
+    this.affiliation = affiliation;
   }
 
   int getStatus() {
@@ -141,6 +148,12 @@ final class HttpExchange implements AutoCloseable {
     ByteBuf content = block == null ? Unpooled.EMPTY_BUFFER : block;
     block = null;
     if (lastWrite == null) {
+      if (affiliation.hasLeader() && affiliation.clusterId() != null) {
+        response.headers().set(ClusterHeaders.CLUSTER_ID, affiliation.clusterId());
+        if (affiliation.seesOtherCluster()) {
+          response.headers().set(ClusterHeaders.OTHER_CLUSTER, true);
+        }
+      }
       boolean supportsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
       if (!HttpUtil.isContentLengthSet(response)) {
         if (isLast) {

@@ -80,7 +80,7 @@ public final class CatalogViews {
         view.disk().headroomBytes(),
         view.writeRefusal(),
         view.collectionSuspension(),
-        view.suspensionId());
+        view.suspensionId(), view.forkNotice());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {

@@ -1,5 +1,6 @@
 package io.deltaspan.server.http;
 
+import io.deltaspan.control.ClusterAffiliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.BodyLimit;
@@ -100,7 +101,7 @@ class ApiServerTest {
             null,
             new HttpListener.Limits(1, REQUEST_LIMIT, readTimeout, WRITE_TIMEOUT),
             new ApiServer(
-                routes, new Authenticator(null, CREDENTIALS), new NodeMetrics(null), 64 << 20));
+                routes, new Authenticator(null, CREDENTIALS), new NodeMetrics(null), () -> ClusterAffiliation.NONE, 64 << 20));
   }
 
   private static Route.Builder declareRoute(String request) {
