@@ -106,6 +106,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
 - [Runs on separate machines](separate-machines.md)
 - [Recovery that does not guess, and a rebuild that makes a new cluster](recovery-confirmation.md)
+- [Forks: a node joins no history that lacks its commits](catalog-forks.md)
 - [Voters that count, large catalogs and the last resort](voter-redundancy.md)
 - [Job details outside the catalog](job-details.md)
 - [Placement groups](placement-groups.md)

@@ -19,7 +19,7 @@ DELETION = Request("DELETE", "/v1/jobs/j1")
 class RecordingHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         if self.path.startswith("/v1/health"):
-            self.wfile.write(format_response(200, {"status": "ok"}, ""))
+            self.wfile.write(format_response(200, {"status": "ok"}, self.server.health_header))
             return
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.methods.append(self.command)
@@ -34,11 +34,12 @@ class RecordingHandler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def start_node(revision_header):
-    """Yield the address and the received methods. The health check is that of a proxy."""
+def start_node(revision_header, serves_health=False):
+    """Yield the address and the received methods. By default a proxy answers the health check."""
     with HTTPServer(("127.0.0.1", 0), RecordingHandler) as server:
         server.methods = []
         server.revision_header = revision_header
+        server.health_header = revision_header if serves_health else ""
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         try:
             yield f"127.0.0.1:{server.server_port}", server.methods
