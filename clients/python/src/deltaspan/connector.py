@@ -251,9 +251,11 @@ class NodeConnector:
         response = self._open_url(address, request, timeout)
         if cluster_id := response.headers.get(_CLUSTER_HEADER):
             try:
-                if _CLUSTER_HEADER not in self._headers and _OTHER_CLUSTER_HEADER in response.headers:
+                is_pinned = _CLUSTER_HEADER in self._headers
+                if not is_pinned and _OTHER_CLUSTER_HEADER in response.headers:
                     self._check_addresses(address, cluster_id)
-                if (expected_id := self._headers.setdefault(_CLUSTER_HEADER, cluster_id)) != cluster_id:
+                expected_id = self._headers.setdefault(_CLUSTER_HEADER, cluster_id)
+                if expected_id != cluster_id:
                     raise HTTPError(
                         f"the node belongs to cluster {cluster_id}, and this client has used"
                         f" cluster {expected_id}; after a rebuild, restart the client"
