@@ -280,8 +280,8 @@ class NodeConnector:
             if future.result() != cluster_id:
                 raise ConflictError(
                     f"the client's addresses lead to two clusters: {responding_address} to"
-                    f" {cluster_id}, and {address} to {future.result()}. Remove the addresses of one"
-                    " from the client configuration, or stop its nodes; see docs/voter-recovery.md"
+                    f" {cluster_id}, and {address} to {future.result()}. Remove the addresses of"
+                    " one from the configuration, or stop its nodes; see docs/voter-recovery.md"
                 )
 
     def _open_url(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:

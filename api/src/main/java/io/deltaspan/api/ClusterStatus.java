@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param collectionSuspension present while garbage collection is suspended, because a node has
  *     seen a commit that the cluster lacks
  * @param suspensionId present after a rebuild or a lost commit, until it is used to resume
- * @param forkNotice present while nodes run that have another history of this cluster, or belong to another cluster
+ * @param forkNotice present while nodes run that have another history of this cluster, or belong to
+ *     another cluster
  */
 public record ClusterStatus(
     String version,
@@ -31,7 +32,8 @@ public record ClusterStatus(
     long headroomBytes,
     @Nullable String writeRefusal,
     @Nullable String collectionSuspension,
-    @Nullable String suspensionId, @Nullable String forkNotice) {
+    @Nullable String suspensionId,
+    @Nullable String forkNotice) {
 
   /**
    * One node; {@code state} is up, down, draining, drained, or excluded while steps leave it out.

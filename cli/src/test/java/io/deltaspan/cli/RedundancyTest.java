@@ -40,7 +40,8 @@ class RedundancyTest {
                         null,
                         null))
             .toList();
-    return new ClusterStatus("1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, null, null, null, null);
+    return new ClusterStatus(
+        "1.0.0", nodes, 3, underReplicatedCount, 0, 0, 0, 0, null, null, null, null);
   }
 
   @Test

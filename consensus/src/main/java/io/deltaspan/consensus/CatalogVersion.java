@@ -12,7 +12,8 @@ public record CatalogVersion(GenerationHistory history, LogPosition committed) {
   /** Returns whether neither can ever continue the other. A deposed leader is merely behind. */
   public boolean conflictsWith(CatalogVersion other) {
     int order = Long.compare(history.computeGeneration(), other.history.computeGeneration());
-    return (order >= 0 && !history.contains(other)) || (order <= 0 && !other.history.contains(this));
+    return (order >= 0 && !history.contains(other))
+        || (order <= 0 && !other.history.contains(this));
   }
 
   public boolean conflictsWithAny(Collection<CatalogVersion> others) {

@@ -17,7 +17,12 @@ public record GenerationHistory(String clusterId, List<Fork> forks) {
    * @param firstTerm present if a lost history may have used the terms after that of {@code base}
    * @param sealId tells apart the generations that start from two restores of one backup
    */
-  record Fork(long generation, LogPosition base, boolean rebuilt, @Nullable Long firstTerm, @Nullable String sealId) {}
+  record Fork(
+      long generation,
+      LogPosition base,
+      boolean rebuilt,
+      @Nullable Long firstTerm,
+      @Nullable String sealId) {}
 
   /** A history that may replace a lost one skips at least this many terms and generations. */
   static final long LOST_HISTORY_GAP = 1000;
@@ -25,10 +30,12 @@ public record GenerationHistory(String clusterId, List<Fork> forks) {
   private static final int MAX_FORK_COUNT = 64;
 
   static GenerationHistory createCluster(String clusterId) {
-    return new GenerationHistory(clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
+    return new GenerationHistory(
+        clusterId, List.of(new Fork(1, LogPosition.ORIGIN, false, null, null)));
   }
 
-  GenerationHistory addFork(long generation, LogPosition base, @Nullable Long firstTerm, String sealId) {
+  GenerationHistory addFork(
+      long generation, LogPosition base, @Nullable Long firstTerm, String sealId) {
     Stream<Fork> retained = forks.stream().skip(Math.max(0, forks.size() + 1 - MAX_FORK_COUNT));
     Fork fork = new Fork(generation, base, false, firstTerm, sealId);
     return new GenerationHistory(clusterId, Stream.concat(retained, Stream.of(fork)).toList());
@@ -58,7 +65,8 @@ public record GenerationHistory(String clusterId, List<Fork> forks) {
 
   /** Returns an id that no other generation of any cluster has. */
   public String computeGenerationId() {
-    return Objects.requireNonNullElse(forks.getLast().sealId, clusterId + "/" + computeGeneration());
+    return Objects.requireNonNullElse(
+        forks.getLast().sealId, clusterId + "/" + computeGeneration());
   }
 
   long computeGeneration() {

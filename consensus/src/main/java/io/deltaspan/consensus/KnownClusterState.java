@@ -1,11 +1,11 @@
 package io.deltaspan.consensus;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node knows about its cluster apart from its log.
@@ -41,7 +41,8 @@ public record KnownClusterState(
    *
    * @param version absent in a rebuild
    */
-  public record Adoption(String clusterId, String sourceAddress, @Nullable CatalogVersion version) {}
+  public record Adoption(
+      String clusterId, String sourceAddress, @Nullable CatalogVersion version) {}
 
   Optional<String> findCatalogId() {
     return knownLeader.get().map(KnownLeader::catalogId);

@@ -3,7 +3,8 @@ package io.deltaspan.consensus;
 import java.util.Comparator;
 
 /** The position of a log entry. A later generation outranks every entry of an earlier one. */
-public record LogPosition(long generation, long term, long index) implements Comparable<LogPosition> {
+public record LogPosition(long generation, long term, long index)
+    implements Comparable<LogPosition> {
   /** Precedes every entry. */
   static final LogPosition ORIGIN = new LogPosition(0, 0, 0);
 

@@ -73,7 +73,8 @@ final class LogRebuilder {
     LOG.warn("rebuilding a new cluster from {}: {}", source.last(), plan);
     long generation =
         Math.max(RecoveryRules.chooseGeneration(reports), source.last().generation() + 1);
-    Fork fork = new Fork(generation, source.last(), true, RecoveryRules.chooseFirstTerm(reports), null);
+    Fork fork =
+        new Fork(generation, source.last(), true, RecoveryRules.chooseFirstTerm(reports), null);
     GenerationHistory history = new GenerationHistory(rebuilt.clusterId(), List.of(fork));
     // The seal makes this node accept the installation, and no other.
     SealRequest seal = new SealRequest(history.clusterId(), generation);

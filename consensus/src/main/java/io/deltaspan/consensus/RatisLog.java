@@ -8,7 +8,6 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +135,8 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(
         VoterMethods.RECOVER, (voter, request) -> voter.coordinator.handleRecover(request));
     log.registerMethod(VoterMethods.DETACH, (voter, adoption) -> voter.host.handleDetach(adoption));
-    log.registerMethod(VoterMethods.ADOPT, (voter, adoption) -> voter.coordinator.handleAdopt(adoption));
+    log.registerMethod(
+        VoterMethods.ADOPT, (voter, adoption) -> voter.coordinator.handleAdopt(adoption));
     log.registerMethod(
         VoterMethods.REBUILD, (voter, addresses) -> voter.rebuilder.handleRebuild(addresses));
     log.registerMethod(
@@ -251,7 +250,9 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public List<CatalogVersion> listLoggedVersions() {
     return loadedVoter
-        .handle((voter, _) -> voter == null ? List.<CatalogVersion>of() : voter.host.getLoggedVersions())
+        .handle(
+            (voter, _) ->
+                voter == null ? List.<CatalogVersion>of() : voter.host.getLoggedVersions())
         .join();
   }
 

@@ -1,11 +1,10 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.KnownClusterState.Adoption;
-import java.util.Objects;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.RecoveryWait;
+import io.deltaspan.consensus.KnownClusterState.Adoption;
 import io.deltaspan.consensus.RecoveryRules.Decision;
 import io.deltaspan.consensus.RecoveryRules.FollowLeader;
 import io.deltaspan.consensus.RecoveryRules.Recover;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ final class RecoveryCoordinator {
    * @param reports those that count in a recovery of the local cluster
    * @param forkedAddresses the nodes of that cluster that have another history
    */
-  private record Survey(Map<String, VoterReport> responses, List<VoterReport> reports, List<String> forkedAddresses) {
+  private record Survey(
+      Map<String, VoterReport> responses, List<VoterReport> reports, List<String> forkedAddresses) {
     String describeFork() {
       return forkedAddresses.isEmpty()
           ? ""
@@ -83,7 +84,9 @@ final class RecoveryCoordinator {
         case FollowLeader _ -> resetDelay("");
         case Refuse refusal -> resetDelay(refusal.reason() + survey.describeFork());
         case Recover recovery when recovery.needsConfirmation() ->
-            resetDelay(RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses())) + survey.describeFork());
+            resetDelay(
+                RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses()))
+                    + survey.describeFork());
         case Recover recovery -> recoverAfterDelay(recovery, local, survey);
       }
     }
@@ -165,7 +168,10 @@ final class RecoveryCoordinator {
             .toList();
     List<VoterReport> counted = RecoveryRules.omitForkedNodes(local, reports);
     List<String> forkedAddresses =
-        reports.stream().filter(report -> !counted.contains(report)).map(VoterReport::address).toList();
+        reports.stream()
+            .filter(report -> !counted.contains(report))
+            .map(VoterReport::address)
+            .toList();
     return new Survey(responses, counted, forkedAddresses);
   }
 
@@ -189,7 +195,8 @@ final class RecoveryCoordinator {
         && !fallback.needsConfirmation()
         && fallback.source().configuration().equals(proposal.source().configuration())
         && isDue(fallback, remaining)) {
-      recoverAutomatically(fallback, new Survey(survey.responses, remaining, survey.forkedAddresses));
+      recoverAutomatically(
+          fallback, new Survey(survey.responses, remaining, survey.forkedAddresses));
     }
   }
 
@@ -288,7 +295,8 @@ final class RecoveryCoordinator {
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
-    GenerationHistory history = source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
+    GenerationHistory history =
+        source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
     client.installGeneration(
         new Generation(history, source.configuration().members(), seal.sealId()),
         targets,

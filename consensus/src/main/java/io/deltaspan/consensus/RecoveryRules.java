@@ -297,7 +297,10 @@ final class RecoveryRules {
   /** Returns the reports that prove a commit after the end of {@code log}. */
   static List<VoterReport> listReportsWithLaterLeader(
       LogSummary log, Collection<VoterReport> reports) {
-    return reports.stream().filter(report -> report.knowsLeaderAfter(log.last().term()) || report.hasFollowedBeyond(log)).toList();
+    return reports.stream()
+        .filter(
+            report -> report.knowsLeaderAfter(log.last().term()) || report.hasFollowedBeyond(log))
+        .toList();
   }
 
   /**
@@ -410,7 +413,8 @@ final class RecoveryRules {
             .filter(Objects::nonNull)
             .mapToLong(KnownClusterState.KnownLeader::term);
     LongStream logTerms = streamAllLogs(reports).mapToLong(log -> log.last().term());
-    return LongStream.concat(knownTerms, logTerms).max().orElse(0) + GenerationHistory.LOST_HISTORY_GAP;
+    return LongStream.concat(knownTerms, logTerms).max().orElse(0)
+        + GenerationHistory.LOST_HISTORY_GAP;
   }
 
   /** Each generation is promised once, so two coordinators cannot both obtain a majority. */

@@ -1,8 +1,6 @@
 package io.deltaspan.consensus;
 
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;

@@ -24,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,25 +110,27 @@ final class VoterHost {
     Optional<RaftMember> running = findMember();
     running.flatMap(RaftMember::summarizeLog).ifPresent(logs::add);
     synchronized (contactAddresses) {
-      VoterReport report = new VoterReport(
-          endpoint.getAddress(),
-          logs,
-          List.copyOf(store.getMovedLogs().values()),
-          List.copyOf(store.getDetachedLogs().values()),
-          logs.stream()
-              .filter(log -> writtenLogs.contains(Map.entry(log.member(), log.last().generation())))
-              .map(LogSummary::member)
-              .toList(),
-          store.getPromisedGeneration(),
-          sealedGeneration,
-          replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
-          running.map(RaftMember::getStatus).orElse(null),
-          List.copyOf(contactAddresses),
-          knownState.knownVoters().get(),
-          sealFailed,
-          knownState.knownLeader().get().orElse(null),
-          knownState.followedVersion().get().orElse(null),
-          store.isLatestLogUnreadable());
+      VoterReport report =
+          new VoterReport(
+              endpoint.getAddress(),
+              logs,
+              List.copyOf(store.getMovedLogs().values()),
+              List.copyOf(store.getDetachedLogs().values()),
+              logs.stream()
+                  .filter(
+                      log -> writtenLogs.contains(Map.entry(log.member(), log.last().generation())))
+                  .map(LogSummary::member)
+                  .toList(),
+              store.getPromisedGeneration(),
+              sealedGeneration,
+              replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
+              running.map(RaftMember::getStatus).orElse(null),
+              List.copyOf(contactAddresses),
+              knownState.knownVoters().get(),
+              sealFailed,
+              knownState.knownLeader().get().orElse(null),
+              knownState.followedVersion().get().orElse(null),
+              store.isLatestLogUnreadable());
       loggedVersions = report.streamLoggedVersions().toList();
       return report;
     }
@@ -506,8 +507,10 @@ final class VoterHost {
   private void checkSuccessor(GenerationHistory history) {
     long generation = history.computeGeneration();
     VoterReport local = createReport();
-    if (local.logs().stream().anyMatch(log -> log.last().generation() > generation) || store.hasUnreadableLogAfter(generation)) {
-      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "generation " + generation + " is obsolete");
+    if (local.logs().stream().anyMatch(log -> log.last().generation() > generation)
+        || store.hasUnreadableLogAfter(generation)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "generation " + generation + " is obsolete");
     }
     if (!local.isContinuedBy(history)) {
       throw new DeltaspanException(

@@ -104,7 +104,9 @@ final class VoterMethods {
   static final RpcMethod<Adoption, Boolean> DETACH =
       RpcMethod.forJson("consensus.detach", Adoption.class, Boolean.class);
 
-  /** Like {@link #DETACH}, for a leader of the same cluster; refused if the node's history goes on. */
+  /**
+   * Like {@link #DETACH}, for a leader of the same cluster; refused if the node's history goes on.
+   */
   static final RpcMethod<Adoption, Boolean> ADOPT =
       RpcMethod.forJson("consensus.adopt", Adoption.class, Boolean.class);
 

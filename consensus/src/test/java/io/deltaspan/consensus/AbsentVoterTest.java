@@ -1,6 +1,5 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.VoterMethods.JoinRequest;
 import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.consensus.ReplicatedLog.RecoveryPlan;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
+import io.deltaspan.consensus.VoterMethods.JoinRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -317,7 +317,11 @@ final class AbsentVoterTest extends FormedClusterTest {
     ReplicatedLog leader = cluster.awaitLeader().log();
     String address = RaftCluster.getAddress(index);
     JoinRequest join = new JoinRequest(leader.getLeaderVersion().history(), 1, null, null);
-    assertThat(cluster.getNode(index).endpoint().call(address, VoterMethods.JOIN, join, RaftCluster.TIMEOUT))
+    assertThat(
+            cluster
+                .getNode(index)
+                .endpoint()
+                .call(address, VoterMethods.JOIN, join, RaftCluster.TIMEOUT))
         .failsWithin(RaftCluster.TIMEOUT);
     assertThat(cluster.surveyNode(index).logs()).isNotEmpty();
     leader.adoptNode(address, RaftCluster.CATALOG_ID).join();

@@ -182,7 +182,11 @@ final class LogRebuilderTest extends FormedClusterTest {
     assertThat(rebuilt.computeStart()).isEqualTo(new LogPosition(1002, 1002, 6));
     assertThat(rebuilt.contains(replaced.toVersion())).isTrue();
     assertThat(rebuilt.mayLackCommitsOf(1)).isTrue();
-    assertThat(original.addFork(2, new LogPosition(1, 2, 5), null, "seal").contains(replaced.toVersion())).isFalse();
+    assertThat(
+            original
+                .addFork(2, new LogPosition(1, 2, 5), null, "seal")
+                .contains(replaced.toVersion()))
+        .isFalse();
   }
 
   private void rebuildFromFirstVoter() {

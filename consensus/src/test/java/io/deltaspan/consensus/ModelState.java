@@ -218,7 +218,8 @@ final class ModelState {
   void startServer(int index, Log log, Damage damage) {
     Disk disk = nodes[index].disk();
     if (disk.logs().stream().anyMatch(log::lacksCommitOf)) {
-      throw new AssertionError("a commit is lost: node " + index + " switches to a log without it" + trace);
+      throw new AssertionError(
+          "a commit is lost: node " + index + " switches to a log without it" + trace);
     }
     List<Log> logs = Stream.concat(disk.logs().stream(), Stream.of(log)).toList();
     long promise = Math.max(disk.promisedGeneration(), log.summary().last().generation());
@@ -229,6 +230,12 @@ final class ModelState {
   /** Returns a value that is equal for equal states, whatever their traces. */
   List<Object> createKey() {
     return Arrays.asList(
-        List.of(nodes), committedEntries, nextMemberId, voterMask, mayBeForked, pendingSeal, pendingInstall);
+        List.of(nodes),
+        committedEntries,
+        nextMemberId,
+        voterMask,
+        mayBeForked,
+        pendingSeal,
+        pendingInstall);
   }
 }

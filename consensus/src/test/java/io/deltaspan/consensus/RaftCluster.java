@@ -205,7 +205,7 @@ final class RaftCluster implements AutoCloseable {
                   () -> seedAddresses,
                   () -> knownVoters.getOrDefault(index, List.of()),
                   () -> Optional.ofNullable(knownLeaders.get(index)),
- Optional::empty,
+                  Optional::empty,
                   () -> Optional.of(faultTolerance),
                   faultTolerance,
                   () -> !unregisteredNodes.contains(index),

@@ -59,7 +59,8 @@ final class RaftModel {
   }
 
   /** A leader replaces the id of a restarted node, adds a node or removes one, up to any stage. */
-  static void changeMembers(ModelState state, boolean checksHistory, Consumer<ModelState> successors) {
+  static void changeMembers(
+      ModelState state, boolean checksHistory, Consumer<ModelState> successors) {
     for (int leader : listLeaders(state)) {
       Log log = state.nodes[leader].getLog();
       List<Member> members = log.summary().configuration().members();
@@ -70,7 +71,10 @@ final class RaftModel {
           ModelState next = state.copyState(leader + " removes " + index);
           appendEntry(next, leader, new Configuration(others, members), successors);
         }
-        if (index != leader && !hasLaterGeneration(state.nodes[index], log) && (!checksHistory || state.createReport(index).isContinuedBy(log.summary().history()))) {
+        if (index != leader
+            && !hasLaterGeneration(state.nodes[index], log)
+            && (!checksHistory
+                || state.createReport(index).isContinuedBy(log.summary().history()))) {
           ModelState next = state.copyState(leader + " gives a new id to " + index);
           Member member = new Member("id" + next.nextMemberId++, address);
           next.startServer(index, copyLog(log, member), next.nodes[index].damage());

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
  *
  * <p>The fault assumption: if no disk is rolled back, any number of voters may be absent or wiped.
  * Otherwise at most two may be absent, wiped or rolled back; or, in a recovery that no operator
- * confirms, one is rolled back, one more may be wiped, and any number are absent. After a
- * false confirmation, the model only requires that the two histories stay apart.
+ * confirms, one is rolled back, one more may be wiped, and any number are absent. After a false
+ * confirmation, the model only requires that the two histories stay apart.
  */
 record RecoveryModel(Defect defect) {
   enum Defect {
@@ -132,7 +132,10 @@ record RecoveryModel(Defect defect) {
         for (long jump : new long[] {100, 10_000}) {
           ModelState next = state.copyState("an operator confirms");
           next.mayBeForked = true;
-          long generation = RecoveryRules.chooseGeneration(state.createReports(mask)) + jump + 10L * next.nextMemberId++;
+          long generation =
+              RecoveryRules.chooseGeneration(state.createReports(mask))
+                  + jump
+                  + 10L * next.nextMemberId++;
           recoverWith(next, mask, generation, null, successors);
         }
       }
@@ -190,13 +193,20 @@ record RecoveryModel(Defect defect) {
         List<Log> otherLogs = state.nodes[otherIndex].disk().logs();
         boolean isForked =
             state.nodes[index].disk().logs().stream()
-                .anyMatch(log -> otherLogs.stream().anyMatch(other -> log.lacksCommitOf(other) || other.lacksCommitOf(log)));
+                .anyMatch(
+                    log ->
+                        otherLogs.stream()
+                            .anyMatch(
+                                other -> log.lacksCommitOf(other) || other.lacksCommitOf(log)));
         VoterReport other = reports.get(otherIndex);
         boolean isCounted =
-            RecoveryRules.omitForkedNodes(reports.get(index), List.of(reports.get(index), other)).contains(other);
+            RecoveryRules.omitForkedNodes(reports.get(index), List.of(reports.get(index), other))
+                .contains(other);
         if (isCounted ? isForked : !state.mayBeForked) {
           throw new AssertionError(
-              "node %d %s node %d%s".formatted(index, isCounted ? "counts the forked" : "omits", otherIndex, state.trace));
+              "node %d %s node %d%s"
+                  .formatted(
+                      index, isCounted ? "counts the forked" : "omits", otherIndex, state.trace));
         }
       }
     }
@@ -252,7 +262,9 @@ record RecoveryModel(Defect defect) {
       summary = RecoveryRules.streamLogs(reports).findFirst();
     }
     Optional<Log> source = summary.flatMap(chosen -> findLog(state, chosen));
-    if (!state.mayBeForked && source.isPresent() && !source.get().entries().containsAll(state.committedEntries)) {
+    if (!state.mayBeForked
+        && source.isPresent()
+        && !source.get().entries().containsAll(state.committedEntries)) {
       throw new AssertionError(
           "a commit is lost: "
               + formatMask(mask)
@@ -329,7 +341,9 @@ record RecoveryModel(Defect defect) {
 
   /** Returns whether an operator's confirmation must lose nothing. */
   private static boolean isConfirmable(ModelState state, int respondingMask) {
-    return state.mayBeForked || state.findDamaged(Damage.ROLLED_BACK) == 0 || state.countFailures(respondingMask) <= 2;
+    return state.mayBeForked
+        || state.findDamaged(Damage.ROLLED_BACK) == 0
+        || state.countFailures(respondingMask) <= 2;
   }
 
   private static boolean isAssumed(ModelState state, int respondingMask) {

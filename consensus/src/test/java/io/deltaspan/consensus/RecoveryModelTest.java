@@ -1,6 +1,5 @@
 package io.deltaspan.consensus;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,10 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks {@link RecoveryRules} in a model. A schedule is a string of step kinds, and the search
@@ -26,7 +25,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  * -Dmodel.schedule} and {@code -Dmodel.walkCount} select a larger search.
  */
 final class RecoveryModelTest {
-  /** Append, elect, change members, restart, delete, seal one node, recover, install. F confirms falsely. */
+  /**
+   * Append, elect, change members, restart, delete, seal one node, recover, install. F confirms
+   * falsely.
+   */
   private static final String STEP_KINDS = "AEMRDSCI";
 
   static Stream<String> listSchedules() {
@@ -84,7 +86,8 @@ final class RecoveryModelTest {
     LongAdder commitCount = new LongAdder();
     IntStream.range(0, Integer.getInteger("model.walkCount", 300))
         .parallel()
-        .forEach(seed -> commitCount.add(walkRandomly(model, stepKinds, new SplittableRandom(seed))));
+        .forEach(
+            seed -> commitCount.add(walkRandomly(model, stepKinds, new SplittableRandom(seed))));
     System.out.printf("random walks: %d commits%n", commitCount.sum());
     assertThat(commitCount.sum()).isGreaterThan(300);
   }
@@ -93,8 +96,7 @@ final class RecoveryModelTest {
     ModelState state = new ModelState();
     for (int step = 0; step < 60; step++) {
       List<ModelState> successors = new ArrayList<>();
-      takeStep(
-          model, stepKinds.charAt(random.nextInt(stepKinds.length())), state, successors::add);
+      takeStep(model, stepKinds.charAt(random.nextInt(stepKinds.length())), state, successors::add);
       if (!successors.isEmpty()) {
         state = successors.get(random.nextInt(successors.size()));
         model.checkSurveys(state);
@@ -143,7 +145,8 @@ final class RecoveryModelTest {
     switch (kind) {
       case 'A' -> RaftModel.appendCommand(state, successors);
       case 'E' -> RaftModel.electLeader(state, successors);
-      case 'M' -> RaftModel.changeMembers(state, model.defect() != Defect.NO_HISTORY_CHECK, successors);
+      case 'M' ->
+          RaftModel.changeMembers(state, model.defect() != Defect.NO_HISTORY_CHECK, successors);
       case 'R' -> model.restartNode(state, successors);
       case 'D' -> model.releaseNode(state, successors);
       case 'S' -> model.sealOneNode(state, successors);

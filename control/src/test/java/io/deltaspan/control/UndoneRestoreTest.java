@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Node 0 is the only voter, and node 1 a worker. */
 class UndoneRestoreTest {
   @Test
-  void workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLog(@TempDir Path directory)
+  void workerThatWasCutOffAcceptsTheLeaderOfTheOriginalLogOnceItIsResumed(@TempDir Path directory)
       throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
       Path data = cluster.getDirectory(0);
@@ -48,6 +48,7 @@ class UndoneRestoreTest {
       cluster.startNode(0);
       waitUntil("the original log has a leader", () -> readTerm(cluster, 0) > originalTerm);
       cluster.network.healLinks();
+      VoterLossTest.resumeAfterFork(cluster);
       waitUntil("the worker follows the leader without a restart", () -> followsLeader(cluster));
 
       assertThat(requestDeletion(cluster)).as("a deletion in the lower term").isTrue();

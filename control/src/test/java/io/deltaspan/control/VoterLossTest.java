@@ -335,7 +335,7 @@ class VoterLossTest {
   }
 
   /** Asserts that the worker 1 stays out of the history of the voter 0, until that is resumed. */
-  private static void resumeAfterFork(ControlCluster cluster) {
+  static void resumeAfterFork(ControlCluster cluster) {
     ControlPlane control = cluster.getNode(0).control().getControlPlane();
     waitUntil("the collection is suspended", () -> control.getClusterView().suspensionId() != null);
     assertThat(control.getClusterView().forkNotice()).contains(ControlCluster.getAddress(1));

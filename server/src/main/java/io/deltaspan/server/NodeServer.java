@@ -344,7 +344,8 @@ public final class NodeServer implements AutoCloseable {
             new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
             config.tls() ? credentials : null,
             HttpListener.Limits.forNode(config.threadCount(), config.memoryBytes()),
-            new ApiServer(allRoutes, authenticator, metrics, node::getAffiliation, config.memoryBytes())));
+            new ApiServer(
+                allRoutes, authenticator, metrics, node::getAffiliation, config.memoryBytes())));
   }
 
   /** Returns the HTTP address of the node at {@code address}: the next port. */

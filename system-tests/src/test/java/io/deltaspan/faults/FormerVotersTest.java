@@ -1,12 +1,9 @@
 package io.deltaspan.faults;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Stream;
 import static io.deltaspan.testing.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
@@ -18,6 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The votes of three machines move away. They return cut off, one of them on an old volume. */
@@ -37,7 +37,8 @@ class FormerVotersTest {
     cluster.listNodes().forEach(cluster::startNode);
     List<String> machines = awaitVoters(List.of()).subList(0, 3);
     commonVoters = cluster.selectNodes(node -> node.voter() && !machines.contains(node.machine()));
-    formerNodes = machines.stream().flatMap(machine -> cluster.listNodes(machine).stream()).toList();
+    formerNodes =
+        machines.stream().flatMap(machine -> cluster.listNodes(machine).stream()).toList();
     otherNodes = new ArrayList<>(cluster.listNodes());
     otherNodes.removeAll(formerNodes);
     otherNodes.add(cluster.getSpareNode());
@@ -99,8 +100,7 @@ class FormerVotersTest {
     waitUntil(
         "the minority refuses requests",
         () -> catchThrowable(createClient(formerNodes, Duration.ZERO)::listTokens) != null);
-    assertThatThrownBy(minority::resumeCluster)
-        .hasMessageContaining("has a leader");
+    assertThatThrownBy(minority::resumeCluster).hasMessageContaining("has a leader");
     assertAllNodesLeadToTheMajority("ana");
 
     cluster.killAllNodes();
@@ -156,8 +156,7 @@ class FormerVotersTest {
   private DeltaspanClient createClient(List<LocalNode> nodes, Duration retryTimeout) {
     List<String> addresses = nodes.stream().map(LocalNode::getHttpAddress).toList();
     return new DeltaspanClient(
-            new ClientConfig(addresses, cluster.getClientConfig().token(), null),
-            retryTimeout)
+            new ClientConfig(addresses, cluster.getClientConfig().token(), null), retryTimeout)
         .failOnRecoveryWait();
   }
 }

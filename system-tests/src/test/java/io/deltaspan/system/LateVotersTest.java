@@ -52,7 +52,9 @@ class LateVotersTest {
             "a new client is refused",
             () -> catchThrowable(createClient(cluster, List.of(source, late))::listTokens) != null);
       }
-      cluster.run("token", "create", "cy").requireFailure(2, "two clusters", source.getHttpAddress());
+      cluster
+          .run("token", "create", "cy")
+          .requireFailure(2, "two clusters", source.getHttpAddress());
       assertThat(old.listTokens()).extracting(Token::name).containsExactly("ana");
 
       for (LocalNode late : lateNodes) {

@@ -1,11 +1,11 @@
 package io.deltaspan.system;
 
-import io.deltaspan.cli.Redundancy;
-import static org.assertj.core.api.Assertions.contentOf;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.deltaspan.api.Job;
+import io.deltaspan.cli.Redundancy;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;

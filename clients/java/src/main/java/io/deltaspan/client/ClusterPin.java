@@ -58,7 +58,10 @@ final class ClusterPin {
   private void checkAddresses(String respondingAddress, String clusterId) {
     List<CompletableFuture<Optional<String>>> calls =
         addresses.stream()
-            .map(address -> CompletableFuture.supplyAsync(() -> clusterIdFetcher.apply(address), Thread::startVirtualThread))
+            .map(
+                address ->
+                    CompletableFuture.supplyAsync(
+                        () -> clusterIdFetcher.apply(address), Thread::startVirtualThread))
             .toList();
     for (int index = 0; index < calls.size(); index++) {
       String otherId = calls.get(index).join().orElse(clusterId);

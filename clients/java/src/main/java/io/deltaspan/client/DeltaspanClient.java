@@ -129,7 +129,8 @@ public final class DeltaspanClient {
       return plan;
     }
     CatalogRebuild rebuild =
-        sendRepair("POST", "/v1/cluster/rebuild?generation=" + plan.generation(), CatalogRebuild.class);
+        sendRepair(
+            "POST", "/v1/cluster/rebuild?generation=" + plan.generation(), CatalogRebuild.class);
     transport.forgetCluster();
     return rebuild;
   }

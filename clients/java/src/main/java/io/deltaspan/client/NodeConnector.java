@@ -1,10 +1,10 @@
 package io.deltaspan.client;
 
-import io.deltaspan.api.ClusterHeaders;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.deltaspan.api.ApiRevision;
+import io.deltaspan.api.ClusterHeaders;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -88,7 +88,8 @@ final class NodeConnector {
 
   private Optional<String> fetchClusterId(String address) {
     try {
-      HttpURLConnection connection = openConnection(address, HEALTH_PATH, CLUSTER_CHECK_TIMEOUT, CLUSTER_CHECK_TIMEOUT);
+      HttpURLConnection connection =
+          openConnection(address, HEALTH_PATH, CLUSTER_CHECK_TIMEOUT, CLUSTER_CHECK_TIMEOUT);
       var _ = fetchHealth(connection);
       return Optional.ofNullable(connection.getHeaderField(ClusterHeaders.CLUSTER_ID));
     } catch (IOException | DeltaspanException _) {

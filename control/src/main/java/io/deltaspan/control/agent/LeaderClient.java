@@ -1,18 +1,16 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.control.protocol.LeaderProtocol.ForkReport;
-import java.util.function.Supplier;
-import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.RecoveryWait;
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.consensus.KnownClusterState;
-import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
+import io.deltaspan.control.protocol.LeaderProtocol.ForkReport;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.control.protocol.Signal;
@@ -23,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +95,7 @@ public final class LeaderClient {
             this::getSeedAddresses,
             identity::getVoterAddresses,
             identity::findKnownLeader,
- history::findFollowedVersion,
+            history::findFollowedVersion,
             identity::findFaultTolerance,
             faultToleranceOption,
             () -> registrationFailure == null,
@@ -184,12 +182,14 @@ public final class LeaderClient {
       throw refuseLeader(
           probe,
           version,
-          "the node belongs to cluster %s, and %s leads cluster %s".formatted(clusterId, address, probe.clusterId()));
+          "the node belongs to cluster %s, and %s leads cluster %s"
+              .formatted(clusterId, address, probe.clusterId()));
     }
     // This waits for the logs, and therefore precedes the lock.
     List<CatalogVersion> seenVersions = history.listVersions();
     if (version != null && version.conflictsWithAny(seenVersions)) {
-      throw refuseLeader(probe, version, LeaderProtocol.FORK_REASON + " than its leader at " + address);
+      throw refuseLeader(
+          probe, version, LeaderProtocol.FORK_REASON + " than its leader at " + address);
     }
     synchronized (this) {
       long term = probe.fence().epoch().term();
@@ -210,7 +210,8 @@ public final class LeaderClient {
   }
 
   /** Reports the fork to the leader of {@code probe} and to this node's own. */
-  private DeltaspanException refuseLeader(NodeProtocol.Probe probe, @Nullable CatalogVersion version, String reason) {
+  private DeltaspanException refuseLeader(
+      NodeProtocol.Probe probe, @Nullable CatalogVersion version, String reason) {
     recordFork(reason);
     String address = probe.leaderAddress();
     tasks.startExclusiveTask(
@@ -219,10 +220,17 @@ public final class LeaderClient {
         () -> {
           String ownLeader = findProbingLeader();
           if (ownLeader != null && version != null) {
-            var _ = sendReport(ownLeader, new ForkReport(address, probe.clusterId(), List.of(version), address));
+            var _ =
+                sendReport(
+                    ownLeader,
+                    new ForkReport(address, probe.clusterId(), List.of(version), address));
           }
           ForkReport report =
-              new ForkReport(endpoint.getAddress(), identity.getClusterId(), history.listVersions(), ownLeader);
+              new ForkReport(
+                  endpoint.getAddress(),
+                  identity.getClusterId(),
+                  history.listVersions(),
+                  ownLeader);
           var _ = Futures.awaitResult(sendReport(address, report));
         });
     return new DeltaspanException(ErrorCode.CONFLICT, reason);
@@ -244,7 +252,8 @@ public final class LeaderClient {
         && System.nanoTime() - forkSeenAtNanos < 3 * getDiscoveryTimeout().toNanos()
         && findProbingLeader() == null) {
       throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE, endpoint.getAddress() + " has no leader; " + reason + refusalSuffix);
+          ErrorCode.UNAVAILABLE,
+          endpoint.getAddress() + " has no leader; " + reason + refusalSuffix);
     }
   }
 
@@ -323,7 +332,10 @@ public final class LeaderClient {
         () -> {
           failIfForked();
           return new ClusterRequest<>(
-              history.findFollowedVersion().map(version -> version.history().computeGenerationId()).orElse(""),
+              history
+                  .findFollowedVersion()
+                  .map(version -> version.history().computeGenerationId())
+                  .orElse(""),
               request);
         });
   }

@@ -1,10 +1,9 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
-import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
@@ -260,7 +259,10 @@ public final class NodeAgent {
     }
     try {
       identity.updateLeader(
-          latest.nodeListVersion().term(), latest.voterAddresses(), clusterFaultTolerance, leader.getHistory().findFollowedVersion().orElse(null));
+          latest.nodeListVersion().term(),
+          latest.voterAddresses(),
+          clusterFaultTolerance,
+          leader.getHistory().findFollowedVersion().orElse(null));
       isStoreFailureLogged = false;
     } catch (UncheckedIOException failure) {
       // A node with a full disk must still collect garbage.
@@ -292,7 +294,9 @@ public final class NodeAgent {
     LeaderProtocol.Enrollment enrollment;
     try {
       enrollment =
-          leader.registerNode(new LeaderProtocol.RegistrationRequest(command, previousAddress, leader.getHistory().listVersions()));
+          leader.registerNode(
+              new LeaderProtocol.RegistrationRequest(
+                  command, previousAddress, leader.getHistory().listVersions()));
     } catch (DeltaspanException failure) {
       if (!Objects.equals(command.clusterId(), identity.getClusterId())) {
         // A rebuild has adopted the node during the call.

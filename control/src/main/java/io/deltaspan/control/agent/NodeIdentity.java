@@ -1,11 +1,11 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.common.DurableFiles;
 import io.deltaspan.common.FileScrubber;
 import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.consensus.KnownClusterState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +38,8 @@ public final class NodeIdentity extends FileScrubber {
       @Nullable String clusterId,
       List<String> voterAddresses,
       @Nullable Long leaderTerm,
-      @Nullable Integer faultTolerance, @Nullable CatalogVersion followedVersion) {}
+      @Nullable Integer faultTolerance,
+      @Nullable CatalogVersion followedVersion) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
@@ -56,7 +57,8 @@ public final class NodeIdentity extends FileScrubber {
     super(file);
     this.file = file;
     content =
-        new Content(FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of(), null, null, null);
+        new Content(
+            FORMAT_VERSION, UUID.randomUUID().toString(), null, List.of(), null, null, null);
     Content stored = readContent(file).orElse(null);
     if (stored == null) {
       if (Files.exists(file)) {
@@ -72,7 +74,8 @@ public final class NodeIdentity extends FileScrubber {
             stored.clusterId(),
             stored.voterAddresses(),
             stored.leaderTerm(),
-            stored.faultTolerance(), stored.followedVersion());
+            stored.faultTolerance(),
+            stored.followedVersion());
     if (RELEASED_VERSIONS.contains(stored.version())) {
       try {
         writeContent(content);
@@ -119,10 +122,15 @@ public final class NodeIdentity extends FileScrubber {
             clusterId,
             voterAddresses,
             content.leaderTerm(),
-            content.faultTolerance(), content.followedVersion()));
+            content.faultTolerance(),
+            content.followedVersion()));
   }
 
-  synchronized void updateLeader(long term, List<String> voterAddresses, int faultTolerance, @Nullable CatalogVersion version) {
+  synchronized void updateLeader(
+      long term,
+      List<String> voterAddresses,
+      int faultTolerance,
+      @Nullable CatalogVersion version) {
     updateContent(
         new Content(
             FORMAT_VERSION,
@@ -130,12 +138,14 @@ public final class NodeIdentity extends FileScrubber {
             content.clusterId(),
             voterAddresses,
             term,
-            faultTolerance, version));
+            faultTolerance,
+            version));
   }
 
   /** Keeps only the disk's id. With a null {@code clusterId}, any cluster may register it. */
   public synchronized void resetCluster(@Nullable String clusterId) {
-    updateContent(new Content(FORMAT_VERSION, content.diskId(), clusterId, List.of(), null, null, null));
+    updateContent(
+        new Content(FORMAT_VERSION, content.diskId(), clusterId, List.of(), null, null, null));
   }
 
   private void updateContent(Content updated) {

@@ -1,6 +1,5 @@
 package io.deltaspan.control.leader;
 
-import io.deltaspan.control.membership.ForkMonitor;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -11,6 +10,7 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.ClusterSettings;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.health.HealthMonitor;
+import io.deltaspan.control.membership.ForkMonitor;
 import io.deltaspan.control.membership.Member;
 import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.membership.VoterManager;
@@ -298,7 +298,8 @@ final class Leader implements AutoCloseable {
                 disk.getStatus(),
                 Admission.findWriteRefusal(settings, members.values()).orElse(null),
                 settings.lostCommitNotice(),
-                settings.findSuspensionId(), forks.describeForks()));
+                settings.findSuspensionId(),
+                forks.describeForks()));
   }
 
   /** Discards the read if the term ended during it, since the log may then reset the catalog. */

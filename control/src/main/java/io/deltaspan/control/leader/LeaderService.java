@@ -85,7 +85,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
           return new NodeRegistrar(current.getContext())
               .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress());
         });
-    endpoint.register(LeaderProtocol.REPORT_FORK, report -> getLeader().getForks().recordReport(report));
+    endpoint.register(
+        LeaderProtocol.REPORT_FORK, report -> getLeader().getForks().recordReport(report));
     endpoint.register(
         LeaderProtocol.CONFIRM_VERSION,
         _ -> {
@@ -201,7 +202,8 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     endpoint.register(
         ClusterRequest.wrapMethod(method),
         wrapped -> {
-          String generationId = getLeader().getContext().log().getLeaderVersion().history().computeGenerationId();
+          String generationId =
+              getLeader().getContext().log().getLeaderVersion().history().computeGenerationId();
           if (!wrapped.generationId().isEmpty() && !wrapped.generationId().equals(generationId)) {
             throw new DeltaspanException(
                 ErrorCode.UNAVAILABLE,

@@ -90,7 +90,9 @@ public final class ForkMonitor {
     List<String> notices = new ArrayList<>();
     List<ForkReport> forked = listReports(false);
     if (!forked.isEmpty()) {
-      notices.add(describeNodes(forked) + " have another history of this cluster, and stay out of this one");
+      notices.add(
+          describeNodes(forked)
+              + " have another history of this cluster, and stay out of this one");
     }
     listReports(true).stream()
         .collect(Collectors.groupingBy(report -> String.valueOf(report.clusterId())))
@@ -117,7 +119,10 @@ public final class ForkMonitor {
               .formatted(describeNodes(forked)));
     }
     T response = commit.get();
-    forked.stream().map(report -> adoptNode(report.address())).toList().forEach(CompletableFuture::join);
+    forked.stream()
+        .map(report -> adoptNode(report.address()))
+        .toList()
+        .forEach(CompletableFuture::join);
     return response;
   }
 
@@ -128,7 +133,8 @@ public final class ForkMonitor {
         .adoptNode(address, getClusterId())
         .exceptionally(
             failure -> {
-              LOG.warn("cannot adopt {}: {}", address, DeltaspanException.from(failure).getMessage());
+              LOG.warn(
+                  "cannot adopt {}: {}", address, DeltaspanException.from(failure).getMessage());
               return false;
             })
         .whenComplete((_, _) -> entriesByAddress.remove(address));
@@ -148,7 +154,8 @@ public final class ForkMonitor {
     if (context.catalog().getSettings().lostCommitNotice() == null) {
       commitNotice(notice);
     }
-    if (confirmOtherLeaders(forked).stream().anyMatch(context.log().getLeaderVersion()::isOverruledBy)) {
+    if (confirmOtherLeaders(forked).stream()
+        .anyMatch(context.log().getLeaderVersion()::isOverruledBy)) {
       commitNotice(OVERRULED_REASON + ", since the one that it left has a leader: " + notice);
     }
   }
@@ -169,7 +176,11 @@ public final class ForkMonitor {
                 address ->
                     context
                         .endpoint()
-                        .call(address, LeaderProtocol.CONFIRM_VERSION, true, context.timings().probeTimeout()))
+                        .call(
+                            address,
+                            LeaderProtocol.CONFIRM_VERSION,
+                            true,
+                            context.timings().probeTimeout()))
             .toList();
     return calls.stream()
         .filter(call -> call.handle((_, failure) -> failure == null).join())
@@ -191,7 +202,8 @@ public final class ForkMonitor {
         .limit(MAX_NAMED_NODE_COUNT)
         .map(report -> context.catalog().describeNode(report.address()))
         .collect(
-            Collectors.joining(", ", "the nodes ", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
+            Collectors.joining(
+                ", ", "the nodes ", omittedCount > 0 ? " and " + omittedCount + " more" : ""));
   }
 
   private String getClusterId() {

@@ -359,7 +359,9 @@ public final class Membership {
               new NodeProtocol.Epoch(context.term(), nodeListSequence),
               voterAddresses,
               context.endpoint().getTimeoutScale(),
-              exclusions.listFaults(context.getNanos()), forks.seesOtherCluster(), requestRefusal);
+              exclusions.listFaults(context.getNanos()),
+              forks.seesOtherCluster(),
+              requestRefusal);
       NodeProtocol.LeaderTimes times = context.clock().readTimes();
       for (Peer peer : peers.values()) {
         if (isProbeDue(peer)) {
@@ -493,7 +495,11 @@ public final class Membership {
   }
 
   private Runnable prepareProbe(
-      Peer peer, long tombstoneCount, Directory directory, NodeProtocol.LeaderTimes times, CatalogVersion version) {
+      Peer peer,
+      long tombstoneCount,
+      Directory directory,
+      NodeProtocol.LeaderTimes times,
+      CatalogVersion version) {
     NodeProtocol.Probe probe =
         new NodeProtocol.Probe(
             context.catalog().getSettings().clusterId(),
@@ -502,7 +508,10 @@ public final class Membership {
             fences.getFence(),
             tombstoneCount,
             directory,
-            times, version.history().computeGenerationId(), peer.detector.isLive() ? null : version.history(), version.committed());
+            times,
+            version.history().computeGenerationId(),
+            peer.detector.isLive() ? null : version.history(),
+            version.committed());
     peer.unansweredSinceNanos = Math.min(peer.unansweredSinceNanos, clockNanos);
     RpcMethod<NodeProtocol.Probe, Heartbeat> method =
         peer.probing ? NodeProtocol.URGENT_PROBE : NodeProtocol.PROBE;

@@ -50,7 +50,8 @@ public final class NodeRegistrar {
     }
     int nodeId = context.commitCommand(command).asInt();
     ClusterSettings settings = catalog.getSettings();
-    return new LeaderProtocol.Enrollment(settings.clusterId(), nodeId, settings.faultTolerance(), context.log().getLeaderVersion());
+    return new LeaderProtocol.Enrollment(
+        settings.clusterId(), nodeId, settings.faultTolerance(), context.log().getLeaderVersion());
   }
 
   /**

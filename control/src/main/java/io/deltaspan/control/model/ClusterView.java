@@ -26,4 +26,5 @@ public record ClusterView(
     DiskStatus disk,
     @Nullable String writeRefusal,
     @Nullable String collectionSuspension,
-    @Nullable String suspensionId, @Nullable String forkNotice) {}
+    @Nullable String suspensionId,
+    @Nullable String forkNotice) {}

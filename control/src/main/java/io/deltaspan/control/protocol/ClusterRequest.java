@@ -11,7 +11,10 @@ import io.deltaspan.transport.rpc.RpcMethod;
  * @param generationId empty if the caller has followed no leader yet
  */
 public record ClusterRequest<Q>(String generationId, Q request) {
-  /** Returns the form in which {@code method} is sent; a call that a leader takes from any node is not. */
+  /**
+   * Returns the form in which {@code method} is sent; a call that a leader takes from any node is
+   * not.
+   */
   public static <Q, R> RpcMethod<ClusterRequest<Q>, R> wrapMethod(RpcMethod<Q, R> method) {
     RpcMethod.Codec<Q> codec = method.requestCodec();
     return new RpcMethod<>(

@@ -1,7 +1,7 @@
 package io.deltaspan.control.protocol;
 
-import io.deltaspan.consensus.CatalogVersion;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
 public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
-  public record Enrollment(String clusterId, int nodeId, int faultTolerance, CatalogVersion version) {}
+  public record Enrollment(
+      String clusterId, int nodeId, int faultTolerance, CatalogVersion version) {}
 
   /**
    * A submission that the leader does not append to its log from {@code deadlineMillis} on.
@@ -72,7 +73,9 @@ public final class LeaderProtocol {
 
   /** {@code previousAddress} is the one from which the operator has moved the data directory. */
   public record RegistrationRequest(
-      Command.RegisterNode command, @Nullable String previousAddress, List<CatalogVersion> versions) {}
+      Command.RegisterNode command,
+      @Nullable String previousAddress,
+      List<CatalogVersion> versions) {}
 
   /**
    * A node that may have another history than the leader, or belong to another cluster.
@@ -80,7 +83,10 @@ public final class LeaderProtocol {
    * @param leaderAddress the leader that it follows
    */
   public record ForkReport(
-      String address, @Nullable String clusterId, List<CatalogVersion> versions, @Nullable String leaderAddress) {}
+      String address,
+      @Nullable String clusterId,
+      List<CatalogVersion> versions,
+      @Nullable String leaderAddress) {}
 
   public record UploadSize(long artifactId, int sizeBytes) {}
 

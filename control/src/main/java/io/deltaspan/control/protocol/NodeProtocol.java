@@ -1,7 +1,7 @@
 package io.deltaspan.control.protocol;
 
-import io.deltaspan.consensus.LogPosition;
 import io.deltaspan.consensus.GenerationHistory;
+import io.deltaspan.consensus.LogPosition;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.StageResult;
@@ -50,7 +50,9 @@ public final class NodeProtocol {
       Epoch nodeListVersion,
       List<String> voterAddresses,
       int timeoutScale,
-      List<NodeFault> faults, boolean seesOtherCluster, @Nullable String requestRefusal) {}
+      List<NodeFault> faults,
+      boolean seesOtherCluster,
+      @Nullable String requestRefusal) {}
 
   /**
    * The leader's clocks.
@@ -74,7 +76,10 @@ public final class NodeProtocol {
       Fence fence,
       long tombstoneCount,
       Directory directory,
-      LeaderTimes times, String generationId, @Nullable GenerationHistory history, LogPosition committed) {}
+      LeaderTimes times,
+      String generationId,
+      @Nullable GenerationHistory history,
+      LogPosition committed) {}
 
   /**
    * A node's answer to a probe.

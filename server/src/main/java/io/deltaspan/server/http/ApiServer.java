@@ -1,15 +1,14 @@
 package io.deltaspan.server.http;
 
-import io.deltaspan.common.Role;
-import java.util.function.Supplier;
-import io.deltaspan.api.ClusterHeaders;
-import io.deltaspan.control.ClusterAffiliation;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import io.deltaspan.api.BodyLimit;
+import io.deltaspan.api.ClusterHeaders;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.MemoryPool;
+import io.deltaspan.common.Role;
+import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.netty.handler.codec.http.HttpRequest;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +44,11 @@ public final class ApiServer {
 
   /** {@code memoryBytes} is the node's budget, of which requests get a part. */
   public ApiServer(
-      List<Route> routes, Authenticator authenticator, NodeMetrics metrics, Supplier<ClusterAffiliation> affiliationSupplier, long memoryBytes) {
+      List<Route> routes,
+      Authenticator authenticator,
+      NodeMetrics metrics,
+      Supplier<ClusterAffiliation> affiliationSupplier,
+      long memoryBytes) {
     this.routes = routes;
     this.authenticator = authenticator;
     this.metrics = metrics;

@@ -1,12 +1,12 @@
 package io.deltaspan.server.http;
 
-import io.deltaspan.api.ClusterHeaders;
-import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.api.ApiRevision;
+import io.deltaspan.api.ClusterHeaders;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
+import io.deltaspan.control.ClusterAffiliation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;

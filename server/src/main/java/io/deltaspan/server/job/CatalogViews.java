@@ -80,7 +80,8 @@ public final class CatalogViews {
         view.disk().headroomBytes(),
         view.writeRefusal(),
         view.collectionSuspension(),
-        view.suspensionId(), view.forkNotice());
+        view.suspensionId(),
+        view.forkNotice());
   }
 
   private static ClusterStatus.Node describeNode(NodeRecord record, ClusterView view) {

@@ -1,6 +1,5 @@
 package io.deltaspan.server.http;
 
-import io.deltaspan.control.ClusterAffiliation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.BodyLimit;
@@ -9,6 +8,7 @@ import io.deltaspan.api.LoadRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
+import io.deltaspan.control.ClusterAffiliation;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.metrics.NodeMetrics;
 import io.deltaspan.transport.tls.ClusterCredentials;
@@ -101,7 +101,11 @@ class ApiServerTest {
             null,
             new HttpListener.Limits(1, REQUEST_LIMIT, readTimeout, WRITE_TIMEOUT),
             new ApiServer(
-                routes, new Authenticator(null, CREDENTIALS), new NodeMetrics(null), () -> ClusterAffiliation.NONE, 64 << 20));
+                routes,
+                new Authenticator(null, CREDENTIALS),
+                new NodeMetrics(null),
+                () -> ClusterAffiliation.NONE,
+                64 << 20));
   }
 
   private static Route.Builder declareRoute(String request) {
