@@ -34,6 +34,10 @@
       <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.locationtech.jts</groupId>
+      <artifactId>jts-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.deltaspan</groupId>
       <artifactId>deltaspan-test-support</artifactId>
       <version>${project.version}</version>

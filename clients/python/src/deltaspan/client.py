@@ -10,14 +10,14 @@ import uuid
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, Literal, Self
+from typing import TYPE_CHECKING, Any, Literal, Self
 
 from deltaspan.backups import BackupMethods
 from deltaspan.config import ClientConfig
 from deltaspan.connector import Request
 from deltaspan.errors import ConflictError, InvalidInputError, NotFoundError
 from deltaspan.exports import ExportMethods
-from deltaspan.inputs import Input, list_inputs
+from deltaspan.inputs import ArrowStream, Input, list_inputs
 from deltaspan.loading import (
     Load,
     add_derivation_options,
@@ -41,9 +41,13 @@ from deltaspan.outputs import FileFormat
 from deltaspan.results import MstResult, SsspResult
 from deltaspan.rows import Rows
 from deltaspan.session import Session
+from deltaspan.snapping import snap_points
 from deltaspan.tokens import TokenMethods
 from deltaspan.transport import Transport, create_post, format_path, logger
 from deltaspan.values import VertexIds, Weight, format_ids, format_weight, parse_duration
+
+if TYPE_CHECKING:
+    import pandas as pd
 
 _PAGE_SIZE = 1000
 
@@ -422,6 +426,24 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
     def delete_snapshot(self, snapshot: Snapshot | str) -> None:
         """Delete a snapshot. Its jobs must be deleted first."""
         self._delete_snapshot(_get_name(snapshot), self._resolve_id(snapshot))
+
+    def snap_points(
+        self,
+        snapshot: Snapshot | str,
+        points: pd.DataFrame | ArrowStream,
+        *,
+        columns: Mapping[str, str] | None = None,
+        max_snap_distance: float | None = None,
+    ) -> pd.DataFrame:
+        """Return ``points`` with the nearest ``vertex`` and its ``snap_distance`` in meters.
+
+        Args:
+            points: A table with ``longitude`` and ``latitude`` in WGS 84.
+            columns: Their names, such as ``{"longitude": "x", "latitude": "y"}``.
+            max_snap_distance: Both new columns are null for a point that is farther away.
+        """
+        stored = self._session.fetch_snapshot(_get_name(snapshot), _get_id(snapshot))
+        return snap_points(self._session, stored, points, columns or {}, max_snap_distance)
 
     def run_sssp(
         self,

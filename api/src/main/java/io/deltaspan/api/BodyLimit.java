@@ -14,6 +14,7 @@ public enum BodyLimit {
       "too many targets: with the sources, their ids take",
       "that is about 1.6 million ids of 7 characters or 760000 of 19, so split the targets or pairs among several exports"),
   DEMANDS(1 << 30, "the table of demands takes", "compress it, or write it as Parquet"),
+  POINTS(16 << 20, "the points take", "send at most 100000 at a time"),
   EXCERPTS(16 << 20, "the excerpts take", "send only the ranges that the responses ask for"),
   CHUNK(UploadedChunk.MAX_SIZE_BYTES, "the uploaded chunk has", "cut the file into smaller chunks");
 

@@ -90,6 +90,7 @@ public final class Main {
     commands.put("node", NodeCommand.class);
     commands.put("load", LoadCommand.class);
     commands.put("generate", GenerateCommand.class);
+    commands.put("snap", SnapCommand.class);
     commands.put("sssp", SsspCommand.class);
     commands.put("mst", MstCommand.class);
     commands.put("job", JobCommand.class);

@@ -47,6 +47,7 @@ import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.query.rows.ExportPlanner;
 import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.rows.SplitService;
+import io.deltaspan.query.snap.SnapQuery;
 import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
@@ -307,7 +308,8 @@ public final class NodeServer implements AutoCloseable {
             new DistanceQuery(results, resolver, replicaNodes, resources, config.dataDirectory()),
             jobRows.join(),
             new ServerExports(types.getType(ExportJob.class), services),
-            new SnapshotExporter(control, locator, artifacts, replicaNodes, resources, survey));
+            new SnapshotExporter(control, locator, artifacts, replicaNodes, resources, survey),
+            new SnapQuery(control, artifacts, replicaNodes, resources));
     // The cleanup can wait for a leader or a hung mount, so it gets a thread while it runs.
     ExecutorService cleaner =
         new ThreadPoolExecutor(

@@ -188,6 +188,22 @@ class OpenApiTest {
     callOperation(200, "POST /v1/snapshots/described/export-plan", "{}");
     callOperation(
         200, "POST /v1/snapshots/described/export-piece", "{'export': {}, 'cell': 0, 'index': 0}");
+    String vertices = callOperation(200, "POST /v1/uploads", "id,x,y\n7,2.35,48.85\n");
+    runJob(
+        "derive",
+        "{'name': 'described-located', 'base': 'described', 'files': [{'name': 'v', 'change': 'set_vertices', 'chunks': [%s]}]}"
+            .formatted(vertices));
+    assertThat(
+            callOperation(
+                200,
+                "POST /v1/snapshots/described-located/snap",
+                "{'longitudes': [2.35, 0], 'latitudes': [48.85, 0], 'max_snap_distance': 10}"))
+        .isEqualToIgnoringWhitespace(
+            "{'points': [{'vertex': '7', 'snap_distance': 0.0}, {}]}".replace('\'', '"'));
+    callOperation(
+        400,
+        "POST /v1/snapshots/described-located/snap",
+        "{'longitudes': [200], 'latitudes': [0]}");
     getBody("/v1/jobs?state=complete&limit=2");
     getBody(search + "/trace");
     getBody(search + "/distance?source=0&vertex=2");

@@ -25,6 +25,8 @@ import io.deltaspan.api.PruneRequest;
 import io.deltaspan.api.ServerExport;
 import io.deltaspan.api.ServerExportRequest;
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.api.SnapRequest;
+import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.Token;
@@ -43,6 +45,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -519,6 +522,30 @@ public final class DeltaspanClient {
         "/v1/snapshots/" + encode(comparison.load().name()) + "/compare",
         comparison,
         Snapshot.class);
+  }
+
+  /** Returns the nearest vertex of each of any number of points, in their order. */
+  public List<SnappedPoints.Point> snapPoints(
+      String snapshotName, SnapRequest request, ProgressListener listener) {
+    String path =
+        "/v1/snapshots/"
+            + encode(snapshotName)
+            + "/snap?snapshot_id="
+            + getSnapshot(snapshotName).snapshotId();
+    List<SnappedPoints.Point> points = new ArrayList<>();
+    for (int start = 0, count = request.longitudes().size();
+        start < count;
+        start += SnapRequest.MAX_POINT_COUNT) {
+      listener.reportProgress("snap", (double) start / count);
+      int end = Math.min(count, start + SnapRequest.MAX_POINT_COUNT);
+      SnapRequest batch =
+          new SnapRequest(
+              request.longitudes().subList(start, end),
+              request.latitudes().subList(start, end),
+              request.maxSnapDistance());
+      points.addAll(post(path, batch, SnappedPoints.class).points());
+    }
+    return points;
   }
 
   /** Sends one request of {@link SnapshotLoad#previewInput}. */

@@ -13,6 +13,10 @@ import java.util.Set;
 public record CellCoordinates(long[] longitudeCodes, long[] latitudeCodes) {
   public static final long UNKNOWN = 0;
 
+  /** Completes the error for a point that is not {@link #isValid}. */
+  public static final String RANGE_RULE =
+      "needs a longitude from -180 to 180 and a latitude from -90 to 90; convert projected coordinates to WGS 84 (EPSG:4326)";
+
   private static final double UNITS_PER_DEGREE = 1e7;
   private static final long ZERO_CODE = 1_800_000_001L;
   private static final String LONGITUDES = "longitudes";
@@ -27,6 +31,10 @@ public record CellCoordinates(long[] longitudeCodes, long[] latitudeCodes) {
   /** Returns the coordinates of {@code cell}, from the node's cache when they are there. */
   public static CellCoordinates load(PartSource parts, int cell) {
     return parts.getDecoded(getPartId(cell), DECODER);
+  }
+
+  public static boolean isValid(double longitude, double latitude) {
+    return Math.abs(longitude) <= 180 && Math.abs(latitude) <= 90;
   }
 
   public static long encodeDegrees(double degrees) {

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * changes.
  */
 public final class CoordinateWriter {
-  private static final double[] MAX_DEGREES = {180, 90};
 
   private record Cell(int ownedCount, SpillBuffer vertexIds) {}
 
@@ -75,7 +74,7 @@ public final class CoordinateWriter {
   }
 
   private ValueJoin distributeRows() {
-    long maxCode = CellCoordinates.encodeDegrees(MAX_DEGREES[0]);
+    long maxCode = CellCoordinates.encodeDegrees(180);
     ValueJoin rows =
         new ValueJoin(
             exchange,
@@ -93,8 +92,7 @@ public final class CoordinateWriter {
               }
             });
     refuseRow(
-        Reductions.minValue(exchange, firstInvalidRow),
-        "a vertex needs a longitude from -180 to 180 and a latitude from -90 to 90, or neither; convert projected coordinates to WGS 84 (EPSG:4326)");
+        Reductions.minValue(exchange, firstInvalidRow), "the vertex " + CellCoordinates.RANGE_RULE);
     return rows;
   }
 
@@ -102,13 +100,17 @@ public final class CoordinateWriter {
   private void encodeRows(long firstRow, long[][] values) {
     for (int row = 0; row < values[0].length; row++) {
       boolean isUnknown = values[0][row] == ValueTable.EMPTY && values[1][row] == ValueTable.EMPTY;
-      for (int axis = 0; axis < values.length; axis++) {
-        double degrees = Double.longBitsToDouble(values[axis][row]);
-        boolean isValid = Math.abs(degrees) <= MAX_DEGREES[axis];
-        values[axis][row] =
-            isValid ? CellCoordinates.encodeDegrees(degrees) : CellCoordinates.UNKNOWN;
-        firstInvalidRow =
-            isValid || isUnknown ? firstInvalidRow : Math.min(firstInvalidRow, firstRow + row);
+      boolean isValid =
+          CellCoordinates.isValid(
+              Double.longBitsToDouble(values[0][row]), Double.longBitsToDouble(values[1][row]));
+      for (long[] axis : values) {
+        axis[row] =
+            isValid
+                ? CellCoordinates.encodeDegrees(Double.longBitsToDouble(axis[row]))
+                : CellCoordinates.UNKNOWN;
+      }
+      if (!isValid && !isUnknown) {
+        firstInvalidRow = Math.min(firstInvalidRow, firstRow + row);
       }
     }
   }

@@ -146,7 +146,7 @@ final class ValueJoin {
         new RecordFormat(
             Field.upTo(ownPartitionCount - 1L),
             ANY_KEY,
-            Field.upTo(maxCellCount * exchange.getWorkerCount() << Integer.SIZE));
+            Field.upTo((maxCellCount * exchange.getWorkerCount()) << Integer.SIZE));
     List<RecordStore> requests = RecordStore.createStores(store, requestFormat, ownPartitionCount);
     RecordStore.shuffleToStores(
         exchange,
@@ -221,7 +221,7 @@ final class ValueJoin {
               batch.addRecord(
                   (int) (slot / maxCellCount),
                   slot % maxCellCount,
-                  (int) request[2][index],
+                  request[2][index] & Integer.MAX_VALUE,
                   0,
                   values,
                   row);

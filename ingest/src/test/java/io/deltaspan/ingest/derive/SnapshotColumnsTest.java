@@ -273,8 +273,8 @@ class SnapshotColumnsTest {
       2.25,3      | 2.25,-3     | edges.csv, line 3: attribute toll '-3' is negative
       2.25,3      | far,3       | edges.csv, line 3: attribute km 'far'
       km,toll     | km,fee      | has no column for the attribute toll
-      -0.5,44.8   | 894833,44.8 | vertices.csv, line 3: a vertex needs a longitude from -180 to 180
-      -0.5,44.8   | -0.5,       | vertices.csv, line 3: a vertex needs a longitude
+      -0.5,44.8   | 894833,44.8 | vertices.csv, line 3: the vertex needs a longitude from -180 to 180
+      -0.5,44.8   | -0.5,       | vertices.csv, line 3: the vertex needs a longitude
       -0.5,44.8   | west,44.8   | vertices.csv, line 3: longitude 'west'
       3,5,-4      | 2,5,-4      | vertices.csv, line 4: an earlier row gives this vertex other coordinates
       3,5,-4      | c,5,-4      | vertices.csv, line 4: the vertex id is not an integer

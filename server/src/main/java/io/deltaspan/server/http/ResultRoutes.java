@@ -20,6 +20,7 @@ import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.query.rows.RowSource;
 import io.deltaspan.query.rows.RowStreamer;
 import io.deltaspan.query.rows.SnapshotExporter;
+import io.deltaspan.query.snap.SnapQuery;
 import io.deltaspan.tables.TableFormat;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,11 @@ import java.util.stream.IntStream;
 
 /** The requests that read a job's result or a snapshot's edges; see docs/results.md. */
 public record ResultRoutes(
-    DistanceQuery distances, JobRows jobRows, ServerExports serverExports, SnapshotExporter edges) {
+    DistanceQuery distances,
+    JobRows jobRows,
+    ServerExports serverExports,
+    SnapshotExporter edges,
+    SnapQuery snapping) {
   static final String[] TABLE_TYPES = {
     "text/csv", "application/vnd.apache.parquet", "application/geo+json"
   };
@@ -37,6 +42,7 @@ public record ResultRoutes(
 
   List<Route> listRoutes() {
     return List.of(
+        SnapRoute.declareRoute(snapping),
         declare(
                 READER,
                 "GET /v1/jobs/{job_id}/distance?source&vertex&[sum]",

@@ -182,7 +182,8 @@ final class ColumnChunkWriter {
   private ThriftStruct describeStatistics() {
     ThriftStruct statistics = new ThriftStruct().putField(STATISTICS_NULL_COUNT, nullCount);
     int type = column.type().physicalType;
-    if (nullCount < rowCount && (type == TYPE_INT64 || type == TYPE_DOUBLE)) {
+    // The bits of negative doubles do not order like the numbers.
+    if (nullCount < rowCount && (type == TYPE_INT64 || (type == TYPE_DOUBLE && minimum >= 0))) {
       // The specification asks for -0.0 as the minimum of doubles that include a zero.
       long lowerBound = type == TYPE_DOUBLE && minimum == 0 ? Long.MIN_VALUE : minimum;
       statistics

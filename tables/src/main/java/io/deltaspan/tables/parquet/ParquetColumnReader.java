@@ -20,6 +20,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -104,6 +106,51 @@ final class ParquetColumnReader {
     return classifyType(schema) == Kind.UUID
         ? formatUuid(ByteBuffer.wrap(bytes))
         : new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  /** Bytes without an annotation may be a geometry. */
+  static boolean hasTextForm(ColumnSchema schema) {
+    return classifyType(schema) != Kind.UNSUPPORTED
+        && !(isText(schema) && schema.logicalType() == null);
+  }
+
+  /** Returns all values of a column that {@link #hasTextForm}; a null is empty. */
+  static List<String> readTexts(ColumnSchema schema, ColumnReader values) throws IOException {
+    List<String> texts = new ArrayList<>();
+    while (values.nextBatch()) {
+      for (int index = 0; index < values.getValueCount(); index++) {
+        texts.add(values.getLeafValidity().isNull(index) ? "" : formatValue(schema, values, index));
+      }
+    }
+    return texts;
+  }
+
+  private static String formatValue(ColumnSchema schema, ColumnReader values, int index) {
+    int scale =
+        schema.logicalType() instanceof LogicalType.DecimalType decimal ? decimal.scale() : 0;
+    boolean unsigned =
+        schema.logicalType() instanceof LogicalType.IntType integer && !integer.isSigned();
+    return switch (schema.type()) {
+      case INT32 ->
+          unsigned
+              ? Integer.toUnsignedString(values.getInts()[index])
+              : BigDecimal.valueOf(values.getInts()[index], scale).toPlainString();
+      case INT64 ->
+          unsigned
+              ? Long.toUnsignedString(values.getLongs()[index])
+              : BigDecimal.valueOf(values.getLongs()[index], scale).toPlainString();
+      case FLOAT -> Float.toString(values.getFloats()[index]);
+      case DOUBLE -> Double.toString(values.getDoubles()[index]);
+      case BOOLEAN -> Boolean.toString(values.getBooleans()[index]);
+      default -> {
+        byte[] bytes = values.getBinaryValues().getBinary(index);
+        yield switch (classifyType(schema)) {
+          case SCALED -> new BigDecimal(new BigInteger(bytes), scale).toPlainString();
+          case UUID -> formatUuid(ByteBuffer.wrap(bytes));
+          default -> new String(bytes, StandardCharsets.UTF_8);
+        };
+      }
+    };
   }
 
   static boolean isText(ColumnSchema schema) {

@@ -425,13 +425,17 @@ public final class ParquetReader implements AutoCloseable {
   private void validateColumn(int columnIndex, ColumnRole role) {
     ColumnSchema schema = getSchema(columnIndex);
     ParquetColumnReader.validateType(schema, role);
+    validateStorage(columnIndex, role.getName() + " column");
+  }
+
+  private void validateStorage(int columnIndex, String label) {
+    ColumnSchema schema = getSchema(columnIndex);
     // The library drops an annotation that it cannot read, and 1.25 would load as 125.
     if (schema.logicalType() == null && isAnnotated(columnIndex)) {
       throw new InvalidRowException(
-          "the %s column %s has an invalid or unknown type annotation, such as a DECIMAL with more digits than its physical type holds; cast it to a number or a string"
+          "the %s %s has an invalid or unknown type annotation, such as a DECIMAL with more digits than its physical type holds; cast it to a number or a string"
               .formatted(
-                  role.getName(),
-                  InvalidRowException.quoteText(ParquetColumnReader.getName(schema))));
+                  label, InvalidRowException.quoteText(ParquetColumnReader.getName(schema))));
     }
     for (RowGroup group : reader.getFileMetaData().rowGroups()) {
       ColumnChunk column = group.columns().get(columnIndex);
@@ -529,6 +533,27 @@ public final class ParquetReader implements AutoCloseable {
         }
       }
       return ids;
+    }
+
+    @Override
+    public Optional<List<String>> readTexts(int index) {
+      return findSchema(index)
+          .filter(ParquetColumnReader::hasTextForm)
+          .map(
+              schema ->
+                  translateFailures(
+                      () -> {
+                        validateStorage(index, "column");
+                        List<String> texts = new ArrayList<>();
+                        for (Slice slice : listSlices(MAX_GROUP_ROW_COUNT)) {
+                          texts.addAll(
+                              readChunk(
+                                  slice,
+                                  index,
+                                  values -> ParquetColumnReader.readTexts(schema, values)));
+                        }
+                        return texts;
+                      }));
     }
 
     private Optional<ColumnSchema> findSchema(int index) {

@@ -22,6 +22,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -116,16 +117,22 @@ public record IdList(List<String> ids, List<String> notes) {
       try (ParquetReader reader = new ParquetReader(file)) {
         Table table = reader.openTable(_ -> true);
         header = table.getHeader();
-        index = columns.resolveRoles(table).roles().indexOf(ColumnRole.VERTEX);
-        ids = table.readIds(index);
+        int column = columns.resolveRoles(table).roles().indexOf(ColumnRole.VERTEX);
+        index = column;
+        ids = readSnappedIds(table, index, file, notes).orElseGet(() -> table.readIds(column));
       }
     } else {
       FileHead head = resolver.readHead(file.getName(), decodeText(file), true);
       TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(null);
       refuseAmbiguousComments(head, resolved.table(), columns);
       header = resolved.table().getHeader();
-      index = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
-      ids = resolved.table().readIds(index, options.keepsTotals(), columns::hasTextIds);
+      int column = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
+      index = column;
+      ids =
+          readSnappedIds(resolved.table(), index, file, notes)
+              .orElseGet(
+                  () ->
+                      resolved.table().readIds(column, options.keepsTotals(), columns::hasTextIds));
       head.getNotes().forEach(note -> notes.add(note.format(file.getName())));
     }
     if (!ids.isEmpty()) {
@@ -146,7 +153,27 @@ public record IdList(List<String> ids, List<String> notes) {
     return new IdList(ids, notes);
   }
 
-  private static byte[] decodeText(LocalFile file) {
+  /** In the output of {@code snap}, a row without a vertex is a point beyond the limit. */
+  private static Optional<List<String>> readSnappedIds(
+      Table table, int index, LocalFile file, List<String> notes) {
+    if (!ListColumnResolver.isSnapped(table.getHeader()) || index != table.getHeader().size() - 2) {
+      return Optional.empty();
+    }
+    return table
+        .readTexts(index)
+        .map(
+            values -> {
+              List<String> ids = values.stream().filter(value -> !value.isEmpty()).toList();
+              if (ids.size() < values.size()) {
+                notes.add(
+                    "%s: skipped %d point(s) without a vertex"
+                        .formatted(file.getName(), values.size() - ids.size()));
+              }
+              return ids;
+            });
+  }
+
+  static byte[] decodeText(LocalFile file) {
     if (!TextDecoder.isEncoded(file.bytes())) {
       return file.bytes();
     }

@@ -106,6 +106,12 @@ final class ListColumnResolver extends ColumnResolver {
     return new TableRoles(roles, Map.of());
   }
 
+  /** Returns whether {@code header} is that of an output of {@code snap}. */
+  static boolean isSnapped(List<String> header) {
+    return header.size() > 2
+        && header.subList(header.size() - 2, header.size()).equals(PointTable.ADDED_NAMES);
+  }
+
   /** Returns the columns that are not the row index of pandas or R. */
   static List<Integer> listNamedColumns(List<String> header) {
     return IntStream.range(0, header.size())
@@ -140,6 +146,8 @@ final class ListColumnResolver extends ColumnResolver {
       if (candidates.isEmpty() && header.contains(idColumn)) {
         candidates = List.of(header.indexOf(idColumn));
       }
+    } else if (isSnapped(header)) {
+      candidates = List.of(header.size() - 2);
     } else if (named.size() == 1 && isOnlyCandidate(table, named.getFirst())) {
       candidates = named;
     } else {

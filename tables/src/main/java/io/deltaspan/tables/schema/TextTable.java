@@ -84,6 +84,27 @@ final class TextTable implements Table {
     return readIds(index, true, () -> false);
   }
 
+  @Override
+  public Optional<List<String>> readTexts(int index) {
+    return Optional.of(streamRows().map(row -> row.getField(index)).toList());
+  }
+
+  /**
+   * Streams the rows below a header. A line that starts like a comment is one if it lacks fields.
+   */
+  Stream<HeadRecord> streamRows() {
+    return head.streamRecordLines(
+            firstLineIndex,
+            separator,
+            text -> Lines.isComment(text) && separator.splitLeniently(text).size() != header.size())
+        .map(
+            line ->
+                head.locateErrors(
+                    line,
+                    () -> new HeadRecord(line, separator, separator.splitVerbatim(line.text()))))
+        .filter(row -> row.countValues() > 0 && !isRepeatedHeader(row.fields()));
+  }
+
   /** Reads the ids of a list, which keep the white space inside their quotes. */
   List<String> readIds(int index, boolean keepsTotals, BooleanSupplier hasTextIds) {
     List<String> ids = new ArrayList<>();

@@ -1,0 +1,93 @@
+package io.deltaspan.query.snap;
+
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.format.snapshot.CellCoordinates;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.shape.fractal.HilbertCode;
+
+/** The owned vertices of a cell that have coordinates, indexed in runs along a Hilbert curve. */
+final class CellPoints {
+  private static final int RUN_LENGTH = 16;
+  private static final int HILBERT_LEVEL = 15;
+
+  /** A vertex's local index and its haversine. */
+  static final class Nearest {
+    int vertex = -1;
+    double haversine;
+  }
+
+  private final CellCoordinates coordinates;
+  private final int[] vertices;
+  private final BoxTree runs;
+
+  CellPoints(CellCoordinates coordinates, int ownedCount) {
+    this.coordinates = coordinates;
+    int[] known = IntStream.range(0, ownedCount).filter(coordinates::isKnown).toArray();
+    Envelope box = measureBox(known, 0, known.length);
+    double scale = ((1 << HILBERT_LEVEL) - 1) / Math.max(1, box.maxExtent());
+    long[] codes =
+        Arrays.stream(known)
+            .mapToLong(
+                vertex ->
+                    HilbertCode.encode(
+                        HILBERT_LEVEL,
+                        (int) ((coordinates.longitudeCodes()[vertex] - box.getMinX()) * scale),
+                        (int) ((coordinates.latitudeCodes()[vertex] - box.getMinY()) * scale)))
+            .toArray();
+    vertices = RadixSort.permute(known, RadixSort.sortRows(codes));
+    runs =
+        new BoxTree(
+            IntStream.iterate(0, start -> start < known.length, start -> start + RUN_LENGTH)
+                .mapToObj(
+                    start ->
+                        measureBox(vertices, start, Math.min(known.length, start + RUN_LENGTH)))
+                .toList());
+  }
+
+  private Envelope measureBox(int[] localIndexes, int start, int end) {
+    Envelope box = new Envelope();
+    for (int index = start; index < end; index++) {
+      box.expandToInclude(
+          (double) coordinates.longitudeCodes()[localIndexes[index]],
+          (double) coordinates.latitudeCodes()[localIndexes[index]]);
+    }
+    return box;
+  }
+
+  /**
+   * Returns the nearest vertex within the haversine {@code limit}, and of several the first in
+   * {@code order}.
+   */
+  Nearest findNearest(SpherePoint point, double limit, IntComparator order) {
+    Nearest nearest = new Nearest();
+    nearest.haversine = limit;
+    runs.visitBoxes(
+        point,
+        limit,
+        run -> {
+          for (int index = run * RUN_LENGTH;
+              index < Math.min(vertices.length, (run + 1) * RUN_LENGTH);
+              index++) {
+            int vertex = vertices[index];
+            double haversine =
+                point.measureHaversine(
+                    coordinates.longitudeCodes()[vertex], coordinates.latitudeCodes()[vertex]);
+            if (haversine < nearest.haversine
+                || (haversine == nearest.haversine
+                    && (nearest.vertex < 0 || order.compare(vertex, nearest.vertex) < 0))) {
+              nearest.vertex = vertex;
+              nearest.haversine = haversine;
+            }
+          }
+          return nearest.haversine;
+        });
+    return nearest;
+  }
+
+  long getMemoryBytes() {
+    return 16L * coordinates.longitudeCodes().length + 12L * vertices.length;
+  }
+}
