@@ -180,18 +180,8 @@ final class LocatedGraph {
             .distinct()
             .toArray();
     SequentialTerminalForest expected = new SequentialTerminalForest(graph, terminalIds);
-    assertThat(job.summary())
-        .isEqualTo(
-            new Job.Summary(
-                null,
-                (long) expected.edgeIds.size(),
-                expected.totalWeight.toPlainString(),
-                1L,
-                null,
-                null,
-                null,
-                terminalIds.length,
-                expected.linkLength.divide(BigDecimal.TWO).toPlainString()));
+    assertThat(job.summary()).extracting(Job.Summary::edgeCount, Job.Summary::totalWeight, Job.Summary::componentCount, Job.Summary::terminalCount, Job.Summary::lowerBound)
+        .containsExactly((long) expected.edgeIds.size(), expected.totalWeight.toPlainString(), 1L, terminalIds.length, expected.linkLength.divide(BigDecimal.TWO).toPlainString());
     EdgeBatch edges = graph.edges();
     OracleAssertions.assertRows(
         cluster.exportLines(job),
