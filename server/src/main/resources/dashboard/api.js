@@ -1,9 +1,11 @@
 // Reads the HTTP API with the token of this browser tab.
 
 const TOKEN_KEY = "deltaspan-token";
+const ADDRESSES_KEY = "deltaspan-node-addresses";
+const MAX_ADDRESS_COUNT = 3;
 const TIMEOUT_MILLIS = 30_000;
 const READINESS_TIMEOUT_MILLIS = 2000;
-const NO_ANSWER = `${location.host} does not answer, so this page may be out of date. Every other node serves the dashboard too.`;
+const NO_ANSWER = `${location.host} does not answer, so this page may be out of date.`;
 const NO_LEADER = `The cluster has no leader, or ${location.host} cannot reach it, so this page may be out of date. Check that most voters run.`;
 
 export function hasToken() {
@@ -16,7 +18,20 @@ export function storeToken(token) {
 }
 
 export function removeToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
+}
+
+/** Remembers some nodes that are up, on distinct machines, for when this one stops answering. */
+export function storeNodeAddresses({ nodes }) {
+  const ownMachine = nodes.find((node) => node.http_address === location.host)?.machine;
+  const others = nodes.filter((node) => node.state === "up" && node.machine !== ownMachine);
+  const addresses = [...new Map(others.map((node) => [node.machine, node.http_address])).values()];
+  sessionStorage.setItem(ADDRESSES_KEY, JSON.stringify(addresses.slice(0, MAX_ADDRESS_COUNT)));
+}
+
+/** Returns null until a page has read the cluster's status. */
+export function getNodeAddresses() {
+  return JSON.parse(sessionStorage.getItem(ADDRESSES_KEY));
 }
 
 /** Returns why this node cannot serve requests, or null if it is ready. */
@@ -29,20 +44,29 @@ export async function describeOutage() {
   }
 }
 
-/** Returns the response's JSON. The error of a refused request has the API's `code`. */
-export async function fetchJson(path) {
+/** Posts `body` if there is one. The error of a refused request has the API's `code`. */
+export async function sendRequest(path, body, timeoutMillis = TIMEOUT_MILLIS) {
   let response;
   try {
     response = await fetch(`/v1/${path}`, {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+      method: body === undefined ? "GET" : "POST",
+      headers: {
+        Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+        "Content-Type": "application/json",
+      },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMillis),
     });
   } catch (cause) {
     throw new Error(NO_ANSWER, { cause });
   }
-  const body = await response.json();
   if (!response.ok) {
-    throw Object.assign(new Error(body.message), { code: body.code });
+    const { message, code } = await response.json();
+    throw Object.assign(new Error(message), { code });
   }
-  return body;
+  return response;
+}
+
+export async function fetchJson(path) {
+  return (await sendRequest(path)).json();
 }

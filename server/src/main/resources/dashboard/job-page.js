@@ -1,4 +1,4 @@
-// One job: its progress, counters and plots.
+// One job: its progress, result, counters and plots.
 
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, createNote, createRegion, createTile } from "./dom.js";
@@ -14,6 +14,7 @@ import {
 } from "./format.js";
 import { hasWorkCounters, renderProgress } from "./jobs.js";
 import { renderPlots } from "./plots.js";
+import { createResultPanels } from "./result.js";
 
 /** Above these ratios, a counter is shown as a warning. */
 const MAX_WORK_IMBALANCE = 1.5;
@@ -22,11 +23,15 @@ const MAX_RECEIVE_IMBALANCE = 2;
 
 function describeSummary(summary) {
   if (summary?.sources) {
-    return formatQuantity(summary.sources.length, "source");
+    return formatQuantity(summary.sources.length, `${summary.direction ?? ""} source`.trim());
   }
   if (summary?.total_weight !== undefined) {
     const components = formatQuantity(summary.component_count, "component");
-    return `total weight ${summary.total_weight} in ${components}`;
+    const terminals =
+      summary.terminal_count === undefined
+        ? ""
+        : ` over ${formatQuantity(summary.terminal_count, "terminal")}, at most twice the optimum`;
+    return `total weight ${summary.total_weight} in ${components}${terminals}`;
   }
   if (summary?.valid !== undefined) {
     return summary.valid ? "the result is valid" : "the result is not valid";
@@ -38,7 +43,7 @@ function describeSearch({ method, reason, expected_seconds }) {
   return `Method ${method}, expected to take about ${expected_seconds} s: ${reason}.`;
 }
 
-function renderHeading(job) {
+function renderHeading(job, slowWorker) {
   const overviewLink = createElement("a", { href: "#/" }, "← Cluster");
   if (job === null) {
     return overviewLink;
@@ -54,6 +59,7 @@ function renderHeading(job) {
     createElement("h1", {}, job.job_id, createBadge(job.state), renderProgress(job)),
     createNote(facts.filter((fact) => fact !== null).join(" · ")),
     ...(job.search ? [createNote(describeSearch(job.search))] : []),
+    slowWorker ? createElement("p", { class: "warning" }, `Slow worker: ${slowWorker}.`) : null,
   ];
 }
 
@@ -84,7 +90,25 @@ function createWorkTiles({ kind, metrics }) {
   return tiles;
 }
 
-function renderCounters(job, intervals) {
+/** Unlike the work, the time also shows a slow machine. */
+function createTimeTile({ worker_groups: groups, slow_worker: slowWorker }) {
+  const sorted = groups
+    .filter((group) => group.busy_seconds > 0)
+    .toSorted((left, right) => left.busy_seconds - right.busy_seconds);
+  if (sorted.length === 0) {
+    return null;
+  }
+  const slowest = sorted.at(-1);
+  return createTile(
+    "Slowest worker",
+    formatRatio(slowest.busy_seconds / sorted[(sorted.length - 1) >> 1].busy_seconds),
+    `the median's compute time${slowest.machine ? `, on ${slowest.machine}` : ""}`,
+    slowWorker ? "degraded" : "",
+  );
+}
+
+function renderCounters(job, trace) {
+  const { intervals } = trace;
   const { metrics } = job;
   const waitSeconds = sumValues(intervals, (interval) => interval.wait_seconds);
   const busySeconds = sumValues(intervals, (interval) => interval.busy_seconds);
@@ -96,6 +120,7 @@ function renderCounters(job, intervals) {
       formatDuration(metrics.elapsed_seconds),
       `${formatQuantity(metrics.step_count, "step")}, ${formatQuantity(restartCount, "restart")}`,
     ),
+    createTimeTile(trace),
     ...(hasWorkCounters(job) ? createWorkTiles(job) : []),
     metrics.superstep_count > 0
       ? createTile(
@@ -113,6 +138,7 @@ export function createJobPage(jobId) {
   const heading = createRegion("heading", renderHeading);
   const counters = createRegion("tiles", renderCounters);
   const plots = createRegion("plots", renderPlots);
+  const result = createElement("div", { class: "result" });
   let job = null;
   let trace = null;
 
@@ -121,6 +147,7 @@ export function createJobPage(jobId) {
     const latest = await fetchJson(`jobs/${jobId}`).catch((error) => {
       if (error.code === "NOT_FOUND") {
         heading.update(null);
+        result.remove();
         counters.element.remove();
         plots.element.remove();
       }
@@ -130,10 +157,14 @@ export function createJobPage(jobId) {
       trace = await fetchJson(`jobs/${jobId}/trace`);
     }
     job = latest;
-    heading.update(job);
-    counters.update(job, trace.intervals);
+    heading.update(job, trace.slow_worker);
+    counters.update(job, trace);
     plots.update(trace, job.kind);
+    if (job.state === "complete" && ["sssp", "mst"].includes(job.kind) && !result.hasChildNodes()) {
+      const snapshot = await fetchJson(`snapshots/${encodeURIComponent(job.snapshot)}`);
+      result.append(...createResultPanels(job, snapshot));
+    }
   }
 
-  return { elements: [heading.element, counters.element, plots.element], refresh };
+  return { elements: [heading.element, result, counters.element, plots.element], refresh };
 }

@@ -15,7 +15,7 @@ export function hasWorkCounters(job) {
 
 export function renderProgress(job) {
   if (!job.progress) {
-    return job.error ? createElement("span", { class: "note" }, job.error.message) : null;
+    return job.error ? createElement("span", { class: "note failure" }, job.error.message) : null;
   }
   const { phase, fraction, restart, remaining_seconds: remainingSeconds } = job.progress;
   const timeLeft =
@@ -64,7 +64,14 @@ export function renderJobs(jobs, filter) {
   const getNumber = (job) => Number(job.job_id.split("-")[1]);
   const matching = [...new Map(jobs.map((job) => [job.job_id, job])).values()]
     .filter((job) => {
-      const text = [job.job_id, job.kind, job.snapshot, job.user, job.state].join(" ");
+      const text = [
+        job.job_id,
+        job.kind,
+        job.snapshot,
+        job.user,
+        job.state,
+        job.error?.message,
+      ].join(" ");
       return words.every((word) => text.toLowerCase().includes(word));
     })
     .sort(
@@ -75,7 +82,7 @@ export function renderJobs(jobs, filter) {
     return createNote(filter.trim() === "" ? "No jobs yet." : "No job matches the filter.");
   }
   return [
-    createTable(COLUMNS, matching.slice(0, MAX_LISTED_JOBS)),
+    createTable(COLUMNS, matching.slice(0, MAX_LISTED_JOBS), (job) => job.job_id),
     matching.length > MAX_LISTED_JOBS ? createNote("and older ones; use the filter") : null,
   ];
 }

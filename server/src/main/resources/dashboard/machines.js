@@ -76,7 +76,9 @@ export function renderMachines(nodes) {
       machines.map((machine) => createMachine(machine, isLabelled)),
     ),
     isLabelled ? null : createLegend(machines),
-    impaired.length > 0 ? createTable(NODE_COLUMNS, impaired.slice(0, MAX_LISTED_NODES)) : null,
+    impaired.length > 0
+      ? createTable(NODE_COLUMNS, impaired.slice(0, MAX_LISTED_NODES), (node) => node.id)
+      : null,
     omittedCount > 0 ? createNote(`and ${formatCount(omittedCount)} more that are not up`) : null,
   ];
 }

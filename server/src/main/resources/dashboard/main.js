@@ -1,6 +1,16 @@
 // Signs in, selects the page that the URL's fragment names, and refreshes it.
 
-import { describeOutage, fetchJson, hasToken, removeToken, storeToken } from "./api.js";
+import {
+  describeOutage,
+  fetchJson,
+  getNodeAddresses,
+  hasToken,
+  removeToken,
+  storeNodeAddresses,
+  storeToken,
+} from "./api.js";
+import { createElement, createRegion } from "./dom.js";
+import { formatDuration } from "./format.js";
 import { createJobPage } from "./job-page.js";
 import { createOverviewPage } from "./overview-page.js";
 
@@ -11,6 +21,9 @@ const MAX_REFRESH_MILLIS = 5000;
 const SLOW_REFRESH_MILLIS = 3000;
 const SLOW_MESSAGE = "The cluster answers slowly, so this page may be out of date.";
 
+/** The codes of errors that concern the cluster and not the request; a silent node has none. */
+const OUTAGE_CODES = ["UNAVAILABLE", "BUSY", undefined];
+
 /** A slow cluster is asked less often: at most one part in this many of the time. */
 const REFRESH_DELAY_FACTOR = 10;
 
@@ -19,10 +32,30 @@ const errorMessage = document.getElementById("error");
 const signInForm = document.getElementById("sign-in");
 const signOutButton = document.getElementById("sign-out");
 const identityLabel = document.getElementById("identity");
+const banner = createRegion("", renderBanner);
 let currentPage = null;
 
-function showError(message) {
-  errorMessage.textContent = message;
+function renderBanner(message, ageSeconds, addresses) {
+  const links = addresses.flatMap((address) => [
+    " ",
+    createElement("a", { href: `${location.protocol}//${address}/${location.hash}` }, address),
+  ]);
+  return [
+    message,
+    createElement(
+      "span",
+      {},
+      ageSeconds === null ? "" : ` Last updated ${formatDuration(ageSeconds)} ago.`,
+    ),
+    createElement("span", {}, links.length === 0 ? "" : " Other nodes:", links),
+  ];
+}
+
+/** After an outage, also shows the page's age and other nodes. */
+function showError(message, isOutage = false) {
+  const ageMillis = isOutage ? Date.now() - currentPage.refreshedAtMillis : Number.NaN;
+  const ageSeconds = Number.isNaN(ageMillis) ? null : Math.ceil(ageMillis / 1000);
+  banner.update(message, ageSeconds, (isOutage && getNodeAddresses()) || []);
   errorMessage.hidden = message === "";
   pageContainer.classList.toggle("stale", message !== "");
 }
@@ -33,18 +66,21 @@ async function loadPage(page) {
   const timer = setInterval(async () => {
     const outage = await describeOutage();
     if (isPending && page === currentPage) {
-      showError(outage ?? SLOW_MESSAGE);
+      showError(outage ?? SLOW_MESSAGE, true);
     }
   }, SLOW_REFRESH_MILLIS);
   try {
-    await Promise.all([page.refresh(), showIdentity()]);
+    await Promise.all([page.refresh(), showIdentity(), findOtherNodes()]);
+    page.refreshedAtMillis = Date.now();
     return null;
   } catch (error) {
-    // The error of a cluster that waits for absent voters names them.
+    // The error of a cluster that waits for absent voters names them. Requests that wait for a
+    // leader fill the node's queue, so BUSY is a symptom too.
     const isUnexplained =
-      error.code === "UNAVAILABLE" && !error.message.includes("cluster recover");
+      OUTAGE_CODES.includes(error.code) && !error.message.includes("cluster recover");
     const outage = isUnexplained ? await describeOutage() : null;
-    return outage ? new Error(outage) : error;
+    const message = outage ?? (error.code === "BUSY" ? SLOW_MESSAGE : null);
+    return message ? new Error(message) : error;
   } finally {
     isPending = false;
     clearInterval(timer);
@@ -63,13 +99,19 @@ async function refreshPage(page) {
     if (failure?.code === "UNAUTHORIZED") {
       signOut();
     }
-    showError(failure?.message ?? "");
+    showError(failure?.message ?? "", failure !== null && OUTAGE_CODES.includes(failure.code));
     delayMillis = failure ? 0 : REFRESH_DELAY_FACTOR * (performance.now() - startMillis);
   }
   setTimeout(
     () => page === currentPage && refreshPage(page),
     Math.max(MIN_REFRESH_MILLIS, Math.min(delayMillis, MAX_REFRESH_MILLIS)),
   );
+}
+
+async function findOtherNodes() {
+  if (getNodeAddresses() === null) {
+    storeNodeAddresses(await fetchJson("cluster"));
+  }
 }
 
 async function showIdentity() {
@@ -115,4 +157,5 @@ signInForm.addEventListener("submit", (event) => {
 });
 signOutButton.addEventListener("click", signOut);
 addEventListener("hashchange", showPage);
+errorMessage.append(banner.element);
 showPage();

@@ -1,6 +1,6 @@
 // The cluster at a glance: health, machines, jobs and snapshots.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, storeNodeAddresses } from "./api.js";
 import {
   createBadge,
   createElement,
@@ -15,6 +15,7 @@ import { MAX_LISTED_JOBS, renderJobs } from "./jobs.js";
 import { groupMachines, renderMachines } from "./machines.js";
 
 const MAX_LISTED_SNAPSHOTS = 500;
+const FILTER_KEY = "deltaspan-job-filter";
 
 function createNumericColumn(title, render) {
   return { title, render, isNumeric: true };
@@ -56,7 +57,11 @@ function renderSnapshots(snapshots) {
   return snapshots.length === 0
     ? createNote("No snapshots yet. Create one with deltaspan load.")
     : [
-        createTable(SNAPSHOT_COLUMNS, snapshots.slice(0, MAX_LISTED_SNAPSHOTS)),
+        createTable(
+          SNAPSHOT_COLUMNS,
+          snapshots.slice(0, MAX_LISTED_SNAPSHOTS),
+          (each) => each.snapshot,
+        ),
         snapshots.length > MAX_LISTED_SNAPSHOTS
           ? createNote("and more; use deltaspan snapshot list")
           : null,
@@ -75,7 +80,7 @@ function renderHealth(cluster, runningCount, queuedCount) {
     createTile(
       "Machines up",
       `${formatCount(upMachineCount)} of ${formatCount(machines.length)}`,
-      cluster.write_refusal ?? "accepting jobs",
+      cluster.write_refusal ?? createElement("span", { class: "live" }, "accepting jobs"),
       cluster.write_refusal ? "down" : getState(upMachineCount === machines.length),
     ),
     createTile(
@@ -120,11 +125,15 @@ export function createOverviewPage() {
   const snapshotTable = createRegion("content scrolling", renderSnapshots);
   const filter = createElement("input", {
     type: "search",
-    placeholder: "Filter by user, snapshot or state",
+    placeholder: "Filter by user, snapshot, state or error",
+    value: sessionStorage.getItem(FILTER_KEY) ?? "",
     "aria-label": "Filter jobs",
   });
   let jobs = [];
-  filter.addEventListener("input", () => jobTable.update(jobs, filter.value));
+  filter.addEventListener("input", () => {
+    sessionStorage.setItem(FILTER_KEY, filter.value);
+    jobTable.update(jobs, filter.value);
+  });
 
   async function refresh() {
     const search = filter.value.trim().split(/\s+/).slice(0, 8).join(" ");
@@ -137,6 +146,7 @@ export function createOverviewPage() {
         `snapshots?limit=${MAX_LISTED_SNAPSHOTS + 1}`,
       ].map(fetchJson),
     );
+    storeNodeAddresses(cluster);
     jobs = [...queued, ...running, ...latest];
     health.update(cluster, running.length, queued.length);
     machines.update(cluster.nodes);

@@ -57,7 +57,9 @@ function plotWorkers(groups, intervals, hasWork) {
     bins: groups.map((group) => ({
       start: group.first_rank,
       end: group.last_rank + 1,
-      label: formatRange("worker", group.first_rank, group.last_rank),
+      label: [formatRange("worker", group.first_rank, group.last_rank), group.machine]
+        .filter(Boolean)
+        .join(" on "),
     })),
     series: [
       { name: "total", values: groups.map((group) => (hasWork ? group.work : group.busy_seconds)) },
@@ -74,11 +76,14 @@ export function renderPlots({ intervals, worker_groups: groups }, kind) {
     return createNote("Plots appear when the job has committed its first step.");
   }
   const hasWork = intervals.some((interval) => interval.work > 0);
-  const workerPlot = plotWorkers(groups, intervals, hasWork);
+  const workerPlots = [
+    plotWorkers(groups, intervals, false),
+    hasWork ? plotWorkers(groups, intervals, true) : null,
+  ];
   const collectiveIntervals = intervals.filter((interval) => interval.superstep_count > 0);
   if (collectiveIntervals.length === 0) {
     return [
-      workerPlot,
+      ...workerPlots,
       createNote("This job ran as independent tasks, so the plots of supersteps do not apply."),
     ];
   }
@@ -96,7 +101,7 @@ export function renderPlots({ intervals, worker_groups: groups }, kind) {
     { scanned: (interval) => interval.work, repeated: (interval) => interval.repeated_work },
   );
   return [
-    workerPlot,
+    ...workerPlots,
     hasWork ? workPlot : null,
     plotSupersteps("Barrier wait", "The mean worker's time in a superstep.", formatDuration, {
       computing: getMean("busy_seconds"),

@@ -36,7 +36,8 @@ public record Job(
   /**
    * How much of the whole job is done, from 0 to 1.
    *
-   * @param remainingSeconds extrapolated from the rate so far; absent at the start
+   * @param remainingSeconds extrapolated from the rate so far, or after a restart from that of the
+   *     running stage; absent at the start
    * @param restart the number of the latest attempt, which continues from the job's stored work,
    *     and its cause; absent in the first attempt
    */

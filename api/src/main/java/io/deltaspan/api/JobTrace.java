@@ -1,17 +1,22 @@
 package io.deltaspan.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The downsampled time series of a job's committed steps. Work is arcs scanned, or edges and labels
  * handled; it is 0 in loads and verifications, and in an index build apart from its warm-up.
  *
  * @param intervals in order of time
- * @param workerGroups over the steps that had as many workers as the last one
+ * @param workerGroups over the steps that had the workers of the last one
  * @param phases of the task stages, by step and then by their ends
+ * @param slowWorker describes a worker that computed far longer than most
  */
 public record JobTrace(
-    List<Interval> intervals, List<WorkerGroup> workerGroups, List<Phase> phases) {
+    List<Interval> intervals,
+    List<WorkerGroup> workerGroups,
+    List<Phase> phases,
+    @Nullable String slowWorker) {
   /**
    * Sums over consecutive supersteps of one step. A {@code busiest} field adds up each superstep's
    * maximum over the workers; the others add up all workers.
@@ -52,5 +57,6 @@ public record JobTrace(
       double lastEndSeconds) {}
 
   /** The largest totals of any one worker among the ranks {@code firstRank} to {@code lastRank}. */
-  public record WorkerGroup(int firstRank, int lastRank, long work, double busySeconds) {}
+  public record WorkerGroup(
+      int firstRank, int lastRank, long work, double busySeconds, @Nullable String machine) {}
 }

@@ -6,6 +6,7 @@ import io.deltaspan.api.JobTrace;
 import io.deltaspan.client.DeltaspanClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,7 +61,13 @@ final class JobCommand extends BaseCommand {
       description = "Show a job's state, counters and summary.",
       footer = {"%nExample:", "  deltaspan job show job-3"})
   void showJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
-    printJob(createClient().getJob(jobId));
+    DeltaspanClient client = createClient();
+    Job job = client.getJob(jobId);
+    printJob(job);
+    if (job.metrics().stepCount() > 0 && !getConsole().json()) {
+      Optional.ofNullable(client.getTrace(jobId).slowWorker())
+          .ifPresent(note -> getConsole().printNote("note: " + note));
+    }
   }
 
   @Command(

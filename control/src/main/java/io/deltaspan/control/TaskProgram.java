@@ -17,6 +17,7 @@ public interface TaskProgram {
    * @param busyNanos the time of all its threads in tasks and in their shared work
    */
   record NodeCounters(
+      String machine,
       int threadCount,
       long work,
       long relaxationCount,

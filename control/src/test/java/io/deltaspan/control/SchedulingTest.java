@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -266,7 +267,12 @@ class SchedulingTest {
     gate.waitUntilHeld(3);
     waitUntil(
         "progress arrives",
-        () -> new JobRecord.Progress("rank 0", 0.5).equals(control.getJobStatus(jobId).progress()));
+        () ->
+            new JobRecord.Progress("rank 0", 0.5)
+                .equals(
+                    Optional.ofNullable(control.getJobStatus(jobId).progress())
+                        .map(progress -> progress.withStageMillis(0))
+                        .orElse(null)));
     long artifactId = control.getJob(jobId).steps().getFirst().artifactId();
     assertThat(hasBlobs(artifactId)).isTrue();
     assertThat(control.cancelJob(jobId).state()).isEqualTo(JobState.CANCELLED);

@@ -23,6 +23,7 @@ import io.deltaspan.transport.NettyEndpoint;
 import io.deltaspan.transport.exchange.ExchangeService;
 import io.deltaspan.transport.exchange.GroupMember;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -153,6 +154,11 @@ public final class NodeStageDriver implements StageDriver {
             workerListener,
             assignment.job().steps().size(),
             self.threadCount(),
+            assignment.participants().stream()
+                .flatMap(
+                    record ->
+                        Collections.nCopies(record.threadCount(), record.node().machine()).stream())
+                .toList(),
             abortCheck -> gate.yieldToHigherPriority(priority, abortCheck));
     threads.execute(
         () -> {

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.ClusterStatus;
@@ -12,8 +13,11 @@ import io.deltaspan.common.Json;
 import io.deltaspan.testing.RandomGraphs;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -21,6 +25,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
 
 /** The dashboard in a real browser. */
 @Timeout(400)
@@ -104,7 +112,7 @@ class DashboardTest {
     browser.driver.get(url);
     browser.driver.get(origin + "/#/jobs/" + job.jobId());
     browser.waitForText("Re-relaxation");
-    assertThat(browser.countElements(".chart")).isEqualTo(6);
+    assertThat(browser.countElements(".chart")).isEqualTo(7);
     Number imbalance =
         (Number)
             browser.driver.executeScript(
@@ -134,7 +142,7 @@ class DashboardTest {
     browser.driver.get(url);
     browser.driver.get(origin + "/#/jobs/" + job.jobId());
     browser.waitForText("do not apply");
-    assertThat(browser.countElements(".chart")).isEqualTo(1);
+    assertThat(browser.countElements(".chart")).isEqualTo(2);
     assertThat(browser.readText()).doesNotContain("NaN", "0.00×", "Barrier wait");
 
     cluster.run("job", "delete", job.jobId()).requireSuccess();
@@ -171,6 +179,140 @@ class DashboardTest {
   }
 
   @Test
+  void keepsTheFocusAndTheSelectionWhileJobsChange() {
+    String name = cluster.loadText("1,2,3\n", "--directed");
+    String jobId = cluster.runJob("mst", name).jobId();
+    browser.driver.get(url);
+    browser.waitForText(jobId);
+    browser.driver.executeScript(
+        """
+        window.link = document.querySelector(`tr[data-key=${arguments[0]}] a`);
+        link.focus();
+        getSelection().selectAllChildren(link.closest("tr").cells[2]);
+        """,
+        jobId);
+    browser.waitForText(cluster.runJob("mst", name).jobId());
+    assertThat(browser.driver.executeScript("return document.activeElement === link"))
+        .isEqualTo(true);
+    assertThat(browser.driver.executeScript("return getSelection().toString()")).isEqualTo(name);
+
+    // The same holds for a row that moves, in either direction.
+    assertThat(
+            browser.driver.executeScript(
+                """
+        const { createElement, createRegion, createTable } = await import("/dashboard/dom.js");
+        const render = (key) => createElement("a", { href: key }, key);
+        const region = createRegion("", (keys) => createTable([{ render }], [...keys], String));
+        document.body.append(region.element);
+        region.update("abc");
+        region.element.querySelector("[href=b]").focus();
+        return ["bca", "cadb", "db"].map((keys) => {
+          region.update(keys);
+          return `${region.element.textContent} ${document.activeElement.textContent}`;
+        });
+        """))
+        .isEqualTo(List.of("bca b", "cadb b", "db b"));
+  }
+
+  @Test
+  void findsAFailureByItsFileAndKeepsTheFilter() throws Exception {
+    Path file = cluster.writeFile("source,target,weight\n1,2,3\n2,3,-4\n");
+    cluster
+        .run("load", file, "--directed", "--name", ProcessCluster.createName())
+        .requireFailure(2, "negative");
+    String word = file.getFileName().toString();
+    Job[] found =
+        Json.decode(
+            cluster
+                .sendAsRoot(
+                    cluster.createRequest("GET", "/v1/jobs?search=" + word, ""),
+                    HttpResponse.BodyHandlers.ofByteArray())
+                .body(),
+            Job[].class);
+    assertThat(found).hasSize(1);
+    browser.driver.get(url);
+    browser.waitForText(found[0].error().message());
+    browser.typeText("input[type=search]", word);
+    assertThat(browser.countElements("td a")).isEqualTo(1);
+    assertThat(
+            browser.driver.executeScript(
+                "const cell = document.querySelector('.failure').closest('td'); return cell.scrollWidth <= cell.clientWidth"))
+        .isEqualTo(true);
+    browser.clickElement("td a");
+    browser.waitForText("submitted by");
+    browser.driver.navigate().back();
+    browser.waitForText("Machines up");
+    assertThat(browser.countElements("td a")).isEqualTo(1);
+  }
+
+  @Test
+  void looksUpRoutesDrawsCatchmentsAndDownloadsATable(@TempDir Path downloads) throws IOException {
+    // The ids exceed 2^53, and the vertices lie on a line from west to east.
+    String name =
+        cluster.loadText(
+            IntStream.range(0, 60)
+                .mapToObj(
+                    index ->
+                        "90071992547409%d,90071992547409%d,2,0.5\n"
+                            .formatted(index + 11, index + 12))
+                .collect(Collectors.joining("", "from,to,minutes,km\n", "")),
+            "--undirected",
+            "--attributes=km",
+            "--vertices",
+            cluster.writeFile(
+                IntStream.rangeClosed(0, 60)
+                    .mapToObj(
+                        index -> "90071992547409%d,%s,45\n".formatted(index + 11, index / 100.0))
+                    .collect(Collectors.joining("", "id,lon,lat\n", ""))));
+    Job job =
+        cluster.runJob(
+            "sssp",
+            name,
+            "--source=9007199254740911",
+            "--source=9007199254740971",
+            "--direction=inbound");
+    browser.driver.get(url);
+    browser.driver.get(origin + "/#/jobs/" + job.jobId());
+    browser.waitForText("Colors show the nearest source");
+    assertThat(List.of(browser.countElements(".map circle"), browser.countElements(".catchment")))
+        .containsExactly(2, 2);
+
+    browser.typeText("#lookup [name=vertex]", "7\n");
+    browser.waitForText("vertex 7");
+    // The view is 0.72° wide, so this is the 11th vertex from the east.
+    WebElement map = browser.driver.findElement(By.cssSelector(".map"));
+    new Actions(browser.driver)
+        .moveToElement(map, map.getSize().width * 20 / 72, 0)
+        .click()
+        .perform();
+    browser.waitForText(
+        "From 9007199254740961 to 9007199254740971: distance 20, km 5, over 10 edges");
+    waitUntil(
+        "the route is drawn",
+        () ->
+            browser
+                    .driver
+                    .findElement(By.cssSelector(".route"))
+                    .getDomAttribute("d")
+                    .split("M", -1)
+                    .length
+                == 11);
+
+    browser.driver.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", downloads.toString()));
+    browser.typeText("#download [name=targets]", "9007199254740912\n9007199254740969");
+    browser.clickElement("#download [name=nearest]");
+    browser.clickElement("#download button");
+    Path file = downloads.resolve(job.jobId() + ".csv");
+    waitUntil("the table is saved", () -> file.toFile().length() > 0);
+    OracleAssertions.assertRows(
+        Files.readAllLines(file),
+        "source,vertex,distance",
+        List.of("9007199254740911,9007199254740912,2", "9007199254740971,9007199254740969,4"));
+  }
+
+  @Test
   void namesTheStepsThatTheTotalsOfTheWorkersCover() {
     browser.driver.get(origin);
     browser.driver.executeScript(
@@ -204,7 +346,11 @@ class DashboardTest {
           .forEach(LocalNode::kill);
       browser.waitForText("The cluster has no leader");
       assertThat(browser.countElements("#page.stale")).isEqualTo(1);
-      assertThat(browser.readText()).doesNotContain("Exception");
+      assertThat(browser.readText())
+          .containsPattern("Last updated \\d+ s ago")
+          .contains("Other nodes")
+          .doesNotContain("Exception", "accepting jobs");
+      assertThat(browser.countElements("#error a")).isEqualTo(2);
       // The manual's alert for a lost leader depends on a failing scrape.
       assertThat(
               own.sendAsRoot(

@@ -180,8 +180,19 @@ final class LocatedGraph {
             .distinct()
             .toArray();
     SequentialTerminalForest expected = new SequentialTerminalForest(graph, terminalIds);
-    assertThat(job.summary()).extracting(Job.Summary::edgeCount, Job.Summary::totalWeight, Job.Summary::componentCount, Job.Summary::terminalCount, Job.Summary::lowerBound)
-        .containsExactly((long) expected.edgeIds.size(), expected.totalWeight.toPlainString(), 1L, terminalIds.length, expected.linkLength.divide(BigDecimal.TWO).toPlainString());
+    assertThat(job.summary())
+        .extracting(
+            Job.Summary::edgeCount,
+            Job.Summary::totalWeight,
+            Job.Summary::componentCount,
+            Job.Summary::terminalCount,
+            Job.Summary::lowerBound)
+        .containsExactly(
+            (long) expected.edgeIds.size(),
+            expected.totalWeight.toPlainString(),
+            1L,
+            terminalIds.length,
+            expected.linkLength.divide(BigDecimal.TWO).toPlainString());
     EdgeBatch edges = graph.edges();
     OracleAssertions.assertRows(
         cluster.exportLines(job),

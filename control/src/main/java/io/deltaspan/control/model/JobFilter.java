@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects jobs; a null field selects all.
  *
- * @param searchWords each must occur, in any letter case, in the id, kind, snapshot, user or state
+ * @param searchWords each must occur, in any letter case, in the id, kind, snapshot, user, state or
+ *     failure
  * @param afterNumber selects the jobs with a greater number
  * @param beforeNumber selects the jobs with a smaller number
  * @param limit selects the first so many matches with {@code afterNumber}, and else the last
@@ -53,7 +54,8 @@ public record JobFilter(
         || containsWord(job.snapshotName(), word)
         || containsWord(job.kind().getName(), word)
         || containsWord(job.state().name(), word)
-        || containsWord(job.jobId(), word);
+        || containsWord(job.jobId(), word)
+        || (job.failure() != null && containsWord(job.failure().message(), word));
   }
 
   /** A search runs over every job while the catalog is locked, so this allocates nothing. */

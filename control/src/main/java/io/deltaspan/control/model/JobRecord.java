@@ -56,24 +56,33 @@ public record JobRecord(JobStatus status, JobDetails details) {
    *
    * @param restartCause why the job's latest attempt under this leader failed
    * @param workCount grows while a node's workers advance, also if {@code fraction} does not
+   * @param stageMillis how long the running attempt at the stage has lasted
    */
   public record Progress(
-      String phase, double fraction, @Nullable String restartCause, long workCount) {
+      String phase,
+      double fraction,
+      @Nullable String restartCause,
+      long workCount,
+      long stageMillis) {
     public static final Progress STARTING = new Progress("starting", 0);
 
     /** Starts the phase of a job whose next stage cannot start. */
     public static final String WAITING_PREFIX = "waiting: ";
 
     public Progress(String phase, double fraction) {
-      this(phase, fraction, null, 0);
+      this(phase, fraction, null, 0, 0);
     }
 
     public Progress withRestartCause(@Nullable String cause) {
-      return new Progress(phase, fraction, cause, workCount);
+      return new Progress(phase, fraction, cause, workCount, stageMillis);
     }
 
     public Progress withWorkCount(long count) {
-      return new Progress(phase, fraction, restartCause, count);
+      return new Progress(phase, fraction, restartCause, count, stageMillis);
+    }
+
+    public Progress withStageMillis(long millis) {
+      return new Progress(phase, fraction, restartCause, workCount, millis);
     }
   }
 }

@@ -118,7 +118,11 @@ public final class Scheduler {
 
   public JobRecord.Progress getProgress(String jobId) {
     return findAttempt(jobId)
-        .flatMap(StageAttempt::findProgress)
+        .flatMap(
+            attempt ->
+                attempt
+                    .findProgress()
+                    .map(progress -> progress.withStageMillis(attempt.getElapsedMillis())))
         .or(() -> describeWait(jobId))
         .orElse(JobRecord.Progress.STARTING)
         .withRestartCause(findRestartCause(jobId));

@@ -457,7 +457,7 @@ public final class StageAttempt {
     }
   }
 
-  private long getElapsedMillis() {
+  long getElapsedMillis() {
     return Duration.ofNanos(context.getNanos() - startNanos).toMillis();
   }
 

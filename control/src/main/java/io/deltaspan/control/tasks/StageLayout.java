@@ -41,6 +41,10 @@ final class StageLayout {
     return getParticipant(nodeId).node().address();
   }
 
+  String getMachine(int nodeId) {
+    return getParticipant(nodeId).node().machine();
+  }
+
   int countWorkers(int nodeId) {
     return getParticipant(nodeId).threadCount();
   }

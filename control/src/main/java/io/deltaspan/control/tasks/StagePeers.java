@@ -199,6 +199,7 @@ final class StagePeers implements StageNode {
 
   TaskProgram.NodeCounters getCounters(long work, long relaxationCount) {
     return new TaskProgram.NodeCounters(
+        layout.getMachine(selfId),
         countThreads(),
         work,
         relaxationCount,

@@ -36,6 +36,7 @@ public final class StageExecution implements StageDriver.RunningStage {
   private final ObjLongConsumer<Exchange.Counters> workerListener;
   private final int stepIndex;
   private final int threadCount;
+  private final List<String> machineOfRank;
   private final Consumer<Runnable> pause;
   private final CompletableFuture<StageResult> result = new CompletableFuture<>();
   private final BlockedWorkerMonitor monitor = new BlockedWorkerMonitor(System::nanoTime);
@@ -55,6 +56,7 @@ public final class StageExecution implements StageDriver.RunningStage {
       ObjLongConsumer<Exchange.Counters> workerListener,
       int stepIndex,
       int threadCount,
+      List<String> machineOfRank,
       Consumer<Runnable> pause) {
     this.pause = pause.andThen(_ -> workCount.increment());
     this.group = group;
@@ -62,6 +64,7 @@ public final class StageExecution implements StageDriver.RunningStage {
     this.workerListener = workerListener;
     this.stepIndex = stepIndex;
     this.threadCount = threadCount;
+    this.machineOfRank = machineOfRank;
   }
 
   /**
@@ -125,7 +128,7 @@ public final class StageExecution implements StageDriver.RunningStage {
               ? StageOutput.encode(
                   sizeBytes,
                   trace.replaceTraffic(outcome.counters()),
-                  trace.encode(),
+                  trace.withMachines(machineOfRank).encode(),
                   outcome.detail())
               : PackedJson.EMPTY_OBJECT;
       return new StageResult(List.of(), output, outcome.lastStep());

@@ -9,10 +9,14 @@ import io.deltaspan.runtime.PhaseTime;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The downsampled time series of one step, as the catalog stores it. Its size has a bound that
@@ -21,15 +25,42 @@ import java.util.stream.IntStream;
  * @param rows indexed by {@link TraceField}
  * @param groupMaxima for each group of ranks, the largest work and the largest busy microseconds
  * @param phases none in a collective stage
+ * @param machines the name of each group's machine, or of its first and last; none before 0.3.0
  */
 public record StageTrace(
-    int workerCount, List<long[]> rows, long[] groupMaxima, List<Phase> phases) {
+    int workerCount,
+    List<long[]> rows,
+    long[] groupMaxima,
+    List<Phase> phases,
+    List<String> machines) {
   /** See {@link JobTrace.Phase}; the times are in microseconds. */
   record Phase(
       String name, long count, long total, long firstStart, long medianEnd, long lastEnd) {}
 
   public StageTrace(int workerCount, List<long[]> rows, long[] groupMaxima) {
-    this(workerCount, rows, groupMaxima, List.of());
+    this(workerCount, rows, groupMaxima, List.of(), List.of());
+  }
+
+  /**
+   * Returns this trace with the names of the machines that its ranks have in {@code machineOfRank}.
+   */
+  public StageTrace withMachines(List<String> machineOfRank) {
+    List<String> names =
+        IntStream.range(0, countGroups(workerCount))
+            .mapToObj(
+                group ->
+                    Stream.of(
+                            findFirstRank(group, workerCount),
+                            findFirstRank(group + 1, workerCount) - 1)
+                        .map(machineOfRank::get)
+                        .distinct()
+                        .collect(Collectors.joining(" to ")))
+            .toList();
+    return new StageTrace(workerCount, rows, groupMaxima, phases, names);
+  }
+
+  private static int findFirstRank(int group, int workerCount) {
+    return Math.ceilDiv(group * workerCount, countGroups(workerCount));
   }
 
   private static final int MAX_GROUP_COUNT = 64;
@@ -65,7 +96,11 @@ public record StageTrace(
         groupMaxima[index + 1] = Math.max(groupMaxima[index + 1], busyMicros);
       }
     }
-    return new StageTrace(workerCount, List.of(row), groupMaxima, mergePhases(nodes));
+    return new StageTrace(workerCount, List.of(row), groupMaxima, mergePhases(nodes), List.of())
+        .withMachines(
+            nodes.stream()
+                .flatMap(node -> Collections.nCopies(node.threadCount(), node.machine()).stream())
+                .toList());
   }
 
   private static List<Phase> mergePhases(List<TaskProgram.NodeCounters> nodes) {
@@ -117,6 +152,8 @@ public record StageTrace(
           .putVarLong(phase.medianEnd())
           .putVarLong(phase.lastEnd());
     }
+    // No phase has an empty name.
+    machines.forEach(machine -> output.putString("").putString(machine));
     return output.toByteArray();
   }
 
@@ -129,12 +166,17 @@ public record StageTrace(
     }
     long[] groupMaxima = readValues(input, 2 * countGroups(workerCount));
     List<Phase> phases = new ArrayList<>();
+    List<String> machines = new ArrayList<>();
     while (input.hasRemaining()) {
       String name = input.getString();
+      if (name.isEmpty()) {
+        machines.add(input.getString());
+        continue;
+      }
       long[] values = readValues(input, 5);
       phases.add(new Phase(name, values[0], values[1], values[2], values[3], values[4]));
     }
-    return new StageTrace(workerCount, rows, groupMaxima, phases);
+    return new StageTrace(workerCount, rows, groupMaxima, phases, machines);
   }
 
   private static long[] readValues(ByteReader input, int valueCount) {
@@ -165,7 +207,37 @@ public record StageTrace(
                 (double) phase.lastEnd() / MICROS_PER_SECOND));
       }
     }
-    return new JobTrace(intervals, steps.isEmpty() ? List.of() : describeGroups(steps), phases);
+    List<JobTrace.WorkerGroup> groups = steps.isEmpty() ? List.of() : describeGroups(steps);
+    return new JobTrace(intervals, groups, phases, describeSlowWorker(groups));
+  }
+
+  /** A worker is slow if it computed half as long again as the median one, and a second longer. */
+  private static @Nullable String describeSlowWorker(List<JobTrace.WorkerGroup> groups) {
+    List<JobTrace.WorkerGroup> sorted =
+        groups.stream()
+            .filter(group -> group.busySeconds() > 0)
+            .sorted(Comparator.comparingDouble(JobTrace.WorkerGroup::busySeconds))
+            .toList();
+    if (sorted.isEmpty()) {
+      return null;
+    }
+    JobTrace.WorkerGroup median = sorted.get((sorted.size() - 1) / 2);
+    JobTrace.WorkerGroup slowest = sorted.getLast();
+    if (slowest.busySeconds() < Math.max(1.5 * median.busySeconds(), median.busySeconds() + 1)) {
+      return null;
+    }
+    return String.format(
+        Locale.ROOT,
+        "a worker%s computed for %.1f s, and the median worker for %.1f s%s",
+        slowest.machine() == null ? "" : " on " + slowest.machine(),
+        slowest.busySeconds(),
+        median.busySeconds(),
+        median.work() == 0
+            ? ""
+            : String.format(
+                Locale.ROOT,
+                "; it had %.2f times the work",
+                (double) slowest.work() / median.work()));
   }
 
   private static JobTrace.Interval describeRow(int stepIndex, int workerCount, long[] row) {
@@ -187,18 +259,20 @@ public record StageTrace(
   private static List<JobTrace.WorkerGroup> describeGroups(List<StageTrace> steps) {
     int workerCount = steps.getLast().workerCount;
     int groupCount = countGroups(workerCount);
+    List<String> machines = steps.getLast().machines;
     long[] totals = new long[2 * groupCount];
     steps.stream()
-        .filter(step -> step.workerCount == workerCount)
+        .filter(step -> step.workerCount == workerCount && step.machines.equals(machines))
         .forEach(step -> Exchange.Reducer.SUM.merge(totals, step.groupMaxima));
     return IntStream.range(0, groupCount)
         .mapToObj(
             group ->
                 new JobTrace.WorkerGroup(
-                    Math.ceilDiv(group * workerCount, groupCount),
-                    Math.ceilDiv((group + 1) * workerCount, groupCount) - 1,
+                    findFirstRank(group, workerCount),
+                    findFirstRank(group + 1, workerCount) - 1,
                     totals[2 * group],
-                    (double) totals[2 * group + 1] / MICROS_PER_SECOND))
+                    (double) totals[2 * group + 1] / MICROS_PER_SECOND,
+                    machines.isEmpty() ? null : machines.get(group)))
         .toList();
   }
 }

@@ -36,6 +36,7 @@ class StageExecutionTest {
           (_, _) -> {},
           0,
           1,
+          List.of("machine"),
           _ -> {});
 
   @AfterEach

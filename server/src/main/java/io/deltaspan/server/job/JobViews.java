@@ -24,6 +24,9 @@ public final class JobViews {
   /** Below this progress, a first stage says too little about the time left. */
   private static final double MIN_ESTIMATE_FRACTION = 0.1;
 
+  /** After a restart, a stage that has run this long has a rate at any progress. */
+  private static final double MIN_ESTIMATE_SECONDS = 3;
+
   private JobViews() {}
 
   /** {@code nowMillis} is the leader's wall clock. */
@@ -140,12 +143,22 @@ public final class JobViews {
 
   private static Job.Progress estimateProgress(
       JobStatus job, long nowMillis, JobTotals totals, String phase, double fraction) {
-    double elapsedSeconds = Math.max(0, nowMillis - job.startedAtMillis()) / 1000.0;
-    boolean hasRate = fraction > 0 && (fraction >= MIN_ESTIMATE_FRACTION || totals.stepCount() > 0);
+    // The time before a restart includes the outage, so only the running stage has a rate then.
+    JobRecord.Progress stage = job.attemptCount() > 1 ? job.progress() : null;
+    double elapsedSeconds =
+        (stage == null ? Math.max(0, nowMillis - job.startedAtMillis()) : stage.stageMillis())
+            / 1000.0;
+    double doneShare = stage == null ? fraction : stage.fraction();
+    boolean hasRate =
+        doneShare > 0
+            && (doneShare >= MIN_ESTIMATE_FRACTION
+                || (stage == null
+                    ? totals.stepCount() > 0
+                    : elapsedSeconds >= MIN_ESTIMATE_SECONDS));
     return new Job.Progress(
         phase,
         fraction,
-        hasRate ? elapsedSeconds * Math.max(0, 1 - fraction) / fraction : null,
+        hasRate ? elapsedSeconds * Math.max(0, 1 - doneShare) / doneShare : null,
         describeRestart(job));
   }
 
