@@ -91,12 +91,12 @@ public final class SearchGraph {
     chunkStarts = graph.chunkStarts;
   }
 
-  /** Returns the same arcs with other addresses for the ghosts. */
-  public SearchGraph replaceGhosts(long[] ghostAddresses) {
+  /** Returns the same arcs as cell {@code cellIndex}, with other addresses for the ghosts. */
+  public SearchGraph replaceGhosts(int cellIndex, long[] ghostAddresses) {
     return new SearchGraph(
         this,
         new CellLayout(
-            layout.cellIndex(),
+            cellIndex,
             layout.boundaryCount(),
             layout.firstHub(),
             layout.ownedCount(),

@@ -52,7 +52,10 @@ public final class BoundaryAddresses {
     return PatchedColumn.readAscendingLongs(input);
   }
 
-  /** Resolves the ghosts of {@code groups}, which are all groups of a level in their order. */
+  /**
+   * Resolves the ghosts of {@code groups}, which cover all cells in order, to their indexes in that
+   * list.
+   */
   static List<SearchGraph> resolveGhosts(List<StoredGraph> groups) {
     if (groups.getFirst().boundary() == null) {
       return groups.stream().map(StoredGraph::graph).toList();
@@ -61,22 +64,23 @@ public final class BoundaryAddresses {
         groups.stream()
             .flatMapToLong(group -> Arrays.stream(Objects.requireNonNull(group.boundary())))
             .toArray();
-    long[] resolved =
-        groups.stream()
-            .map(group -> group.graph().layout)
-            .flatMapToLong(
-                layout ->
-                    IntStream.range(0, layout.boundaryCount())
-                        .mapToLong(index -> VertexAddress.pack(layout.cellIndex(), index)))
-            .toArray();
-    return groups.stream()
-        .map(StoredGraph::graph)
-        .map(
-            graph ->
-                graph.replaceGhosts(
-                    Arrays.stream(graph.layout.ghostAddresses())
-                        .map(address -> resolved[Arrays.binarySearch(stored, address)])
-                        .toArray()))
+    long[] resolved = new long[stored.length];
+    for (int group = 0, next = 0; group < groups.size(); group++) {
+      for (int index = 0; index < groups.get(group).graph().layout.boundaryCount(); index++) {
+        resolved[next++] = VertexAddress.pack(group, index);
+      }
+    }
+    return IntStream.range(0, groups.size())
+        .parallel()
+        .mapToObj(
+            group -> {
+              SearchGraph graph = groups.get(group).graph();
+              return graph.replaceGhosts(
+                  group,
+                  Arrays.stream(graph.layout.ghostAddresses())
+                      .map(address -> resolved[Arrays.binarySearch(stored, address)])
+                      .toArray());
+            })
         .toList();
   }
 
@@ -104,7 +108,9 @@ public final class BoundaryAddresses {
         .map(
             graph -> {
               long[] resolved = values.get(cellCount + graph.layout.cellIndex());
-              return resolved == null ? graph : graph.replaceGhosts(resolved);
+              return resolved == null
+                  ? graph
+                  : graph.replaceGhosts(graph.layout.cellIndex(), resolved);
             })
         .toList();
   }

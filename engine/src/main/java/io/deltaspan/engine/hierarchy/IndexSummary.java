@@ -4,19 +4,19 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
-import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.Part;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The part of an index that every worker reads. It also caches the node's merged top graph. */
+/** The part of an index that every worker reads. */
 public final class IndexSummary {
   private static final String FORMAT_NAME = "index summary";
   private static final String LEVELS = "levels";
@@ -24,12 +24,15 @@ public final class IndexSummary {
   /** Also a feature, since earlier releases compute the stripe count. */
   private static final String UPDATE = "update";
 
+  /** Also a feature: the parts of the {@linkplain TopGroups open groups}. */
+  private static final String OPEN_GROUPS = "open_groups";
+
   /**
    * What the build of a derived snapshot needs of this index.
    *
    * @param stripeCount the parts of the top graph, per group
    * @param weightFormat see {@link #describeFormat}
-   * @param groupSizes of all levels, in the order of their parts
+   * @param groupSizes of all levels, in the order of their parts; for an open group, its last one
    */
   public record Update(
       int stripeCount,
@@ -42,34 +45,18 @@ public final class IndexSummary {
       new PartSource.Decoder<>(
           IndexSummary::new, summary -> 96L * summary.levels.getFirst().groups().countGroups());
 
-  /** A cache entry that reserves memory for the merged graph; its first user fills it. */
-  private static final class MergedEntry {
-    final TopGraphStripes stripes;
-    private @Nullable MultiSourceGraph graph;
-
-    MergedEntry(TopGraphStripes stripes) {
-      this.stripes = stripes;
-    }
-
-    synchronized MultiSourceGraph getGraph(PartSource indexParts) {
-      if (graph == null) {
-        graph = stripes.readGraph(indexParts);
-      }
-      return graph;
-    }
-  }
-
-  private static final PartSource.DerivedKey<MergedEntry> MERGED = new PartSource.DerivedKey<>() {};
-
   /** At least one level, the lowest first. */
   public final List<IndexLevel> levels = new ArrayList<>();
 
   /** Null in an index of a release before 0.3.0, whose parts no build can share. */
   public final @Nullable Update update;
 
+  public final TopGroups top;
+
   @SuppressWarnings("EnumOrdinal")
   public IndexSummary(byte[] content) {
-    Part part = content[0] == 1 ? null : new Part(content, FORMAT_NAME, Set.of(UPDATE));
+    Part part =
+        content[0] == 1 ? null : new Part(content, FORMAT_NAME, Set.of(UPDATE, OPEN_GROUPS));
     ByteReader input =
         part == null ? FormatVersion.openPart(content, FORMAT_NAME, 1) : part.openSection(LEVELS);
     while (input.hasRemaining()) {
@@ -85,11 +72,20 @@ public final class IndexSummary {
                 section.getVarInt(),
                 section.getString(),
                 PartSize.readAll(section));
+    BitSet openParts = new BitSet();
+    if (part != null && part.hasSection(OPEN_GROUPS)) {
+      Arrays.stream(part.openSection(OPEN_GROUPS).getPackedInts()).forEach(openParts::set);
+    }
+    top = new TopGroups(levels, openParts, update == null ? List.of() : update.groupSizes());
   }
 
   @SuppressWarnings("EnumOrdinal")
-  public static byte[] encode(List<IndexLevel> levels, Update update) {
+  public static byte[] encode(List<IndexLevel> levels, Update update, int... openParts) {
     Part.Writer part = new Part.Writer();
+    if (openParts.length > 0) {
+      part.requireFeature(OPEN_GROUPS);
+      part.openSection(OPEN_GROUPS).putPackedInts(openParts);
+    }
     levels.forEach(level -> level.write(part.openSection(LEVELS)));
     part.requireFeature(UPDATE);
     ByteWriter output = part.openSection(UPDATE);
@@ -115,35 +111,16 @@ public final class IndexSummary {
     return levels.getFirst().groups().countMembers();
   }
 
-  private TopGraphStripes locateStripes() {
-    IndexLevel top = levels.getLast();
+  TopGraphStripes locateStripes() {
+    IndexLevel last = levels.getLast();
     return new TopGraphStripes(
-        top,
+        last,
         update != null
             ? update.stripeCount()
-            : TopGraphStripes.countStripes(top.remainingBytes(), top.groups().countGroups()));
+            : TopGraphStripes.countStripes(last.remainingBytes(), last.groups().countGroups()));
   }
 
   public static IndexSummary load(PartSource indexParts, int cellCount) {
     return indexParts.getDecoded(cellCount, DECODER);
-  }
-
-  /**
-   * Merges the whole top graph, once for all of a node's batches. They share it for as long as one
-   * of them holds the returned supplier.
-   */
-  public Supplier<MultiSourceGraph> loadMergedGraph(PartSource indexParts) {
-    MergedEntry entry;
-    // The cache decodes a part twice if two threads miss it at once.
-    synchronized (MERGED) {
-      entry =
-          indexParts.getComposed(
-              countCells(),
-              MERGED,
-              () -> new MergedEntry(locateStripes()),
-              merged -> merged.stripes.top().remainingBytes());
-    }
-    var _ = entry.getGraph(indexParts);
-    return () -> entry.getGraph(indexParts);
   }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.engine.hierarchy;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
 import io.deltaspan.format.PartSink;
 import io.deltaspan.format.PartSource;
@@ -14,8 +13,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * The stored top graph. Up to 128 nodes read all of it at once, so each group's share is cut into
- * stripes, whose parts lie on different machines (journal/index-levels.md).
+ * The stored top graph of an index without open groups. Up to 128 nodes read all of it at once, so
+ * each group's share is cut into stripes, whose parts lie on different machines
+ * (journal/index-levels.md).
  *
  * @param top the last level, after whose parts the stripes follow
  * @param stripeCount per group
@@ -42,14 +42,8 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
     }
   }
 
-  /** Reads many stripes at once, since each may need a new connection, and decodes in parallel. */
-  MultiSourceGraph readGraph(PartSource indexParts) {
-    return MultiSourceGraph.mergeCells(
-        BoundaryAddresses.resolveGhosts(
-            mapConcurrently(top.groups().countGroups(), group -> readGroup(indexParts, group))));
-  }
-
-  private StoredGraph readGroup(PartSource indexParts, int group) {
+  /** Reads many stripes at once, since each may need a new connection. */
+  StoredGraph readGroup(PartSource indexParts, int group) {
     int firstPart = top.getEndPart() + group * stripeCount;
     ByteWriter content = new ByteWriter();
     for (byte[] stripe :
@@ -59,7 +53,7 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
     return decodeGraph(content.toByteArray(), indexParts.isReversed());
   }
 
-  private static <T> List<T> mapConcurrently(int count, Function<Integer, T> function) {
+  static <T> List<T> mapConcurrently(int count, Function<Integer, T> function) {
     return IntStream.range(0, count)
         .boxed()
         .gather(Gatherers.mapConcurrent(MAX_STRIPE_COUNT, function))

@@ -11,6 +11,7 @@ import io.deltaspan.engine.deltastepping.TestJobs;
 import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.hierarchy.PrunedShapesTest.Variant;
 import io.deltaspan.engine.hierarchy.prune.PrunedCell;
+import io.deltaspan.engine.hierarchy.stage.BuildStage;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
 import io.deltaspan.ingest.partition.PartitionOptions;
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Updates indexes along chains of changes, and compares their distances with Dijkstra's. */
@@ -61,7 +63,12 @@ class DerivedIndexTest {
     }
 
     TestBuild deriveAndVerify(SplittableRandom random) {
+      return deriveAndVerify(random, random.nextInt(3) == 0 ? 0 : random.nextInt(2, 5));
+    }
+
+    TestBuild deriveAndVerify(SplittableRandom random, int openLevel) {
       TestBuild build = new TestBuild(graph.deriveSnapshot(), WORKER_COUNT, budgetBytes);
+      build.openLevel = openLevel;
       jobs = build.deriveIndex(graph.buildOpenGraph(), jobs);
       jobs.verifyBatch(jobs.graph().drawVertexIds(5, random), 2, 1, random.nextBoolean());
       return build;
@@ -248,7 +255,7 @@ class DerivedIndexTest {
         .limit(40)
         .forEach(chain.graph::closeRow);
 
-    TestBuild build = chain.deriveAndVerify(new SplittableRandom(1));
+    TestBuild build = chain.deriveAndVerify(new SplittableRandom(1), BuildStage.NO_OPEN_LEVEL);
 
     List<IndexLevel> levels = IndexSummary.load(chain.jobs.index(), cellCount).levels;
     assertThat(levels).hasSizeGreaterThan(1);
@@ -267,5 +274,40 @@ class DerivedIndexTest {
     expectedWrites.add(levels.getLast().getEndPart());
     assertThat(build.writtenParts).isEqualTo(expectedWrites);
     assertThat(build.readIndexParts).isSubsetOf(expectedReads).doesNotContain(cellCount - 1);
+  }
+
+  /** Returns a budget for which transport-13 in cells of 120 vertices gets three levels. */
+  static long getThreeLevelBudget(Variant variant) {
+    return variant == Variant.ONE_WAY ? 800_000 : 1_500_000;
+  }
+
+  /** Opens groups, keeps them open and closes them again, also without a changed cell. */
+  @ParameterizedTest
+  @EnumSource(Variant.class)
+  void matchesDijkstraWithOpenGroups(Variant variant) {
+    SplittableRandom random = new SplittableRandom(variant.name().hashCode());
+    TestGraph graph = PrunedShapesTest.generateGraph("transport", 13, variant);
+    Chain chain =
+        new Chain(
+            graph,
+            TestJobs.partitionGraph(graph, new PartitionOptions(0, 120)),
+            getThreeLevelBudget(variant));
+    int levelCount = chain.jobs.countLevels();
+    assertThat(levelCount).isGreaterThan(2);
+    int closed = BuildStage.NO_OPEN_LEVEL;
+    int[] openLevels = {2, 2, 2, 2, 3, closed, 2, levelCount, closed};
+    for (int step = 0; step < openLevels.length; step++) {
+      for (int count = step == 4 ? 0 : 3; count > 0; count--) {
+        int row = random.nextInt(graph.edges().getEdgeCount());
+        chain.graph.closeRow(row);
+      }
+      TestBuild build = chain.deriveAndVerify(random, openLevels[step]);
+      IndexSummary summary = IndexSummary.load(chain.jobs.index(), chain.countCells());
+      assertThat(summary.top.hasOpenGroups()).isEqualTo(openLevels[step] != closed);
+      assertThat(build.writtenParts).noneMatch(summary.top.copyOpenParts()::get);
+      // The order seeds select each stored level, and the counts both searches of the top graph.
+      chain.jobs.verifyBatch(
+          graph.drawVertexIds(step % 3 == 0 ? 20 : 3, random), 3, 4L * step, false);
+    }
   }
 }

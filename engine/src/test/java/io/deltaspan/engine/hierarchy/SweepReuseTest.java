@@ -24,8 +24,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A batch on a derived index reuses sweeps of its base, and stores the same bytes as without. */
 class SweepReuseTest {
-  private static final long BUDGET_BYTES = 4 << 20;
-
   /** {@code work} is the swept arcs of all sources. */
   private record Run(List<byte[]> parts, long work) {}
 
@@ -58,20 +56,23 @@ class SweepReuseTest {
     final IndexedJobs base;
     final long[] sourceIds;
     final long[] targetIds;
+    final long budgetBytes;
 
     Scenario(Variant variant) {
       random = new SplittableRandom(variant.name().hashCode());
+      budgetBytes = DerivedIndexTest.getThreeLevelBudget(variant);
       graph = PrunedShapesTest.generateGraph("transport", 13, variant);
       changing =
           new ChangingGraph(graph, TestJobs.partitionGraph(graph, new PartitionOptions(0, 120)));
-      base = IndexedJobs.buildIndex(graph, changing.deriveSnapshot(), 4, BUDGET_BYTES);
+      base = IndexedJobs.buildIndex(graph, changing.deriveSnapshot(), 3, budgetBytes);
       sourceIds = graph.drawVertexIds(70, random);
       targetIds = graph.drawVertexIds(99, random);
     }
 
     IndexedJobs deriveIndex(ChangingGraph changed, IndexedJobs previous) {
-      return new TestBuild(changed.deriveSnapshot(), 4, BUDGET_BYTES)
-          .deriveIndex(changed.buildOpenGraph(), previous);
+      TestBuild build = new TestBuild(changed.deriveSnapshot(), 3, budgetBytes);
+      build.openLevel = random.nextInt(2, 5);
+      return build.deriveIndex(changed.buildOpenGraph(), previous);
     }
 
     Run runBatch(IndexedJobs jobs, Caches caches) {
@@ -85,7 +86,7 @@ class SweepReuseTest {
       Arrays.sort(targets);
       IndexedBatchPlan plan =
           IndexedJobs.replaceStoredLevel(
-              jobs.planBatch(sources, planSeed < 2 ? 100 : 1), planSeed % 2);
+              jobs.planBatch(sources, planSeed < 2 ? 100 : 1), planSeed % 3);
       List<IndexedBatchTasks> nodes = new ArrayList<>();
       MemoryArtifact batch = new MemoryArtifact();
       var _ =
@@ -130,7 +131,7 @@ class SweepReuseTest {
   void storesTheSameBytesWhateverTheCachesHold(Variant variant) {
     Scenario scenario = new Scenario(variant);
     SplittableRandom random = scenario.random;
-    assertThat(scenario.base.countLevels()).isGreaterThan(1);
+    assertThat(scenario.base.countLevels()).isGreaterThan(2);
     List<IndexedJobs> indexes = new ArrayList<>(List.of(scenario.base));
     for (int branch = 0; branch < 3; branch++) {
       ChangingGraph changed = new ChangingGraph(scenario.graph, scenario.base.snapshot());
@@ -148,7 +149,7 @@ class SweepReuseTest {
     for (int run = 0; run < 16; run++) {
       IndexedJobs jobs = indexes.get(random.nextInt(indexes.size()));
       int nodeCount = random.nextInt(8) == 0 ? 2 : 3;
-      int planSeed = random.nextInt(6) == 0 ? random.nextInt(4) : 0;
+      int planSeed = random.nextInt(6) == 0 ? random.nextInt(4) : 1;
       Run reusing = scenario.runBatch(jobs, caches, nodeCount, planSeed);
       Run expected = scenario.runBatch(jobs, new Caches(), nodeCount, planSeed);
       assertThat(reusing.parts())

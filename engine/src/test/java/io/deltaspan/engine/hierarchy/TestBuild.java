@@ -35,6 +35,9 @@ final class TestBuild {
   final Set<Integer> readIndexParts = new ConcurrentSkipListSet<>();
   final Set<Integer> readSnapshotParts = new ConcurrentSkipListSet<>();
 
+  /** Overrides the planner's choice for an update, unless it is 0. */
+  int openLevel;
+
   private final TestSnapshot snapshot;
   private final SnapshotLayout layout;
   private final int workerCount;
@@ -81,7 +84,7 @@ final class TestBuild {
     }
     Pruning pruning = summary.getUpdate().pruning();
     if (pruning == Pruning.NONE) {
-      return runStages(graph, planner.planUpdate(summary, changedCells), base.index(), null);
+      return runStages(graph, planUpdate(summary, changedCells), base.index(), null);
     }
     PruningUpdater.Base pruned =
         new PruningUpdater.Base(
@@ -101,7 +104,13 @@ final class TestBuild {
                         .updateCells(true)
                         .orElseThrow(),
                     layout.countCells()));
-    return runStages(graph, planner.planUpdate(summary, cells.getFirst()), base.index(), prepared);
+    return runStages(graph, planUpdate(summary, cells.getFirst()), base.index(), prepared);
+  }
+
+  private BuildStage planUpdate(IndexSummary base, BitSet cells) {
+    return openLevel == 0
+        ? planner.planUpdate(base, cells)
+        : planner.planUpdate(base, cells, openLevel);
   }
 
   private IndexedJobs runStages(

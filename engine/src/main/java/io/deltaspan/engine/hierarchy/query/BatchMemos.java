@@ -42,7 +42,8 @@ final class BatchMemos {
   private record BaselineKey(int batchHash, int from, int to)
       implements PartSource.DerivedKey<RowBaseline> {}
 
-  private record GroupKey(int batchHash, int from, int to, int storedLevel)
+  private record GroupKey(
+      int batchHash, int from, int to, BatchSweeper.Storage storage, boolean prunesSeeds)
       implements PartSource.DerivedKey<GroupMemo> {}
 
   private record CellKey(int batchHash, int sourceCount, IntList targets)
@@ -83,32 +84,32 @@ final class BatchMemos {
 
   /** A group is shared only with all cells below it, so its blob determines the search. */
   @Nullable UpwardSearch findSearch(int level, int group, int source) {
-    CachedSearch cached = findEntry(level, group, new SearchKey(plan.sourceAddresses()[source]));
+    CachedSearch cached =
+        findEntry(findPart(level, group), new SearchKey(plan.sourceAddresses()[source]));
     return cached == null || isOwnIndex(cached.index()) ? null : cached.search();
   }
 
   void putSearch(int level, int group, int source, UpwardSearch search) {
     putEntry(
-        level,
-        group,
+        findPart(level, group),
         new SearchKey(plan.sourceAddresses()[source]),
         new CachedSearch(summary, search),
         4L * search.positions().length
             + 8L * (search.distances().length + search.coreDistances().length));
   }
 
-  @Nullable RowBaseline findBaseline(int level, int group, int from, int to) {
-    return findEntry(level, group, new BaselineKey(batchHash, from, to));
+  @Nullable RowBaseline findBaseline(int part, int from, int to) {
+    return findEntry(part, new BaselineKey(batchHash, from, to));
   }
 
-  RowBaseline putBaseline(int level, int group, int from, int to, byte[] rows) {
+  RowBaseline putBaseline(int part, int from, int to, byte[] rows) {
     RowBaseline baseline = RowBaseline.create(stageId, summary, rows);
-    putEntry(level, group, new BaselineKey(batchHash, from, to), baseline, rows.length);
+    putEntry(part, new BaselineKey(batchHash, from, to), baseline, rows.length);
     return baseline;
   }
 
   @Nullable GroupMemo findGroup(int level, int group, int from, int to) {
-    return findEntry(level, group, new GroupKey(batchHash, from, to, plan.storedLevel()));
+    return findEntry(findPart(level, group), createGroupKey(level, group, from, to));
   }
 
   void putGroup(int level, int group, int from, int to, GroupMemo memo) {
@@ -120,40 +121,45 @@ final class BatchMemos {
             .mapToLong(part -> part.length)
             .sum();
     putEntry(
-        level,
-        group,
-        new GroupKey(batchHash, from, to, plan.storedLevel()),
+        findPart(level, group),
+        createGroupKey(level, group, from, to),
         memo,
         columnBytes + (long) BYTES_PER_ENTRY * (to - from));
   }
 
+  private GroupKey createGroupKey(int level, int group, int from, int to) {
+    StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
+    return new GroupKey(
+        batchHash, from, to, levels.selectStorage(level, group), plan.storedLevel() > 0);
+  }
+
   /** {@code targets} are the local indexes of the cell's table. */
   SweepMemo<CellResult> loadCell(int cell, int[] targets) {
-    SweepMemo<CellResult> memo = findEntry(CELL_LEVEL, cell, createCellKey(targets));
+    SweepMemo<CellResult> memo = findEntry(cell, createCellKey(targets));
     return memo != null ? memo : SweepMemo.createEmpty(plan.sourceAddresses().length);
   }
 
   void putCell(int cell, int[] targets, SweepMemo<CellResult> memo) {
     long sourceBytes = BYTES_PER_ENTRY + (long) Long.BYTES * targets.length;
-    putEntry(CELL_LEVEL, cell, createCellKey(targets), memo, sourceBytes * memo.entries().size());
+    putEntry(cell, createCellKey(targets), memo, sourceBytes * memo.entries().size());
   }
 
   private CellKey createCellKey(int[] targets) {
     return new CellKey(batchHash, plan.sourceAddresses().length, IntArrayList.wrap(targets));
   }
 
-  private <T> @Nullable T findEntry(int level, int group, PartSource.DerivedKey<T> key) {
-    return isEnabled() ? indexParts.findComposed(findPart(level, group), key) : null;
+  private <T> @Nullable T findEntry(int part, PartSource.DerivedKey<T> key) {
+    return isEnabled() ? indexParts.findComposed(part, key) : null;
   }
 
-  private <T> void putEntry(
-      int level, int group, PartSource.DerivedKey<T> key, T value, long sizeBytes) {
+  private <T> void putEntry(int part, PartSource.DerivedKey<T> key, T value, long sizeBytes) {
     if (isEnabled()) {
-      indexParts.putComposed(findPart(level, group), key, value, sizeBytes);
+      indexParts.putComposed(part, key, value, sizeBytes);
     }
   }
 
-  private int findPart(int level, int group) {
+  /** Returns the index part of a cell or group. */
+  int findPart(int level, int group) {
     return level == CELL_LEVEL ? group : summary.levels.get(level).firstPart() + group;
   }
 }

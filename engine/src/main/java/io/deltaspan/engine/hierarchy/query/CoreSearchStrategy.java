@@ -49,7 +49,8 @@ public final class CoreSearchStrategy extends IndexStrategy implements Collectiv
     int blockWidth = Math.min(sourceCount, plan.blockWidths()[summary.levels.size()]);
     double replicatedNanos =
         Math.ceilDiv(Math.ceilDiv(sourceCount, blockWidth), workerCount)
-            * describeCosts(layout, summary.levels.getLast()).estimateReplicatedNanos(blockWidth);
+            * TopSearch.estimateNanos(
+                describeCosts(layout, summary.top.size.arcCount()), blockWidth);
     IndexLevel core = summary.levels.getFirst();
     double searchNanos =
         Math.min(
@@ -63,7 +64,7 @@ public final class CoreSearchStrategy extends IndexStrategy implements Collectiv
   /** Returns the processor time of a distributed search of what {@code level} leaves. */
   static double estimateSearchNanos(
       SnapshotLayout layout, IndexLevel level, int sourceCount, boolean usesLanes) {
-    MultiSourceCosts costs = describeCosts(layout, level);
+    MultiSourceCosts costs = describeCosts(layout, level.remainingArcCount());
     return usesLanes
         ? costs.estimatePartitionedNanos(sourceCount)
         : SingleSourceStrategy.estimateArcNanos(costs.layout(), CUT_SHARE)
@@ -71,8 +72,8 @@ public final class CoreSearchStrategy extends IndexStrategy implements Collectiv
             * sourceCount;
   }
 
-  private static MultiSourceCosts describeCosts(SnapshotLayout layout, IndexLevel level) {
+  private static MultiSourceCosts describeCosts(SnapshotLayout layout, long arcCount) {
     return new MultiSourceCosts(
-        layout.weightFormat().toDistanceLayout(), (double) level.remainingArcCount(), CUT_SHARE);
+        layout.weightFormat().toDistanceLayout(), (double) arcCount, CUT_SHARE);
   }
 }

@@ -24,7 +24,7 @@ final class GroupBlock {
   private final BatchMemos memos;
   private final int level;
   private final int group;
-  private final int firstMember;
+  private final int[] memberParts;
   private final int from;
   private final int to;
   private final int wordCount;
@@ -37,14 +37,14 @@ final class GroupBlock {
   /**
    * Reads the cache.
    *
-   * @param firstMembers of all groups of {@code level}
+   * @param memberParts the index part of each member
    * @param hasProgram false for the top graph, which is searched for all sources
    */
   GroupBlock(
       BatchMemos memos,
       int level,
       int group,
-      int[] firstMembers,
+      int[] memberParts,
       boolean hasProgram,
       int from,
       int to,
@@ -55,10 +55,9 @@ final class GroupBlock {
     this.from = from;
     this.to = to;
     this.wordCount = wordCount;
-    firstMember = firstMembers[group];
-    baselines = new RowBaseline[firstMembers[group + 1] - firstMember];
-    Arrays.setAll(
-        baselines, member -> memos.findBaseline(level - 1, firstMember + member, from, to));
+    this.memberParts = memberParts;
+    baselines = new RowBaseline[memberParts.length];
+    Arrays.setAll(baselines, member -> memos.findBaseline(memberParts[member], from, to));
     GroupMemo cached = hasProgram ? memos.findGroup(level, group, from, to) : null;
     memo =
         cached != null && cached.memberBaselineIds().equals(listBaselineIds())
@@ -145,7 +144,7 @@ final class GroupBlock {
             : differences.encode();
       }
     }
-    RowBaseline added = memos.putBaseline(level - 1, firstMember + member, from, to, rows);
+    RowBaseline added = memos.putBaseline(memberParts[member], from, to, rows);
     baselines[member] = added;
     return added.content();
   }

@@ -7,6 +7,7 @@ import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -41,6 +42,9 @@ public record IndexedBatchPlan(
 
   /** Each searcher's node loads the top graph, so their number is bounded. */
   private static final int MAX_SEARCHER_COUNT = 128;
+
+  /** A larger top graph gets a searcher for each this many arcs, as far as there are workers. */
+  private static final int ARCS_PER_SEARCHER = 8000;
 
   /** A top graph with fewer arcs is searched where the last level needs its distances. */
   private static final long SMALL_TOP_ARC_COUNT = 50_000;
@@ -84,7 +88,7 @@ public record IndexedBatchPlan(
   private static final int UPWARD_BYTES_PER_WORD = 48;
 
   static double computeMergeShare(IndexSummary summary, long nodeMemoryBytes) {
-    return (double) (MERGE_MEMORY_FACTOR * summary.levels.getLast().remainingBytes())
+    return (double) (MERGE_MEMORY_FACTOR * summary.top.size.memoryBytes())
         / (double) nodeMemoryBytes;
   }
 
@@ -117,14 +121,16 @@ public record IndexedBatchPlan(
       blockWidths[level] =
           Integer.highestOneBit(Math.clamp(share, MIN_BLOCK_WIDTH, blockWidths[level - 1]));
     }
-    int sourcesPerSearcher = Math.ceilDiv(width, Math.min(MAX_SEARCHER_COUNT, workerCount));
-    long topWordCount = levels.getLast().remainingVertexCount() * GraphShape.countWords(layout);
+    PartSize top = summary.top.size;
+    long maxSearcherCount = Math.max(MAX_SEARCHER_COUNT, top.arcCount() / ARCS_PER_SEARCHER);
+    int sourcesPerSearcher = Math.ceilDiv(width, (int) Math.min(maxSearcherCount, workerCount));
+    long topWordCount = top.vertexCount() * GraphShape.countWords(layout);
     long fittingWidth =
         workerMemoryBytes / SWEEP_MEMORY_DIVISOR / (1 + TopSearch.BYTES_PER_WORD * topWordCount);
     int maxTopWidth =
         Integer.highestOneBit(Math.clamp(fittingWidth, 1, blockWidths[levels.size() - 1]));
     blockWidths[levels.size()] =
-        levels.getLast().remainingArcCount() < SMALL_TOP_ARC_COUNT
+        top.arcCount() < SMALL_TOP_ARC_COUNT
             ? maxTopWidth
             : Math.min(maxTopWidth, Integer.highestOneBit(2 * sourcesPerSearcher - 1));
     boolean batchesSearches =

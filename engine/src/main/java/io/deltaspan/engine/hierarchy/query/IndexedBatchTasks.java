@@ -33,6 +33,7 @@ public final class IndexedBatchTasks implements TaskSet {
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
   private final CellTargets targets;
+  private final StoredLevels levels;
 
   /** The first tasks write these, and the others the cells' parts. */
   private final List<GroupPart> groupParts = new ArrayList<>();
@@ -69,12 +70,12 @@ public final class IndexedBatchTasks implements TaskSet {
     memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
     dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos);
     targets = new CellTargets(targetAddresses, snapshot, plan);
-    StoredLevels levels = new StoredLevels(summary, plan.storedLevel());
+    levels = new StoredLevels(summary, plan.storedLevel());
     int sourceCount = plan.sourceAddresses().length;
     for (int level = plan.storedLevel(); level >= 0; level--) {
-      int width = Math.min(sourceCount, levels.getPartWidth(level));
-      for (int from = 0; from < sourceCount; from += width) {
-        for (int group = 0; group < levels.countGroups(level); group++) {
+      for (int group = 0; group < levels.countGroups(level); group++) {
+        int width = Math.min(sourceCount, levels.getPartWidth(level, group));
+        for (int from = 0; from < sourceCount && levels.hasParts(level, group); from += width) {
           int partIndex = levels.findPartIndex(level, group, from);
           groupParts.add(
               new GroupPart(partIndex, level, group, from, Math.min(sourceCount, from + width)));
@@ -91,7 +92,7 @@ public final class IndexedBatchTasks implements TaskSet {
       int homeCell = dataflow.findHomeCell(part.level(), part.group(), part.from());
       // Replicating the distances of a core takes about as long as sweeping a cell.
       long cost =
-          snapshot.cellEdgeCounts()[homeCell] / (part.level() == plan.storedLevel() ? 1 : 8);
+          snapshot.cellEdgeCounts()[homeCell] / (levels.isRoot(part.level(), part.group()) ? 1 : 8);
       tasks.add(new Task(homeCell, new int[] {part.partIndex()}, 1 + cost));
     }
 

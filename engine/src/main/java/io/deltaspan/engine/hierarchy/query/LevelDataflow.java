@@ -3,13 +3,13 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.Futures;
-import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.TopGraph;
+import io.deltaspan.engine.hierarchy.TopGroups;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.DistanceCodec;
@@ -43,8 +43,9 @@ import java.util.stream.IntStream;
  *       that start in the group.
  * </ul>
  *
- * The cells count as level -1, and the top graph as a last level of one group. A value is computed
- * on a replica node of one of its group's cells, so a lost node moves only its own values.
+ * The cells count as level -1, and the top graph as a last level of one group, whose members are
+ * the {@link TopGroups}. A value is computed on a replica node of one of its group's cells, so a
+ * lost node moves only its own values.
  */
 final class LevelDataflow implements ValueFetcher.Values {
   static final int CELL_LEVEL = -1;
@@ -92,7 +93,6 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final StageNode node;
   private final SnapshotLayout snapshot;
   private final PartSource indexParts;
-  private final WeightFormat format;
   private final DistanceLayout layout;
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
@@ -103,7 +103,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
   private final Map<Integer, Reference<GroupIndex>> loadedGroups = new ConcurrentHashMap<>();
-  private final FutureCache<Integer, Supplier<MultiSourceGraph>> topGraph = new FutureCache<>();
+  private final FutureCache<Integer, TopSearch> topGraph = new FutureCache<>();
   private final FutureCache<Key, UpwardSearch> searches = new FutureCache<>();
   private final FutureCache<Integer, Map<Integer, UpwardSearch>> cellSearches = new FutureCache<>();
   private final FutureCache<Key, GroupBlock> blocks = new FutureCache<>();
@@ -122,8 +122,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     this.snapshot = snapshot;
     this.indexParts = indexParts;
     this.plan = plan;
-    format = snapshot.weightFormat();
-    layout = format.toDistanceLayout();
+    layout = snapshot.weightFormat().toDistanceLayout();
     summary = IndexSummary.load(indexParts, snapshot.countCells());
     topLevel = summary.levels.size();
     fetcher = new ValueFetcher(node, this);
@@ -162,13 +161,15 @@ final class LevelDataflow implements ValueFetcher.Values {
   /** Returns the rows of a cell or group, with those of all sources that {@code memo} lacks. */
   CompletableFuture<InputRows> fetchRows(
       int level, int group, int from, int to, SweepMemo<?> memo) {
-    int parent = getGroups(level + 1).findGroup(group);
-    int member = group - getGroups(level + 1).firstMembers()[parent];
-    int width = plan.blockWidths()[level + 1];
+    int topMember = level == CELL_LEVEL ? -1 : summary.top.findMember(level, group);
+    int parentLevel = topMember >= 0 ? topLevel : level + 1;
+    int parent = topMember >= 0 ? 0 : getGroups(parentLevel).findGroup(group);
+    int member = topMember >= 0 ? topMember : group - getGroups(parentLevel).firstMembers()[parent];
+    int width = plan.blockWidths()[parentLevel];
     return traceArrival(
         "receive rows",
         level,
-        fetchBlocks(level + 1, parent, member, from, to)
+        fetchBlocks(parentLevel, parent, member, from, to)
             .thenCompose(
                 values -> {
                   InputRows rows = decodeRows(values, width, to - from);
@@ -178,7 +179,7 @@ final class LevelDataflow implements ValueFetcher.Values {
                       .forEach(source -> lacking.set(source / width));
                   List<CompletableFuture<byte[]>> completed = new ArrayList<>();
                   for (int block = 0; block < values.size(); block++) {
-                    Key key = new Key(level + 1, parent, from + block * width, member, true);
+                    Key key = new Key(parentLevel, parent, from + block * width, member, true);
                     completed.add(
                         lacking.get(block)
                             ? fetcher.fetchValue(key.pack())
@@ -443,18 +444,13 @@ final class LevelDataflow implements ValueFetcher.Values {
             memos,
             level,
             key.group(),
-            getGroups(level).firstMembers(),
+            listMemberParts(level, key.group()),
             level < topLevel,
             from,
             to,
             layout.getWordCount());
     if (level == topLevel) {
-      return computeTopBlock(from, to)
-          .thenApply(
-              rows -> {
-                block.completeSearch(rows);
-                return block;
-              });
+      return computeTopBlock(block, from, to);
     }
     CompletableFuture<InputRows> rows = fetchRows(level, key.group(), from, to, block.getMemo());
     CompletableFuture<List<UpwardSearch>> seeds = listSearches(level, key.group(), from, to);
@@ -468,6 +464,16 @@ final class LevelDataflow implements ValueFetcher.Values {
                     () -> sweepGroup(key, block, group.join(), rows.join(), seeds.join())));
   }
 
+  private int[] listMemberParts(int level, int group) {
+    if (level == topLevel) {
+      return summary.top.members.stream().mapToInt(TopGroups.Member::partIndex).toArray();
+    }
+    int[] firstMembers = getGroups(level).firstMembers();
+    return IntStream.range(firstMembers[group], firstMembers[group + 1])
+        .map(member -> memos.findPart(level - 1, member))
+        .toArray();
+  }
+
   private GroupBlock sweepGroup(
       Key key, GroupBlock block, GroupIndex group, InputRows rows, List<UpwardSearch> seeds) {
     long startNanos = System.nanoTime();
@@ -476,11 +482,7 @@ final class LevelDataflow implements ValueFetcher.Values {
     int[] sources = block.getMemo().listPendingSources(inputs);
     sweptArcCount.add((long) group.program().inArcs().getArcCount() * sources.length);
     BatchSweeper.Storage storage =
-        level > plan.storedLevel()
-            ? BatchSweeper.Storage.NONE
-            : level < plan.storedLevel()
-                ? BatchSweeper.Storage.SEEDS
-                : BatchSweeper.Storage.CORE_AND_SEEDS;
+        new StoredLevels(summary, plan.storedLevel()).selectStorage(level, key.group());
     List<byte[]> swept =
         sources.length == 0
             ? List.of()
@@ -496,47 +498,44 @@ final class LevelDataflow implements ValueFetcher.Values {
     return block;
   }
 
-  private CompletableFuture<List<byte[]>> computeTopBlock(int from, int to) {
-    CompletableFuture<List<long[]>> exits =
-        FutureCache.collectResults(
-            IntStream.range(from, to).mapToObj(source -> fetchExit(topLevel - 1, source)).toList());
-    CompletableFuture<Supplier<MultiSourceGraph>> graph =
-        topGraph.getFuture(
-            0,
-            _ ->
-                loadPart(
-                    () -> callTraced("load", topLevel, () -> summary.loadMergedGraph(indexParts))));
-    long wordCount = summary.levels.getLast().remainingVertexCount() * layout.getWordCount();
-    return CompletableFuture.allOf(exits, graph)
+  private CompletableFuture<GroupBlock> computeTopBlock(GroupBlock block, int from, int to) {
+    CompletableFuture<List<TopSearch.Start>> starts =
+        FutureCache.collectResults(IntStream.range(from, to).mapToObj(this::fetchStart).toList());
+    int blockWidth = Math.min(plan.blockWidths()[topLevel], plan.sourceAddresses().length);
+    Supplier<TopSearch> loader =
+        () -> TopSearch.load(new TopGraph(summary, indexParts, snapshot), blockWidth);
+    CompletableFuture<TopSearch> search =
+        topGraph.getFuture(0, _ -> loadPart(() -> callTraced("load", topLevel, loader)));
+    long wordCount = summary.top.size.vertexCount() * layout.getWordCount();
+    return CompletableFuture.allOf(starts, search)
         .thenCompose(
             _ ->
                 node.submitWork(
                     limitReservation(
                         wordCount
                             * (SEARCH_BYTES_PER_WORD + TopSearch.BYTES_PER_WORD * (to - from))),
-                    () ->
-                        callTraced(
-                            "search",
-                            topLevel,
-                            () -> searchTopGraph(graph.join().get(), from, exits.join()))));
+                    () -> {
+                      long startNanos = System.nanoTime();
+                      TopSearch.Result result = search.join().searchBlock(starts.join());
+                      scannedArcCount.add(result.scannedArcCount());
+                      block.completeSearch(result.memberRows());
+                      recordPhase("search", topLevel, startNanos);
+                      return block;
+                    }));
+  }
+
+  private CompletableFuture<TopSearch.Start> fetchStart(int source) {
+    int level = 0;
+    while (summary.top.findMember(level, findGroup(level, source)) < 0) {
+      level++;
+    }
+    int member = summary.top.findMember(level, findGroup(level, source));
+    return fetchExit(level, source)
+        .thenApply(exit -> new TopSearch.Start(plan.sourceAddresses()[source], member, exit));
   }
 
   /** An estimate is an upper bound, so it must not exclude work that was admitted. */
   private long limitReservation(long bytes) {
     return Math.min(bytes, plan.workerMemoryBytes() / 2);
-  }
-
-  /** Returns the rows of each group of the last level. */
-  private List<byte[]> searchTopGraph(MultiSourceGraph graph, int firstSource, List<long[]> exits) {
-    TopSearch search =
-        new TopSearch(
-            graph,
-            format,
-            Arrays.copyOfRange(plan.sourceAddresses(), firstSource, firstSource + exits.size()));
-    for (int index = 0; index < exits.size(); index++) {
-      search.addExit(index, findGroup(topLevel - 1, firstSource + index), exits.get(index));
-    }
-    scannedArcCount.add(search.runSearch());
-    return search.encodeGroups();
   }
 }

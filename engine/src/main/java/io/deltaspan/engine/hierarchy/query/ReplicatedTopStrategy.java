@@ -3,8 +3,8 @@ package io.deltaspan.engine.hierarchy.query;
 import io.deltaspan.engine.batch.MemoryBackoff;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.graph.GraphShape;
-import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.strategy.TaskStrategy;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
@@ -34,17 +34,15 @@ public final class ReplicatedTopStrategy extends IndexStrategy
       Input input, long[] sourceAddresses, MemoryBackoff backoff) {
     SnapshotLayout layout = input.layout();
     IndexSummary summary = loadSummary(input);
-    IndexLevel top = summary.levels.getLast();
+    PartSize top = summary.top.size;
     int workerCount = input.workerCount();
     long workerBytes = input.workerMemoryBytes();
     long searchBytes =
-        top.remainingVertexCount()
-            * GraphShape.countWords(layout)
-            * LevelDataflow.SEARCH_BYTES_PER_WORD;
+        top.vertexCount() * GraphShape.countWords(layout) * LevelDataflow.SEARCH_BYTES_PER_WORD;
     double mergeShare = IndexedBatchPlan.computeMergeShare(summary, input.nodeMemoryBytes());
     boolean fits =
         IndexedBatchPlan.estimateSourceBytes(layout, summary, 1) <= workerCount * workerBytes
-            && top.remainingBytes() <= MAX_TOP_BYTES
+            && top.memoryBytes() <= MAX_TOP_BYTES
             && mergeShare <= computeMaxMergeShare(backoff)
             && mergeShare + (double) searchBytes / (double) workerBytes <= 1;
     if (!fits) {

@@ -181,7 +181,7 @@ final class SourceSweeps implements SourceDistances {
     StoredLevels levels = group.levels();
     return new ColumnKey(
         levels.findPartIndex(group.level(), group.groupIndex(), source),
-        source % levels.getPartWidth(group.level()));
+        source % levels.getPartWidth(group.level(), group.groupIndex()));
   }
 
   private UpwardSearch readSeeds(ColumnKey key, int coreCount) {

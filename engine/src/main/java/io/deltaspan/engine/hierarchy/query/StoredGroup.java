@@ -58,9 +58,9 @@ record StoredGroup(
     return ancestor == groupIndex;
   }
 
-  /** Returns null on the stored level. */
+  /** Returns null for a root. */
   @Nullable StoredGroup findParent() {
-    if (level == levels.storedLevel()) {
+    if (levels.isRoot(level, groupIndex)) {
       return null;
     }
     int parentIndex = getIndexLevel(level + 1).groups().findGroup(groupIndex);
@@ -72,14 +72,14 @@ record StoredGroup(
     return childIndex - getIndexLevel(level).groups().firstMembers()[groupIndex];
   }
 
-  /** Also stores the core's rows in {@code coreRows}; there are none below the stored level. */
+  /** Also stores the core's rows in {@code coreRows}; only a root has any. */
   StoredColumns readColumns(int[] sources, int inputCount, DistanceRows coreRows) {
     return StoredColumns.read(
         batchParts,
         source -> levels.findPartIndex(level, groupIndex, source),
-        levels.getPartWidth(level),
+        levels.getPartWidth(level, groupIndex),
         sources,
-        level == levels.storedLevel() ? inputCount : 0,
+        levels.isRoot(level, groupIndex) ? inputCount : 0,
         layout,
         coreRows);
   }

@@ -46,6 +46,8 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     return new BuildStage(
         cellCount,
         cells.toByteArray(),
+        new byte[0],
+        BuildStage.NO_OPEN_LEVEL,
         List.of(),
         false,
         Pruning.selectPruning(layout),
@@ -66,36 +68,47 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
 
   /** Returns the first stage of a build that keeps the groups of {@code base}. */
   public BuildStage planUpdate(IndexSummary base, BitSet changedCells) {
-    IndexSummary.Update update = base.getUpdate();
-    Map<Integer, Long> arcCounts = new TreeMap<>();
-    IntStream changed = changedCells.stream();
-    for (IndexLevel level : base.levels) {
-      int[] groups = changed.map(level.groups()::findGroup).distinct().toArray();
-      for (int group : groups) {
-        arcCounts.put(level.firstPart() + group, level.groupArcCounts()[group]);
+    BuildStage closed = createUpdate(base, changedCells, BuildStage.NO_OPEN_LEVEL);
+    return planUpdate(base, changedCells, OpenLevelSelector.selectLevel(base, closed, this));
+  }
+
+  /** Like the other overload, for a given {@link BuildStage#openLevel} of at least 2. */
+  public BuildStage planUpdate(IndexSummary base, BitSet changedCells, int openLevel) {
+    BuildStage update = createUpdate(base, changedCells, openLevel);
+    for (int level = 1; level <= base.levels.size() && level < openLevel; level++) {
+      for (int group : update.listChanged(level)) {
+        update
+            .groupArcCounts()
+            .put(update.findPart(level, group), base.levels.get(level - 1).groupArcCounts()[group]);
       }
-      changed = IntStream.of(groups);
     }
-    return planUpdateLevel(
-        new BuildStage(
-            base.countCells(),
-            changedCells.toByteArray(),
-            base.levels.stream().map(IndexLevel::groups).toList(),
-            true,
-            update.pruning(),
-            0,
-            false,
-            update.stripeCount(),
-            arcCounts,
-            1),
-        0);
+    return planUpdateLevel(update, 0);
+  }
+
+  private static BuildStage createUpdate(IndexSummary base, BitSet changedCells, int openLevel) {
+    return new BuildStage(
+        base.countCells(),
+        changedCells.toByteArray(),
+        base.top.copyOpenParts().toByteArray(),
+        openLevel > base.levels.size() ? BuildStage.NO_OPEN_LEVEL : openLevel,
+        base.levels.stream().map(IndexLevel::groups).toList(),
+        true,
+        base.getUpdate().pruning(),
+        0,
+        false,
+        base.getUpdate().stripeCount(),
+        new TreeMap<>(),
+        1);
   }
 
   private BuildStage planUpdateLevel(BuildStage update, int level) {
     boolean isLast =
-        level > update.levels().size() || update.listChanged(level).length <= MAX_LAST_STAGE_WIDTH;
-    return planStage(
-        update, update.levels(), level, isLast, update.stripeCount(), update.groupArcCounts());
+        IntStream.rangeClosed(level, update.levels().size())
+            .allMatch(upper -> update.listUnits(upper).size() <= MAX_LAST_STAGE_WIDTH);
+    return !isLast && update.listUnits(level).isEmpty()
+        ? planUpdateLevel(update, level + 1)
+        : planStage(
+            update, update.levels(), level, isLast, update.stripeCount(), update.groupArcCounts());
   }
 
   /** Returns the stage after {@code finished}, whose {@code sizes} ascend by part. */
@@ -157,6 +170,8 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     return new BuildStage(
         finished.cellCount(),
         finished.changedCells(),
+        finished.staleParts(),
+        finished.openLevel(),
         levels,
         finished.keepsLevels(),
         finished.pruning(),

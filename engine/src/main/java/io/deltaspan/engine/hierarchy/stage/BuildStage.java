@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  * the summary and the top graph. Any other writes only {@code firstLevel}.
  *
  * @param changedCells a {@link BitSet}
+ * @param staleParts a {@link BitSet} of the base's open groups, which count as changed
+ * @param openLevel the changed groups from this level on are left open; or {@link #NO_OPEN_LEVEL}
  * @param levels the groups of level 1 and above, as far as they are planned
  * @param keepsLevels whether the levels are those of the base's index
  * @param stripeCount the top graph's parts per group; 0 until the levels are planned
@@ -24,6 +26,8 @@ import java.util.stream.IntStream;
 public record BuildStage(
     int cellCount,
     byte[] changedCells,
+    byte[] staleParts,
+    int openLevel,
     List<CellGroups> levels,
     boolean keepsLevels,
     Pruning pruning,
@@ -32,6 +36,8 @@ public record BuildStage(
     int stripeCount,
     Map<Integer, Long> groupArcCounts,
     int threadCount) {
+  public static final int NO_OPEN_LEVEL = Integer.MAX_VALUE;
+
   /** A cell or a group. In the level above the last, it stands for a top group's stripes. */
   record Unit(int level, int index) {}
 
@@ -64,12 +70,18 @@ public record BuildStage(
 
   /** Returns the ascending indexes of the changed cells, or of the groups above them. */
   int[] listChanged(int level) {
-    return level == 0
-        ? BitSet.valueOf(changedCells).stream().toArray()
-        : Arrays.stream(listChanged(level - 1))
-            .map(getGroups(level)::findGroup)
-            .distinct()
-            .toArray();
+    if (level == 0) {
+      return BitSet.valueOf(changedCells).stream().toArray();
+    }
+    BitSet groups = BitSet.valueOf(staleParts).get(findPart(level, 0), findPart(level + 1, 0));
+    Arrays.stream(listChanged(level - 1)).map(getGroups(level)::findGroup).forEach(groups::set);
+    return groups.stream().toArray();
+  }
+
+  int[] listOpenParts() {
+    return IntStream.rangeClosed(openLevel, levels.size())
+        .flatMap(level -> Arrays.stream(listChanged(level)).map(group -> findPart(level, group)))
+        .toArray();
   }
 
   CellGroups getGroups(int level) {
@@ -99,6 +111,7 @@ public record BuildStage(
 
   List<Unit> listUnits(int level) {
     return Arrays.stream(listChanged(Math.min(level, levels.size())))
+        .filter(_ -> level < openLevel)
         .mapToObj(index -> new Unit(level, index))
         .toList();
   }

@@ -2,7 +2,6 @@ package io.deltaspan.engine.hierarchy.stage;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.build.BuiltPart;
@@ -112,13 +111,8 @@ public final class BuildTasks implements TaskSet {
   public byte[] readTotals(int partIndex, byte[] content) {
     ByteWriter output = new ByteWriter();
     if (stage.isLast() && partIndex == stage.cellCount()) {
-      IndexLevel top = new IndexSummary(content).levels.getLast();
-      new PartSize(
-              partIndex,
-              0,
-              top.remainingVertexCount(),
-              top.remainingArcCount(),
-              top.remainingBytes())
+      PartSize top = new IndexSummary(content).top.size;
+      new PartSize(partIndex, 0, top.vertexCount(), top.arcCount(), top.memoryBytes())
           .write(output);
     } else if (!stage.isLast() && partIndex != stage.cellCount()) {
       PartSize.read(IndexSections.open(content, "index").part().openSection(BuiltPart.SIZE_SECTION))

@@ -27,6 +27,11 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
   /** A level removes about half as many arcs as the one below, so no level follows such a one. */
   private static final double MAX_PROMISING_KEPT_SHARE = 0.8;
 
+  /** A level that takes longer must save as much in this many runs (journal/open-groups.md). */
+  private static final long CHEAP_LEVEL_NANOS = 500_000_000;
+
+  private static final int EXPECTED_RUN_COUNT = 10;
+
   /**
    * Returns the groups of the cells, whose cores have {@code cellArcCounts} arcs. If a few cells
    * have most of them, the others still get groups of the usual size.
@@ -58,9 +63,19 @@ record LevelPlanner(int workerCount, long memoryBudgetBytes) {
                 countRequiredGroups(arcCount),
                 1,
                 Math.max(1, memberCount / MIN_MEMBERS_PER_UPPER_GROUP)));
-    return memberCount > 1 && !stalled && arcCount / groupCount <= getMaxGroupArcs()
+    return memberCount > 1
+            && !stalled
+            && arcCount / groupCount <= getMaxGroupArcs()
+            && isRepaid(arcCount, groupCount)
         ? Optional.of(CellGroups.divideMembers(memberCount, groupCount))
         : Optional.empty();
+  }
+
+  /** A level removes at most half of the arcs from each search of the top graph. */
+  private boolean isRepaid(long arcCount, int groupCount) {
+    long contractionNanos = OpenLevelSelector.estimateContractionNanos(arcCount / groupCount);
+    long savedNanos = OpenLevelSelector.estimateSearchNanos(arcCount / 2, workerCount);
+    return contractionNanos <= Math.max(CHEAP_LEVEL_NANOS, EXPECTED_RUN_COUNT * savedNanos);
   }
 
   static long[] sumGroups(CellGroups groups, long[] memberArcCounts) {

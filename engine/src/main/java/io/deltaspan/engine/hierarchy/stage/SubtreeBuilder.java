@@ -227,6 +227,7 @@ final class SubtreeBuilder {
             stage.pruning(),
             inputs.layout().hubCount(),
             IndexSummary.describeFormat(inputs.layout()),
-            List.copyOf(sizes.tailMap(stage.cellCount()).values())));
+            List.copyOf(sizes.tailMap(stage.cellCount()).values())),
+        stage.listOpenParts());
   }
 }

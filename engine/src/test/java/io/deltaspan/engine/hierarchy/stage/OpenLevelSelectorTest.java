@@ -1,0 +1,90 @@
+package io.deltaspan.engine.hierarchy.stage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.engine.hierarchy.IndexLevel;
+import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartSize;
+import io.deltaspan.engine.hierarchy.prune.Pruning;
+import io.deltaspan.format.index.CellGroups;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class OpenLevelSelectorTest {
+  private static final int CELL_COUNT = 8192;
+  private static final BuildPlanner LARGE_CLUSTER = new BuildPlanner(320, 8, 2L << 30);
+
+  /** Per level: the groups, and the vertices and arcs of one core. Roughly transport-31. */
+  private static final long[][] WITH_EXPANDER = {
+    {512, 10_000, 110_000},
+    {128, 21_000, 270_000},
+    {32, 47_000, 620_000},
+    {8, 83_000, 1_180_000},
+    {2, 130_000, 2_400_000},
+    {1, 127_000, 3_600_000}
+  };
+
+  private static final long[][] WITH_SMALL_TOP = {
+    {32, 7000, 80_000}, {8, 11_000, 150_000}, {1, 4000, 200_000}
+  };
+
+  private static IndexSummary createSummary(long[][] shapes) {
+    List<IndexLevel> levels = new ArrayList<>();
+    List<PartSize> sizes = new ArrayList<>();
+    long[] below = {CELL_COUNT, 2500, 20_000};
+    for (long[] shape : shapes) {
+      int first = sizes.size();
+      long inputArcCount = below[0] / shape[0] * below[2];
+      for (int group = 0; group < shape[0]; group++) {
+        int part = CELL_COUNT + 1 + sizes.size();
+        sizes.add(new PartSize(part, inputArcCount, shape[1], shape[2], 9 * shape[2]));
+      }
+      CellGroups groups = CellGroups.divideMembers((int) below[0], (int) shape[0]);
+      levels.add(IndexLevel.fromSizes(groups, List.copyOf(sizes.subList(first, sizes.size()))));
+      below = shape;
+    }
+    return new IndexSummary(
+        IndexSummary.encode(levels, new IndexSummary.Update(1, Pruning.NONE, 0, "", sizes)));
+  }
+
+  private static BuildStage planUpdate(BuildPlanner planner, long[][] shapes, int changedCount) {
+    BitSet cells = new BitSet();
+    IntStream.range(0, changedCount).forEach(index -> cells.set(index * 20));
+    return planner.planUpdate(createSummary(shapes), cells);
+  }
+
+  @Test
+  void localChangeOfLargeIndexBuildsOnlyItsCellAndFirstGroup() {
+    BuildStage stage = planUpdate(LARGE_CLUSTER, WITH_EXPANDER, 1);
+    assertThat(stage.isLast()).isTrue();
+    assertThat(stage.listTouchedParts()).containsOnly(0, CELL_COUNT, CELL_COUNT + 1);
+  }
+
+  @Test
+  void scatteredChangeOpensOnlyTheHighestLevels() {
+    assertThat(planUpdate(LARGE_CLUSTER, WITH_EXPANDER, 400).openLevel()).isEqualTo(5);
+  }
+
+  @Test
+  void contractsGroupsThatWouldMultiplyTheStoredDistances() {
+    assertThat(planUpdate(LARGE_CLUSTER, WITH_SMALL_TOP, 1).listOpenParts()).isEmpty();
+  }
+
+  @Test
+  void contractsGroupsThatFewWorkersWouldSearchForLonger() {
+    assertThat(planUpdate(new BuildPlanner(2, 2, 8L << 30), WITH_EXPANDER, 1).listOpenParts())
+        .isEmpty();
+  }
+
+  @Test
+  void fullBuildOnManyWorkersOmitsTheLevelThatNoRunsRepay() {
+    List<IndexLevel> levels = createSummary(WITH_EXPANDER).levels;
+    LevelPlanner planner = new LevelPlanner(320, 2L << 30);
+    assertThat(planner.planUpperLevel(levels.get(3))).isPresent();
+    assertThat(planner.planUpperLevel(levels.get(4))).isEmpty();
+    assertThat(new LevelPlanner(32, 2L << 30).planUpperLevel(levels.get(4))).isPresent();
+  }
+}
