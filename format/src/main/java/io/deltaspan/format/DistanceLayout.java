@@ -212,6 +212,13 @@ public final class DistanceLayout {
   /** Stores the sum of two reachable distances, which saturates. The output may be an operand. */
   public void addDistances(
       long[] left, int leftIndex, long[] right, int rightIndex, long[] output, int outputIndex) {
+    if (wordCount == 2 && (left[2 * leftIndex] | right[2 * rightIndex]) < 1L << 61) {
+      // The most common exact sums, which do not saturate.
+      long low = left[2 * leftIndex + 1] + right[2 * rightIndex + 1];
+      output[2 * outputIndex] = left[2 * leftIndex] + right[2 * rightIndex] + (low >>> WORD_BITS);
+      output[2 * outputIndex + 1] = low & WORD_MASK;
+      return;
+    }
     int leftOffset = leftIndex * wordCount;
     int rightOffset = rightIndex * wordCount;
     int outputOffset = outputIndex * wordCount;

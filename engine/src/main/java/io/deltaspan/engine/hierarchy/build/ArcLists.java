@@ -1,70 +1,60 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import io.deltaspan.common.RadixSort;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * One direction of a mutable graph: an unordered list of arcs per vertex, in shared arrays. Each
- * list follows a header, which has its vertex as the neighbor and its capacity as the weight. A
- * full list moves to the end of the arrays; when they are full, all lists are packed in place.
+ * One direction of a mutable graph: an unordered list of arcs per vertex, in shared arrays. A list
+ * that outgrows its capacity moves to the end of the arrays; when they are full, all lists are
+ * packed in place.
  */
 final class ArcLists {
   private static final int SPARE_CAPACITY = 2;
 
-  /** The elements after the last list, which a search may read. */
-  private static final int PADDING = ContractionKernels.SEARCH_WIDTH;
-
   final int[] starts;
   final int[] sizes;
 
-  // putMinimum may replace these arrays.
+  // reserveArcs may replace these arrays.
   int[] neighbors;
   long[] weights;
 
-  /** The largest size that any list has had. */
-  int maxSize;
+  private final int[] capacities;
 
-  /** The first element is the header of a list of capacity 0. */
+  /** No list has the first element. */
   private int usedLength = 1;
 
-  private final ArcWeights encoding;
-
-  /** Creates empty lists with room for {@code degrees[v]} arcs of each vertex v. */
-  ArcLists(int[] degrees, ArcWeights encoding) {
-    this.encoding = encoding;
+  /** Takes over {@code degrees}, and creates lists of those sizes for {@link #prependArc}. */
+  ArcLists(int[] degrees) {
+    sizes = degrees;
+    capacities = degrees.clone();
     starts = new int[degrees.length];
-    sizes = new int[degrees.length];
-    long length =
-        Arrays.stream(degrees).asLongStream().sum() + (SPARE_CAPACITY + 1L) * sizes.length;
-    neighbors = new int[Math.toIntExact(length + length / 16 + 1 + PADDING)];
-    weights = new long[neighbors.length];
     for (int vertex = 0; vertex < degrees.length; vertex++) {
-      allocateList(vertex, degrees[vertex] + SPARE_CAPACITY);
+      usedLength = Math.addExact(usedLength, degrees[vertex]);
+      starts[vertex] = degrees[vertex] == 0 ? 0 : usedLength;
     }
+    // The lists that a first pass moves take about half as much as all lists.
+    neighbors = new int[Math.addExact(usedLength, usedLength / 8 * 5)];
+    weights = new long[neighbors.length];
   }
 
-  private void allocateList(int vertex, int capacity) {
-    neighbors[usedLength] = vertex;
-    weights[usedLength] = capacity;
-    starts[vertex] = usedLength + 1;
-    usedLength += capacity + 1;
-  }
-
-  /** Adds an arc to a list that has room for it. */
-  void appendArc(int vertex, int neighbor, long weight) {
-    int arc = starts[vertex] + sizes[vertex]++;
+  /** Fills a new list from its end. The arcs of a list of size 0 are discarded without a branch. */
+  void prependArc(int vertex, int neighbor, long weight) {
+    int arc = starts[vertex] + (-starts[vertex] >> 31);
+    starts[vertex] = arc;
     neighbors[arc] = neighbor;
     weights[arc] = weight;
   }
 
   /** Keeps the lightest of the arcs between the same vertices. */
-  void mergeParallelArcs() {
+  void mergeParallelArcs(ArcWeights encoding) {
     int[] arcOfNeighbor = new int[sizes.length];
     for (int vertex = 0; vertex < sizes.length; vertex++) {
       int start = starts[vertex];
       int keptEnd = start;
       for (int arc = start, end = start + sizes[vertex]; arc != end; arc++) {
         int earlier = arcOfNeighbor[neighbors[arc]];
-        if (earlier >= start) {
+        if (earlier >= start && earlier < keptEnd) {
           weights[earlier] = encoding.selectMinimum(weights[earlier], weights[arc]);
         } else {
           arcOfNeighbor[neighbors[arc]] = keptEnd;
@@ -76,39 +66,17 @@ final class ArcLists {
     }
   }
 
-  /** Returns the array index of the arc from {@code vertex} to {@code neighbor}, or -1. */
-  int findArc(int vertex, int neighbor) {
-    return ContractionKernels.findValue(neighbors, starts[vertex], sizes[vertex], neighbor);
-  }
-
-  /** Adds an arc, or lowers the weight of the existing one. */
-  void putMinimum(int vertex, int neighbor, long weight) {
-    int arc = findArc(vertex, neighbor);
-    if (arc >= 0) {
-      weights[arc] = encoding.selectMinimum(weights[arc], weight);
-      return;
+  /** Makes room for {@code count} more arcs, and returns the array index after the last arc. */
+  int reserveArcs(int vertex, int count) {
+    int size = sizes[vertex] + count;
+    if (size > capacities[vertex]) {
+      int capacity = size + SPARE_CAPACITY;
+      if (capacity > neighbors.length - usedLength) {
+        packLists(capacity);
+      }
+      moveList(vertex, capacity);
     }
-    int size = sizes[vertex];
-    if (size == weights[starts[vertex] - 1]) {
-      growList(vertex, size + size / 2 + 2 * SPARE_CAPACITY);
-    }
-    appendArc(vertex, neighbor, weight);
-    maxSize = Math.max(maxSize, size + 1);
-  }
-
-  private void growList(int vertex, int capacity) {
-    if (usedLength + capacity + PADDING >= neighbors.length) {
-      packLists(capacity + PADDING);
-    }
-    moveList(vertex, capacity);
-  }
-
-  /** Removes an existing arc; the last arc of the list takes its index. */
-  void removeArc(int vertex, int neighbor) {
-    int arc = findArc(vertex, neighbor);
-    int last = starts[vertex] + --sizes[vertex];
-    neighbors[arc] = neighbors[last];
-    weights[arc] = weights[last];
+    return starts[vertex] + sizes[vertex];
   }
 
   /** Frees the arcs. The lists must not be used afterwards. */
@@ -117,36 +85,31 @@ final class ArcLists {
     weights = new long[0];
   }
 
-  /**
-   * A second pair of arrays would be the peak of a cell's memory, so the lists move in place. Empty
-   * lists share the first header.
-   */
+  /** A second pair of arrays would be the peak of a cell's memory, so the lists move in place. */
   private void packLists(int extraLength) {
-    int oldLength = usedLength;
+    int[] vertices = IntStream.range(0, sizes.length).filter(vertex -> sizes[vertex] > 0).toArray();
+    long[] oldStarts = new long[vertices.length];
+    Arrays.setAll(oldStarts, index -> starts[vertices[index]]);
+    Arrays.fill(capacities, 0);
     usedLength = 1;
-    for (int header = 1; header < oldLength; ) {
-      int vertex = neighbors[header];
-      int capacity = (int) weights[header];
-      if (starts[vertex] == header + 1) {
-        if (sizes[vertex] == 0) {
-          starts[vertex] = 1;
-        } else {
-          moveList(vertex, Math.min(capacity, sizes[vertex] + 2 * SPARE_CAPACITY));
-        }
-      }
-      header += capacity + 1;
+    for (int index : RadixSort.sortRows(oldStarts)) {
+      moveList(vertices[index], sizes[vertices[index]]);
     }
-    int spareLength = (usedLength + sizes.length) / 8;
+    int spareLength = (usedLength + sizes.length) / 4;
     if (neighbors.length - usedLength - extraLength <= spareLength) {
-      weights = Arrays.copyOf(weights, usedLength + extraLength + 2 * spareLength + 1);
+      weights = Arrays.copyOf(weights, usedLength + extraLength + 2 * spareLength);
       neighbors = Arrays.copyOf(neighbors, weights.length);
     }
   }
 
   private void moveList(int vertex, int capacity) {
     int start = starts[vertex];
-    allocateList(vertex, capacity);
-    System.arraycopy(neighbors, start, neighbors, starts[vertex], sizes[vertex]);
-    System.arraycopy(weights, start, weights, starts[vertex], sizes[vertex]);
+    if (sizes[vertex] > 0) {
+      System.arraycopy(neighbors, start, neighbors, usedLength, sizes[vertex]);
+      System.arraycopy(weights, start, weights, usedLength, sizes[vertex]);
+    }
+    starts[vertex] = usedLength;
+    capacities[vertex] = capacity;
+    usedLength += capacity;
   }
 }

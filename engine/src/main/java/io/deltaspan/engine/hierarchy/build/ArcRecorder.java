@@ -1,62 +1,44 @@
 package io.deltaspan.engine.hierarchy.build;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 
-/**
- * Collects the arcs of the contracted vertices in one direction. A raster has several per edge, so
- * they are kept in blocks, which need no spare capacity and no copy to grow.
- */
+/** Collects the arcs of the contracted vertices in one direction. */
 final class ArcRecorder {
-  private static final int MIN_BLOCK_LENGTH = 1 << 13;
-
+  private final ArcWeights encoding;
   private final IntArrayList starts = IntArrayList.of(0);
-  private final Deque<int[]> neighborBlocks = new ArrayDeque<>();
-  private final Deque<long[]> weightBlocks = new ArrayDeque<>();
+  private int[] neighbors;
+  private long[] words;
 
-  // The arcs after the last block.
-  private final int[] neighbors = new int[MIN_BLOCK_LENGTH + WitnessFinder.MAX_DEGREE];
-  private final long[] weights = new long[neighbors.length];
-  private int arcCount;
-  private int blockArcCount;
-
-  /** The list of {@code vertex} must have at most {@link WitnessFinder#MAX_DEGREE} arcs. */
-  void recordArcs(ArcLists lists, int vertex) {
-    System.arraycopy(
-        lists.neighbors, lists.starts[vertex], neighbors, arcCount, lists.sizes[vertex]);
-    System.arraycopy(lists.weights, lists.starts[vertex], weights, arcCount, lists.sizes[vertex]);
-    arcCount += lists.sizes[vertex];
-    starts.add(blockArcCount + arcCount);
-    if (arcCount >= MIN_BLOCK_LENGTH) {
-      finishBlock();
-    }
+  ArcRecorder(ArcWeights encoding, int expectedArcCount) {
+    this.encoding = encoding;
+    neighbors = new int[expectedArcCount];
+    words = new long[Math.multiplyExact(expectedArcCount, encoding.arithmetic.getWordCount())];
   }
 
-  private void finishBlock() {
-    neighborBlocks.add(Arrays.copyOf(neighbors, arcCount));
-    weightBlocks.add(Arrays.copyOf(weights, arcCount));
-    blockArcCount += arcCount;
-    arcCount = 0;
+  /**
+   * Appends the arcs of the next contracted vertex, and raises its neighbors' {@code levels} to
+   * {@code level}. {@code vertices} maps their rows.
+   */
+  void recordArcs(WitnessFinder.PivotArcs arcs, int[] vertices, int[] levels, int level) {
+    int start = starts.topInt();
+    if (start + arcs.count > neighbors.length) {
+      neighbors = Arrays.copyOf(neighbors, Math.addExact(start + arcs.count, start / 4));
+      words =
+          Arrays.copyOf(
+              words, Math.multiplyExact(neighbors.length, encoding.arithmetic.getWordCount()));
+    }
+    encoding.decodeWeights(arcs.weights, arcs.count, words, start);
+    for (int index = 0; index != arcs.count; index++) {
+      int neighbor = vertices[arcs.rows[index]];
+      neighbors[start + index] = neighbor;
+      levels[neighbor] = Math.max(levels[neighbor], level);
+    }
+    starts.add(start + arcs.count);
   }
 
-  /** Returns all arcs. The recorder must not be used afterwards. */
-  Arcs drainArcs(ArcWeights encoding) {
-    finishBlock();
-    int[] allNeighbors = new int[starts.topInt()];
-    for (int offset = 0; !neighborBlocks.isEmpty(); ) {
-      int[] block = neighborBlocks.remove();
-      System.arraycopy(block, 0, allNeighbors, offset, block.length);
-      offset += block.length;
-    }
-    long[] allWords =
-        new long[Math.multiplyExact(allNeighbors.length, encoding.arithmetic.getWordCount())];
-    for (int offset = 0; !weightBlocks.isEmpty(); ) {
-      long[] block = weightBlocks.remove();
-      encoding.decodeWeights(block, block.length, allWords, offset);
-      offset += block.length;
-    }
-    return new Arcs(starts.toIntArray(), allNeighbors, allWords);
+  /** Returns all arcs, in arrays that may be longer. */
+  Arcs getArcs() {
+    return new Arcs(starts.toIntArray(), neighbors, words);
   }
 }

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import static io.deltaspan.format.DistanceLayout.WORD_BITS;
+
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -10,6 +12,12 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * both cases exactly the weight zero is 0.
  */
 final class ArcWeights {
+  /** A lower bound saturates here, so that the sum of two is less than a saturated upper bound. */
+  static final long MAX_LOWER_BOUND = 1L << 60;
+
+  /** The last bit of a double in {@link #getSignificand}. */
+  private static final long ULP = MAX_LOWER_BOUND >> WORD_BITS;
+
   private static final int INDEX_BITS = 28;
   private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
   private static final int MAX_INITIAL_COUNT = 1 << 22;
@@ -45,7 +53,9 @@ final class ArcWeights {
     if (pooledCount > INDEX_MASK) {
       throw new IllegalStateException("a cell has more than " + INDEX_MASK + " exact weights");
     }
-    pool = LongArrays.grow(pool, Math.multiplyExact(pooledCount + 1, wordCount));
+    if (pool.length < (pooledCount + 1L) * wordCount) {
+      pool = LongArrays.grow(pool, Math.multiplyExact(pooledCount + 1, wordCount));
+    }
   }
 
   /** Returns the handle of the distance after the pool's last one, and keeps it unless it is 0. */
@@ -99,12 +109,44 @@ final class ArcWeights {
         : Long.SIZE - Long.numberOfLeadingZeros(weight);
   }
 
-  static double getLowerBound(long handle) {
-    return Double.longBitsToDouble(Math.max(0, (handle & ~INDEX_MASK) - 1));
+  /** Returns a lower bound, at most {@link #MAX_LOWER_BOUND}, on a handle in units of 2^shift. */
+  static long scaleDown(long handle, int shift) {
+    int excess = countExcessBits(handle, shift);
+    return excess < 0
+        ? MAX_LOWER_BOUND
+        : Math.min(
+            MAX_LOWER_BOUND, Math.max(0, getSignificand(handle) - ULP) >>> Math.min(excess, 63));
   }
 
-  static double getUpperBound(long handle) {
-    return Double.longBitsToDouble((handle | INDEX_MASK) + 1);
+  /**
+   * Returns an upper bound on a handle in units of 2^shift, or four times the largest lower one.
+   */
+  static long scaleUp(long handle, int shift) {
+    int excess = countExcessBits(handle, shift);
+    // The leading bits of a sum saturate at the largest double.
+    return excess < 0 || (handle | INDEX_MASK) == MAX_DOUBLE_BITS
+        ? 4 * MAX_LOWER_BOUND
+        : ((getSignificand(handle) + (ULP << INDEX_BITS)) >>> Math.min(excess, 63)) + 1
+            & -handle >> 63;
+  }
+
+  /** The leading bits of a handle, with the implicit one at bit 60. */
+  private static long getSignificand(long handle) {
+    long exponentBits = (long) Math.max(0, (int) (handle >>> WORD_BITS) - 1) << WORD_BITS;
+    return ((handle & ~INDEX_MASK) - exponentBits) * ULP;
+  }
+
+  private static int countExcessBits(long handle, int shift) {
+    return 60 + Double.MAX_EXPONENT + shift - Math.max(1, (int) (handle >>> WORD_BITS));
+  }
+
+  /** Reads the words of some handles, so that their cache misses overlap. */
+  long prefetchWords(long[] handles, int count) {
+    long sum = 0;
+    for (int index = 0; pooled && index < count; index++) {
+      sum += pool[getIndex(handles[index]) * wordCount];
+    }
+    return sum;
   }
 
   private static int getIndex(long handle) {

@@ -1,13 +1,10 @@
 package io.deltaspan.engine.hierarchy.build;
 
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.engine.hierarchy.CoreCell;
 import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Contracts the interior of one cell: removes its vertices one by one, and adds a shortcut for each
@@ -17,8 +14,8 @@ import java.util.stream.IntStream;
  * <p>Contraction hierarchies (Geisberger et al., 2008) spend nearly all their time in one Dijkstra
  * search per neighbor of every vertex considered. Here a pass instead covers the graph with small
  * {@link Region}s, and computes all distances within each by SIMD Bellman-Ford. Contraction
- * preserves distances, so that one {@link DistanceMatrix} answers every witness query of its region
- * by lookup, and also identifies the arcs that lie on no shortest path.
+ * preserves distances, so that one {@link DistanceMatrix} answers every witness query of its
+ * region, identifies the arcs that lie on no shortest path, and holds the weights of the others.
  *
  * <p>There is no global priority queue. Each region contracts, lowest priority first, its vertices
  * up to the pass's threshold, which is a percentile of the priorities that the previous pass left.
@@ -28,18 +25,22 @@ import java.util.stream.IntStream;
  */
 public final class CellContractor {
   /** The priority of a vertex that must stay unless its arcs change. */
-  private static final int BLOCKED = Integer.MAX_VALUE;
+  private static final int BLOCKED = 1023;
 
-  private static final int CONTRACTED = Integer.MIN_VALUE;
-  private static final int FIRST_THRESHOLD = 20;
-  private static final int THRESHOLD_PERCENTILE = 75;
+  private static final int CONTRACTED = -1;
+
+  /** Makes all priorities positive. */
+  private static final int ZERO_PRIORITY = 2 * WitnessFinder.MAX_DEGREE;
+
+  private static final int FIRST_THRESHOLD = ZERO_PRIORITY + 50;
+  private static final int THRESHOLD_PERCENTILE = 90;
 
   /** A vertex whose priority has risen still comes next if it is within this of the lowest. */
-  private static final int PRIORITY_SLACK = 4;
+  private static final int PRIORITY_SLACK = 8;
 
   /**
    * The first passes over a sparse graph take most of the time, and their witnesses are short. They
-   * use half the region, one sweep less, and no test for rare ties (journal/index-contraction.md).
+   * use half the region and one sweep less (journal/index-contraction.md).
    */
   private static final int MAX_FAST_PASS_COUNT = 3;
 
@@ -57,11 +58,14 @@ public final class CellContractor {
   private final int boundaryCount;
   private final Region region;
   private final DistanceMatrix matrix;
+  private final RegionGraph arcs;
   private final WitnessFinder finder;
   private final IntArrayList order = new IntArrayList();
-  private final ArcRecorder inRecorder = new ArcRecorder();
-  private final ArcRecorder outRecorder = new ArcRecorder();
-  private final int[] priorities;
+  private final ArcRecorder inRecorder;
+  private final ArcRecorder outRecorder;
+  private final short[] priorities;
+  private final int[] remaining;
+  private int remainingCount;
 
   /** The length of the longest chain of contracted vertices below each vertex. */
   private final int[] levels;
@@ -86,8 +90,14 @@ public final class CellContractor {
     graph = new RemainingGraph(cell, arithmetic, directed);
     region = new Region(graph);
     matrix = new DistanceMatrix(graph, region);
-    finder = new WitnessFinder(graph, region, matrix);
-    priorities = new int[graph.vertexCount];
+    arcs = new RegionGraph(graph, region, matrix);
+    finder = new WitnessFinder(graph, region, matrix, arcs);
+    // A lattice and a road network leave about two arcs per edge.
+    int expectedArcCount = (directed ? 1 : 2) * (cell.sources().length + graph.vertexCount / 4);
+    inRecorder = new ArcRecorder(graph.weights, expectedArcCount);
+    outRecorder = directed ? new ArcRecorder(graph.weights, expectedArcCount) : inRecorder;
+    priorities = new short[graph.vertexCount];
+    remaining = new int[graph.vertexCount + 1];
     levels = new int[graph.vertexCount];
     stale = new boolean[graph.vertexCount];
     pending = new boolean[graph.vertexCount];
@@ -121,72 +131,86 @@ public final class CellContractor {
   }
 
   private void contractInterior() {
-    int[] remaining =
-        IntStream.range(0, graph.vertexCount).filter(vertex -> !graph.terminal[vertex]).toArray();
-    long initialCost = computeCoreCost(remaining);
-    long cost = initialCost;
+    remainingCount = 0;
+    for (int vertex = 0; vertex < graph.vertexCount; vertex++) {
+      remaining[remainingCount] = vertex;
+      remainingCount += graph.terminal[vertex] ? 0 : 1;
+    }
+    Census census = takeCensus();
+    long initialCost = census.cost;
     int threshold = FIRST_THRESHOLD;
-    int[] candidates = selectCandidates(remaining);
     for (int pass = 0; ; pass++) {
-      int visitedCount = candidates.length;
       long maxFastCost =
-          (VERTEX_COST + (long) graph.directions.length * MAX_FAST_PASS_DEGREE) * remaining.length;
-      runPass(candidates, threshold, pass < MAX_FAST_PASS_COUNT && cost <= maxFastCost);
-      remaining = selectVertices(remaining, vertex -> priorities[vertex] != CONTRACTED);
-      int[] open = selectVertices(remaining, vertex -> priorities[vertex] != BLOCKED);
-      int[] openPriorities = RadixSort.permute(priorities, open);
-      Arrays.sort(openPriorities);
-      long previousCost = cost;
-      cost = computeCoreCost(remaining);
-      candidates = selectCandidates(remaining);
-      long passCost = computeCoreCost(candidates);
-      boolean thresholdWasGuess = pass == 0 && open.length > visitedCount / 10;
+          (VERTEX_COST + (long) graph.directions.length * MAX_FAST_PASS_DEGREE) * remainingCount;
+      runPass(threshold, pass < MAX_FAST_PASS_COUNT && census.cost <= maxFastCost);
+      Census previous = census;
+      census = takeCensus();
+      boolean thresholdWasGuess = pass == 0 && census.openCount > previous.candidateCount / 10;
       if (!thresholdWasGuess
-          && previousCost - cost <= MIN_SHRINKAGE * passCost * passCost / (initialCost + 1)) {
+          && previous.cost - census.cost
+              <= MIN_SHRINKAGE * census.passCost * census.passCost / (initialCost + 1)) {
         return;
       }
-      if (open.length > 0) {
-        threshold = openPriorities[(int) ((long) open.length * THRESHOLD_PERCENTILE / 100)];
+      threshold = census.openCount > 0 ? census.threshold : threshold;
+    }
+  }
+
+  /**
+   * What remains between two passes.
+   *
+   * @param cost of the remaining vertices as a core
+   * @param passCost the same for the candidates of the next pass
+   * @param openCount the vertices that are not blocked
+   * @param threshold the percentile of their priorities
+   */
+  private record Census(
+      long cost, long passCost, int candidateCount, int openCount, int threshold) {}
+
+  /** Drops the contracted vertices from {@link #remaining}, and sets {@link #pending}. */
+  private Census takeCensus() {
+    int count = 0;
+    for (int index = 0; index < remainingCount; index++) {
+      remaining[count] = remaining[index];
+      count += priorities[remaining[index]] == CONTRACTED ? 0 : 1;
+    }
+    remainingCount = count;
+    int[] histogram = new int[BLOCKED + 1];
+    long cost = 0;
+    long passCost = 0;
+    int candidateCount = 0;
+    for (int index = 0; index < count; index++) {
+      int vertex = remaining[index];
+      int vertexCost = VERTEX_COST + graph.countEdges(vertex);
+      cost += vertexCost;
+      histogram[priorities[vertex]]++;
+      if (priorities[vertex] != BLOCKED || stale[vertex]) {
+        passCost += vertexCost;
+        candidateCount++;
+        pending[vertex] = canSeedRegion(vertex);
+        priorities[vertex] = BLOCKED;
       }
     }
-  }
-
-  private long computeCoreCost(int[] remaining) {
-    long cost = 0;
-    for (int vertex : remaining) {
-      cost += VERTEX_COST + graph.countEdges(vertex);
+    int openCount = count - histogram[BLOCKED];
+    int threshold = 0;
+    for (long rest = (long) openCount * THRESHOLD_PERCENTILE / 100;
+        rest >= histogram[threshold] && threshold < BLOCKED - 1; ) {
+      rest -= histogram[threshold++];
     }
-    return cost;
+    return new Census(cost, passCost, candidateCount, openCount, threshold);
   }
 
-  private int[] selectCandidates(int[] remaining) {
-    return selectVertices(remaining, vertex -> priorities[vertex] != BLOCKED || stale[vertex]);
-  }
-
-  private static int[] selectVertices(int[] vertices, IntPredicate condition) {
-    int[] selected = new int[vertices.length];
-    int count = 0;
-    for (int vertex : vertices) {
-      selected[count] = vertex;
-      count += condition.test(vertex) ? 1 : 0;
-    }
-    return Arrays.copyOf(selected, count);
-  }
-
-  private void runPass(int[] candidates, int threshold, boolean isFast) {
-    finder.skipsRareTies = isFast;
-    for (int vertex : candidates) {
-      pending[vertex] = canSeedRegion(vertex);
-      priorities[vertex] = BLOCKED;
-    }
-    for (int seed : candidates) {
+  private void runPass(int threshold, boolean isFast) {
+    for (int index = 0; index < remainingCount; index++) {
+      int seed = remaining[index];
       // The earlier regions of this pass may have added shortcuts to the seed.
       pending[seed] = pending[seed] && canSeedRegion(seed);
       if (pending[seed]) {
         checkAborted.run();
         region.growFrom(seed, pending, isFast ? Region.MAX_SIZE / 2 : Region.MAX_SIZE);
         matrix.computeBounds(options.sweepCount() - (isFast ? 1 : 0), finder.areNearTiesCommon());
+        arcs.loadArcs();
         contractRegion(threshold);
+        arcs.storeArcs();
       }
     }
   }
@@ -197,73 +221,73 @@ public final class CellContractor {
   }
 
   private void contractRegion(int threshold) {
-    int[] candidates = region.innerVertices;
+    int[] candidates = region.innerRows;
+    Arrays.fill(arcs.changedRows, 0);
     finder.beginRegion(candidates[0]);
-    matrix.pruneArcs();
     for (int index = 0; finder.tiesCommon && index < region.innerCount; index++) {
       finder.pruneTiedArcs(candidates[index]);
     }
     int minPriority = threshold - BucketQueue.MAX_PRIORITY;
     for (int index = 0; index < region.innerCount; index++) {
-      int priority = updatePriority(candidates[index]);
+      int priority = updatePriority(candidates[index], !finder.tiesCommon);
       if (priority <= threshold) {
-        queue.addIndex(index, Math.max(0, priority - minPriority));
+        queue.addIndex(candidates[index], Math.max(0, priority - minPriority));
       }
     }
     while (!queue.isEmpty()) {
-      int index = queue.removeMinIndex();
-      int priority = updatePriority(candidates[index]);
+      int row = queue.removeMinIndex();
+      int priority = updatePriority(row, false);
       if (priority > threshold) {
         continue;
       }
       if (priority - minPriority <= queue.getMinPriority() + PRIORITY_SLACK) {
-        contractVertex(candidates[index]);
+        contractRow(row);
       } else {
-        queue.addIndex(index, priority - minPriority);
+        queue.addIndex(row, priority - minPriority);
       }
+    }
+    for (int row = 0; row < region.size; row++) {
+      stale[region.vertices[row]] |= RegionGraph.getBit(arcs.changedRows, 0, row) != 0;
     }
   }
 
-  private int updatePriority(int vertex) {
+  private int updatePriority(int row, boolean mayEstimate) {
+    int vertex = region.vertices[row];
     stale[vertex] = false;
-    priorities[vertex] = computePriority(vertex);
+    RegionGraph.clearBit(arcs.changedRows, 0, row);
+    priorities[vertex] = (short) computePriority(row, mayEstimate);
     return priorities[vertex];
   }
 
-  private int computePriority(int vertex) {
+  private int computePriority(int row, boolean mayEstimate) {
+    int vertex = region.vertices[row];
+    int removedCount = arcs.updateSets(row);
+    int maxDegree = Math.min(options.maxDegree(), WitnessFinder.MAX_DEGREE);
     if (vertex < boundaryCount
-        || graph.getDegree(vertex) > Math.min(options.maxDegree(), WitnessFinder.MAX_DEGREE)
-        || graph.hasFullNeighbor(vertex)) {
+        || (removedCount > maxDegree && arcs.getDegree(row) > maxDegree)
+        || (region.hasFullRows && arcs.hasNeighborIn(row, region.fullRows))) {
       return BLOCKED;
     }
-    int removedCount = graph.countEdges(vertex);
     int maxAddedCount = removedCount + options.maxEdgeGrowth();
-    int addedCount = finder.countShortcuts(vertex, maxAddedCount);
+    int addedCount = mayEstimate ? finder.estimateShortcuts(row) : Integer.MAX_VALUE;
+    if (addedCount > maxAddedCount) {
+      addedCount = finder.countShortcuts(row, maxAddedCount);
+    }
     return addedCount > maxAddedCount
         ? BLOCKED
-        : 4 * addedCount - removedCount + 2 * levels[vertex];
+        : Math.min(BLOCKED - 1, ZERO_PRIORITY + 4 * addedCount - removedCount + 2 * levels[vertex]);
   }
 
-  /** Contracts the vertex whose priority was computed last. */
-  private void contractVertex(int vertex) {
-    finder.selectShortcuts(vertex);
+  /** Contracts the row whose priority was computed last. */
+  private void contractRow(int row) {
+    int vertex = region.vertices[row];
     order.add(vertex);
     priorities[vertex] = CONTRACTED;
-    detachArcs(graph.inArcs, vertex, inRecorder);
+    finder.removePivot();
+    inRecorder.recordArcs(finder.inArcs, region.vertices, levels, levels[vertex] + 1);
     if (graph.directed) {
-      detachArcs(graph.outArcs, vertex, outRecorder);
+      outRecorder.recordArcs(finder.outArcs, region.vertices, levels, levels[vertex] + 1);
     }
-    finder.addShortcuts();
-  }
-
-  private void detachArcs(ArcLists lists, int vertex, ArcRecorder recorder) {
-    recorder.recordArcs(lists, vertex);
-    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
-      int neighbor = lists.neighbors[arc];
-      stale[neighbor] = true;
-      levels[neighbor] = Math.max(levels[neighbor], levels[vertex] + 1);
-    }
-    graph.removeArcs(lists, vertex);
   }
 
   private ContractedCell buildResult() {
@@ -271,11 +295,11 @@ public final class CellContractor {
     int wordCount = graph.weights.arithmetic.getWordCount();
     long[] coreWeights = new long[Math.multiplyExact(core.size, wordCount)];
     graph.weights.decodeWeights(core.weights, core.size, coreWeights, 0);
-    Arcs inArcs = inRecorder.drainArcs(graph.weights);
+    Arcs inArcs = inRecorder.getArcs();
     return new ContractedCell(
         order.toIntArray(),
         inArcs,
-        graph.directed ? outRecorder.drainArcs(graph.weights) : inArcs,
+        graph.directed ? outRecorder.getArcs() : inArcs,
         Arrays.copyOf(core.sources, core.size),
         Arrays.copyOf(core.targets, core.size),
         coreWeights,

@@ -1,28 +1,27 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import static io.deltaspan.engine.hierarchy.build.ContractionKernels.INT_INFINITY;
+
+import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
 
 /**
  * Upper bounds on the distances between the rows of a {@link Region}, from a fixed number of
  * Bellman-Ford sweeps. Contraction preserves distances, so the bounds stay valid while the graph
- * changes. Entries count <em>units</em>, a power of two chosen per region. Where the unit is not 1,
- * weights are rounded up, and {@link ExactLengths} decides the comparisons that fall within {@link
- * #getMargin}.
+ * changes. Entries count <em>units</em>, a power of two chosen per region. In a <em>rounded</em>
+ * matrix weights are rounded up; in any other, each finite entry is the length of a walk.
  *
  * <p>Entries have 30 bits, or are <em>short</em> with 15 where that leaves few comparisons open.
- * The arcs to a terminal may be much longer than the region is wide. No undirected path passes
- * through one, so its column then counts from a <em>base</em>: the lightest of those arcs.
+ * The arcs of a terminal may be much longer than the region is wide. No path passes through one, so
+ * its row and its column each count from a <em>base</em>: the lightest of those arcs.
  */
 final class DistanceMatrix {
   /** From this mean degree, a region is few arcs wide and needs one sweep less. */
   private static final int MIN_DENSE_DEGREE = 16;
 
-  /** Two entries can be added without overflow. */
-  private static final int INT_INFINITY = (1 << 30) - 1;
-
   /** Scaling leaves the geometric mean of the weights this many bits in short entries. */
-  private static final int SHORT_MEAN_BITS = 10;
+  private static final int SHORT_MEAN_BITS = 9;
 
   /** Short entries are not used if more than one arc in this many would nearly saturate them. */
   private static final int ARCS_PER_HEAVY_ARC = 24;
@@ -33,11 +32,8 @@ final class DistanceMatrix {
   /** Subject to that, it leaves the largest weight this many bits. */
   private static final int MAX_WEIGHT_BITS = 26;
 
-  /** Keeps the unit of handles and its reciprocal normal doubles. */
+  /** Keeps the unit of handles a normal double. */
   private static final int MAX_SHIFT = 1000;
-
-  /** A lower bound saturates here, so that the sum of two is less than a saturated upper bound. */
-  private static final long MAX_LOWER_BOUND = 1L << 60;
 
   /** The rounding error of a path: a unit per arc, and the relative error of handles. */
   private static final int MARGIN_UNITS = 16;
@@ -45,31 +41,45 @@ final class DistanceMatrix {
   private static final int SHORT_MARGIN_UNITS = 6;
   private static final int RELATIVE_MARGIN_BITS = 22;
 
-  /** Per arc of the region, an upper bound on its weight, less the base of its target. */
-  final int[] arcUnits = new int[Region.MAX_SIZE * Region.MAX_SIZE];
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Starts a cache line, if the array starts a G1 region and has a compact header. */
+  private static final int FIRST_ENTRY_BYTES = 52;
+
+  /** A smaller graph is contracted sooner than an aligned array is zeroed. */
+  private static final int ALIGNED_BYTES_PER_VERTEX = 256;
+
+  /** Per arc of the region, an upper and a lower bound on its weight, less its bases. */
+  int[] arcUnits = new int[0];
+
+  int[] minArcUnits = arcUnits;
 
   /** The number of calls of {@link #computeBounds}. */
   int generation;
 
+  boolean isRounded;
+  boolean isShort;
+  int infinity;
+
+  /** The words of a set of the region's rows. */
+  int wordCount;
+
+  // One of the two arrays is in use.
+  private int[] intEntries = new int[0];
+  private short[] shortEntries = new short[0];
+  private int start;
+  private int stride;
+
   private final RemainingGraph graph;
   private final Region region;
   private final boolean pooled;
-
-  /** Blocks of {@link #width} columns, each with all rows. One of the two arrays is in use. */
-  private final int[] intEntries = new int[arcUnits.length];
-
-  private final short[] shortEntries = new short[arcUnits.length];
-  private boolean isShort;
-  private int width;
-  private int infinity;
   private int shift;
-  private double inverseUnit;
-  private final long[] bases = new long[Region.MAX_SIZE];
-
-  /** Per arc of the region, the index of the entry of its ends. */
-  private final int[] entryIndexes = new int[arcUnits.length];
-
-  private final int[] selectedArcs = new int[arcUnits.length];
+  private final long[] rowBases = new long[Region.MAX_SIZE];
+  private final long[] columnBases = new long[Region.MAX_SIZE];
+  private int[] roundedDownUnits = new int[0];
+  private final int[] terminalEnds = new int[Region.QUAD_LENGTH];
+  private final int[] terminalUnits = new int[Region.QUAD_LENGTH];
+  private final int[] bitCounts = new int[Region.MAX_SIZE + 1];
 
   DistanceMatrix(RemainingGraph graph, Region region) {
     this.graph = graph;
@@ -77,11 +87,13 @@ final class DistanceMatrix {
     pooled = graph.weights.pooled;
   }
 
-  private int getEntry(int index) {
+  int getEntry(int row, int column) {
+    int index = start + row * stride + column;
     return isShort ? shortEntries[index] : intEntries[index];
   }
 
-  private void setEntry(int index, int value) {
+  void setEntry(int row, int column, int value) {
+    int index = start + row * stride + column;
     if (isShort) {
       shortEntries[index] = (short) value;
     } else {
@@ -89,72 +101,86 @@ final class DistanceMatrix {
     }
   }
 
-  /** Returns the offset of a column's entry in the first row. */
-  private int locateColumn(int column) {
-    return (column & -width) * Region.MAX_SIZE + (column & (width - 1));
+  /**
+   * Copies the entries from {@code pivot} to {@code rows} if it {@code leaves}, or else those to
+   * it. Returns the union of their bits.
+   */
+  int gatherEntries(int pivot, boolean leaves, int[] rows, int count, int[] output) {
+    int first = start + pivot * (leaves ? stride : 1);
+    int step = leaves ? 1 : stride;
+    int usedBits = 0;
+    for (int index = 0; index != count; index++) {
+      int entryIndex = first + rows[index] * step;
+      output[index] = isShort ? shortEntries[entryIndex] : intEntries[entryIndex];
+      usedBits |= output[index];
+    }
+    return usedBits;
   }
 
-  private int locateEntry(int ends) {
-    return (ends >> 8) * width + locateColumn(ends & 0xff);
+  long getColumnBase(int column) {
+    return columnBases[column];
+  }
+
+  /** Returns the units that an entry does not count. */
+  long getBase(int row, int column) {
+    return rowBases[row] + columnBases[column];
   }
 
   /** Returns an upper bound on the distance in units, or {@code UNREACHABLE}. */
   long getBound(int row, int column) {
-    int entry = getEntry(row * width + locateColumn(column));
-    return entry == infinity ? WeightFormat.UNREACHABLE : entry + bases[column];
+    int entry = getEntry(row, column);
+    return entry == infinity ? WeightFormat.UNREACHABLE : entry + getBase(row, column);
   }
 
-  /**
-   * Describes an arc of {@code weight} to {@code column} for {@link #findAtLeast}: the column's
-   * offset, shifted by 32 bits, and a lower bound in units that {@link #isClamped} tests.
-   */
-  long describeArc(int column, long weight) {
-    return (long) locateColumn(column) << 32 | clampUnits(scaleDown(weight) - bases[column]);
-  }
-
-  /** Clamps a lower bound, so that two add up to at most an absent entry. */
-  private int clampUnits(long units) {
-    return (int) Math.min(infinity / 2, Math.max(0, units));
-  }
-
-  boolean isClamped(int units) {
-    return units == infinity / 2;
-  }
-
-  /**
-   * Returns a bit for each of {@code arcs[first, end)} whose column has, in {@code row}, a bound of
-   * at least the arc's units plus {@code addend}.
-   */
-  long findAtLeast(int row, long[] arcs, int first, int end, int addend) {
-    int rowOffset = row * width;
-    long bits = 0;
-    for (int index = end - 1; index >= first; index--) {
-      long arc = arcs[index];
-      bits += bits + (((int) arc + addend - 1 - getEntry(rowOffset + (int) (arc >> 32))) >>> 31);
-    }
-    return bits << first;
+  /** Returns a lower bound on the entry of a walk with this {@code weight}. */
+  int getMinEntry(int row, int column, long weight) {
+    return (int) Math.max(0, Math.min(infinity, scaleDown(weight) - getBase(row, column)));
   }
 
   /** Returns a lower bound on {@code weight} in units. */
   long scaleDown(long weight) {
-    return pooled
-        ? Math.min(MAX_LOWER_BOUND, (long) (ArcWeights.getLowerBound(weight) * inverseUnit))
-        : weight >> shift;
+    return pooled ? ArcWeights.scaleDown(weight, shift) : weight >> shift;
   }
 
   /** Returns an upper bound on {@code weight} in units. */
   long scaleUp(long weight) {
-    return pooled
-        ? Math.min(4 * MAX_LOWER_BOUND, (long) (ArcWeights.getUpperBound(weight) * inverseUnit))
-            + Long.signum(weight)
-        : -(-weight >> shift);
+    return pooled ? ArcWeights.scaleUp(weight, shift) : -(-weight >> shift);
   }
 
   /** Returns by how many units the bounds on two equal lengths of about {@code units} differ. */
   long getMargin(long units) {
-    return pooled || shift > 0
+    return isRounded
         ? (isShort ? SHORT_MARGIN_UNITS : MARGIN_UNITS) + (units >> RELATIVE_MARGIN_BITS)
         : 0;
+  }
+
+  /** See {@link ContractionKernels#countUnbeaten}. */
+  int countUnbeaten(int pivot, int word, long targets, int[] rows, int[] units, int from, int to) {
+    int first = start + word * Long.SIZE;
+    int pivotRow = first + pivot * stride;
+    return isShort
+        ? ContractionKernels.countUnbeaten(
+            shortEntries, first, stride, pivotRow, targets, rows, units, from, to)
+        : ContractionKernels.countUnbeaten(
+            intEntries, first, stride, pivotRow, targets, rows, units, from, to);
+  }
+
+  /** See {@link ContractionKernels#relaxNeighbors}. */
+  int relaxNeighbors(
+      int pivot,
+      int word,
+      long[] sets,
+      int[] rows,
+      int[] units,
+      int count,
+      int margin,
+      long[] output) {
+    int first = start + word * Long.SIZE;
+    return isShort
+        ? ContractionKernels.relaxNeighbors(
+            shortEntries, first, stride, pivot, word, sets, rows, units, count, margin, output)
+        : ContractionKernels.relaxNeighbors(
+            intEntries, first, stride, pivot, word, sets, rows, units, count, margin, output);
   }
 
   /**
@@ -165,131 +191,182 @@ final class DistanceMatrix {
   void computeBounds(int maxSweepCount, boolean nearTiesCommon) {
     generation++;
     selectScale(nearTiesCommon);
-    initializeEntries();
-    int rowCount = region.size;
-    int sweepCount = maxSweepCount - (region.arcCount >= MIN_DENSE_DEGREE * rowCount ? 1 : 0);
-    for (int firstColumn = 0; firstColumn < rowCount; firstColumn += width) {
+    clearEntries();
+    computeBases();
+    scaleArcs();
+    enterArcs();
+    int arcCount = region.paddedArcCount;
+    int sweepCount = maxSweepCount - (arcCount >= MIN_DENSE_DEGREE * region.size ? 1 : 0);
+    for (int column = 0; column < region.size; column += getBlockWidth()) {
       for (int sweep = sweepCount; sweep > 0; sweep--) {
-        for (int step = 0; step < rowCount; step++) {
-          relaxRow(locateColumn(firstColumn), sweep % 2 == 1 ? step : rowCount - 1 - step);
-        }
+        int step = sweep % 2 == 1 ? Region.QUAD_LENGTH : -Region.QUAD_LENGTH;
+        int first = step > 0 ? 0 : arcCount + step;
+        relaxQuads(column, region.arcEnds, arcUnits, first, step > 0 ? arcCount : step, step);
       }
+    }
+    computeTerminalRows();
+  }
+
+  private int getBlockWidth() {
+    return isShort ? ContractionKernels.SHORT_BLOCK_WIDTH : ContractionKernels.INT_BLOCK_WIDTH;
+  }
+
+  private void relaxQuads(int column, int[] ends, int[] units, int first, int end, int step) {
+    if (isShort) {
+      ContractionKernels.relaxQuads(
+          shortEntries, start + column, stride, ends, units, first, end, step);
+    } else {
+      ContractionKernels.relaxQuads(
+          intEntries, start + column, stride, ends, units, first, end, step);
     }
   }
 
-  private void relaxRow(int start, int row) {
-    int firstArc = region.firstArcs[row];
-    int endArc = region.endArcs[row];
-    if (isShort) {
-      ContractionKernels.relaxRow(
-          shortEntries, start, row * width, region.arcEnds, arcUnits, firstArc, endArc);
-    } else {
-      ContractionKernels.relaxRow(
-          intEntries, start, row * width, region.arcEnds, arcUnits, firstArc, endArc);
+  /** These rows were infinite during the sweeps, so no path passes through a terminal. */
+  private void computeTerminalRows() {
+    for (int arc = region.paddedArcCount; arc < region.arcCount; arc++) {
+      int terminal = region.arcEnds[arc] >> 8;
+      int target = region.arcEnds[arc] & 0xff;
+      if (graph.directed || getEntry(target, terminal) >= minArcUnits[arc]) {
+        Arrays.fill(terminalEnds, region.arcEnds[arc]);
+        Arrays.fill(terminalUnits, arcUnits[arc]);
+        for (int column = 0; column < region.size; column += getBlockWidth()) {
+          relaxQuads(
+              column, terminalEnds, terminalUnits, 0, Region.QUAD_LENGTH, Region.QUAD_LENGTH);
+        }
+      }
+      setEntry(terminal, terminal, 0);
     }
   }
 
   /** Samples about one arc per row, and none of a terminal. */
   private void selectScale(boolean nearTiesCommon) {
-    int[] bitCounts = selectedArcs;
     int sampleCount = 0;
     int bitSum = 0;
-    for (int arc = 0; arc < region.arcCount; arc += 1 + region.arcCount / region.size) {
-      if (region.arcWeights[arc] > 0 && !(region.hasTerminals && entersTerminal(arc))) {
-        bitCounts[sampleCount] = graph.weights.countBits(region.arcWeights[arc]);
-        bitSum += bitCounts[sampleCount++];
-      }
+    int step = (region.paddedArcCount / region.size + 1) | 1;
+    for (int arc = 0; arc < region.paddedArcCount; arc += step) {
+      long weight = region.arcWeights[arc];
+      int isSample = region.isTerminal[region.arcEnds[arc] & 0xff] ? 0 : Long.signum(weight);
+      bitCounts[sampleCount] = graph.weights.countBits(weight);
+      bitSum += bitCounts[sampleCount] * isSample;
+      sampleCount += isSample;
     }
     int meanBits = Math.floorDiv(bitSum, Math.max(1, sampleCount));
-    setShift(meanBits - SHORT_MEAN_BITS);
+    setShift(0);
+    isShort = !pooled && fitsShortEntries(sampleCount);
+    if (!isShort) {
+      long maxWeight = 0;
+      for (int arc = 0; arc < region.paddedArcCount; arc++) {
+        maxWeight = Math.max(maxWeight, region.arcWeights[arc]);
+      }
+      int wideShift =
+          Math.min(
+              meanBits - MEAN_WEIGHT_BITS, graph.weights.countBits(maxWeight) - MAX_WEIGHT_BITS);
+      setShift(meanBits - SHORT_MEAN_BITS);
+      isShort = (pooled || wideShift > 0) && !nearTiesCommon && fitsShortEntries(sampleCount);
+      if (!isShort) {
+        setShift(wideShift);
+      }
+    }
+    infinity = isShort ? Short.MAX_VALUE : INT_INFINITY;
+  }
+
+  private boolean fitsShortEntries(int sampleCount) {
     int heavyCount = 0;
     for (int sample = 0; sample < sampleCount; sample++) {
       heavyCount += (shift + Short.SIZE - 3 - bitCounts[sample]) >>> 31;
     }
-    isShort =
-        ARCS_PER_HEAVY_ARC * heavyCount <= sampleCount
-            && !(nearTiesCommon && (pooled || shift > 0))
-            && !(graph.directed && region.hasTerminals);
-    width = (isShort ? 2 : 1) * ContractionKernels.BLOCK_WIDTH;
-    infinity = isShort ? Short.MAX_VALUE : INT_INFINITY;
-    if (!isShort) {
-      long maxWeight = 0;
-      for (int arc = 0; arc < region.arcCount; arc++) {
-        maxWeight = Math.max(maxWeight, region.arcWeights[arc]);
-      }
-      setShift(
-          Math.min(
-              meanBits - MEAN_WEIGHT_BITS, graph.weights.countBits(maxWeight) - MAX_WEIGHT_BITS));
-    }
-  }
-
-  private boolean entersTerminal(int arc) {
-    return graph.terminal[region.vertices[region.arcEnds[arc] & 0xff]];
+    return ARCS_PER_HEAVY_ARC * heavyCount <= sampleCount;
   }
 
   private void setShift(int exponent) {
     shift = Math.clamp(exponent, pooled ? -MAX_SHIFT : 0, MAX_SHIFT);
-    inverseUnit = Math.scalb(1.0, -shift);
+    isRounded = pooled || shift > 0;
   }
 
-  /** Starts from the direct arcs, which bound the distances nearly as well as one sweep does. */
-  private void initializeEntries() {
-    int rowCount = region.size;
-    for (int firstColumn = 0; firstColumn < rowCount; firstColumn += width) {
-      int start = locateColumn(firstColumn);
-      if (isShort) {
-        Arrays.fill(shortEntries, start, start + rowCount * width, Short.MAX_VALUE);
-      } else {
-        Arrays.fill(intEntries, start, start + rowCount * width, INT_INFINITY);
-      }
+  private void clearEntries() {
+    int entryBytes = isShort ? Short.BYTES : Integer.BYTES;
+    int columnCount = region.size <= Region.MAX_SIZE / 2 ? Region.MAX_SIZE / 2 : Region.MAX_SIZE;
+    wordCount = Math.ceilDiv(region.size, Long.SIZE);
+    start = FIRST_ENTRY_BYTES / entryBytes;
+    // An odd number of cache lines spreads a block of columns over all sets of the cache.
+    stride = columnCount + (columnCount * entryBytes > 256 ? CACHE_LINE_BYTES / entryBytes : 0);
+    int end = start + region.size * stride;
+    if (isShort) {
+      shortEntries = shortEntries.length > 0 ? shortEntries : new short[countBytes() / entryBytes];
+      Arrays.fill(shortEntries, start, end, Short.MAX_VALUE);
+    } else {
+      intEntries = intEntries.length > 0 ? intEntries : new int[countBytes() / entryBytes];
+      Arrays.fill(intEntries, start, end, INT_INFINITY);
     }
-    computeBases();
-    for (int arc = 0; arc < region.arcCount; arc++) {
-      int ends = region.arcEnds[arc];
-      int units = (int) Math.min(infinity, scaleUp(region.arcWeights[arc]) - bases[ends & 0xff]);
-      arcUnits[arc] = units;
-      entryIndexes[arc] = locateEntry(ends);
-      setEntry(entryIndexes[arc], units);
-    }
-    for (int row = 0; row < rowCount; row++) {
-      setEntry(locateEntry(row << 8 | row), 0);
-    }
+  }
+
+  private int countBytes() {
+    int entryBytes = isShort ? Short.BYTES : Integer.BYTES;
+    int bytes = (Region.MAX_SIZE + 1) * (Region.MAX_SIZE * entryBytes + CACHE_LINE_BYTES);
+    return graph.vertexCount < VectorSupport.ALIGNED_ARRAY_BYTES / ALIGNED_BYTES_PER_VERTEX
+        ? bytes
+        : Math.max(bytes, VectorSupport.ALIGNED_ARRAY_BYTES);
   }
 
   private void computeBases() {
-    if (graph.directed || !region.hasTerminals) {
-      Arrays.fill(bases, 0, region.size, 0);
-      return;
-    }
-    Arrays.fill(bases, 0, region.size, Long.MAX_VALUE);
-    for (int arc = 0; arc < region.arcCount; arc++) {
-      int target = region.arcEnds[arc] & 0xff;
-      // Without a branch; neither operand is negative.
-      long excess = region.arcWeights[arc] - bases[target];
-      bases[target] += excess & excess >> 63;
-    }
     for (int row = 0; row < region.size; row++) {
-      bases[row] =
-          graph.terminal[region.vertices[row]]
-              ? Math.min(MAX_LOWER_BOUND, scaleDown(bases[row]))
-              : 0;
+      rowBases[row] = region.isTerminal[row] ? ArcWeights.MAX_LOWER_BOUND : 0;
+      columnBases[row] = rowBases[row];
+    }
+    for (int index = 0; index < region.terminalArcCount; index++) {
+      int arc = region.terminalArcs[index];
+      int target = region.arcEnds[arc] & 0xff;
+      columnBases[target] = Math.min(columnBases[target], scaleDown(region.arcWeights[arc]));
+    }
+    for (int arc = region.paddedArcCount; arc < region.arcCount; arc++) {
+      int source = region.arcEnds[arc] >> 8;
+      rowBases[source] = Math.min(rowBases[source], scaleDown(region.arcWeights[arc]));
     }
   }
 
-  /** Removes the arcs between rows for which the bounds show a strictly shorter path. */
-  void pruneArcs() {
-    int count = 0;
-    for (int arc = 0; arc < region.arcCount; arc++) {
-      selectedArcs[count] = arc;
-      count += (getEntry(entryIndexes[arc]) - arcUnits[arc]) >>> 31;
+  private void scaleArcs() {
+    if (arcUnits.length < region.arcCount) {
+      arcUnits = new int[region.arcEnds.length];
+      roundedDownUnits = new int[arcUnits.length];
     }
-    for (int index = 0; index < count; index++) {
-      int arc = selectedArcs[index];
-      int source = region.arcEnds[arc] >> 8;
-      int target = region.arcEnds[arc] & 0xff;
-      if (getBound(source, target) < scaleDown(region.arcWeights[arc])) {
-        graph.removeEdge(region.vertices[source], region.vertices[target]);
+    minArcUnits = isRounded ? roundedDownUnits : arcUnits;
+    long[] weights = region.arcWeights;
+    if (isRounded) {
+      for (int arc = 0; arc < region.paddedArcCount; arc++) {
+        arcUnits[arc] = (int) Math.min(infinity, scaleUp(weights[arc]));
+        minArcUnits[arc] = (int) Math.min(infinity, scaleDown(weights[arc]));
       }
+    } else {
+      for (int arc = 0; arc < region.paddedArcCount; arc++) {
+        arcUnits[arc] = (int) Math.min(infinity, weights[arc]);
+      }
+    }
+    for (int index = 0; index < region.terminalArcCount; index++) {
+      scaleTerminalArc(region.terminalArcs[index]);
+    }
+    for (int arc = region.paddedArcCount; arc < region.arcCount; arc++) {
+      scaleTerminalArc(arc);
+    }
+  }
+
+  private void scaleTerminalArc(int arc) {
+    int source = region.arcEnds[arc] >> 8;
+    int target = region.arcEnds[arc] & 0xff;
+    long weight = region.arcWeights[arc];
+    minArcUnits[arc] = getMinEntry(source, target, weight);
+    arcUnits[arc] = (int) Math.min(infinity, scaleUp(weight) - getBase(source, target));
+  }
+
+  /** The direct arcs bound the distances nearly as well as one sweep does. */
+  private void enterArcs() {
+    int[] ends = region.arcEnds;
+    for (int arc = 0; arc < region.paddedArcCount; arc++) {
+      int source = ends[arc] >> 8;
+      int target = ends[arc] & 0xff;
+      setEntry(source, target, Math.min(arcUnits[arc], getEntry(source, target)));
+    }
+    for (int row = 0; row < region.size; row++) {
+      setEntry(row, row, region.isTerminal[row] ? infinity : 0);
     }
   }
 }

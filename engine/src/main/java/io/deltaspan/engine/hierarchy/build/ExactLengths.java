@@ -22,10 +22,10 @@ final class ExactLengths {
   private final long[] zero;
   private final long[] candidate;
   private final long[] limit;
-  private final long[] lengths;
+  private long[] lengths = new long[0];
 
   /** Per entry: the {@link DistanceMatrix#generation} for which its length was computed. */
-  private final int[] generations = new int[ENTRY_COUNT];
+  private int[] generations = new int[0];
 
   ExactLengths(Region region, DistanceMatrix matrix, ArcWeights weights) {
     this.region = region;
@@ -34,11 +34,14 @@ final class ExactLengths {
     zero = new long[weights.arithmetic.getWordCount()];
     candidate = zero.clone();
     limit = zero.clone();
-    lengths = new long[ENTRY_COUNT * zero.length];
   }
 
   /** Tests whether {@code weight} plus a path is at most {@code first} plus {@code second}. */
   boolean isAtMost(long weight, int row, int column, long first, long second) {
+    if (lengths.length == 0) {
+      lengths = new long[ENTRY_COUNT * zero.length];
+      generations = new int[ENTRY_COUNT];
+    }
     if (!computeLength(row, column)) {
       return false;
     }
@@ -73,7 +76,9 @@ final class ExactLengths {
     long maxLength = bound + matrix.getMargin(bound);
     for (int arc = region.firstArcs[row]; arc < region.endArcs[row]; arc++) {
       int next = region.arcEnds[arc] & 0xff;
-      if (matrix.getBound(next, column) <= maxLength - matrix.arcUnits[arc]
+      long rest = next == column ? matrix.getBase(row, column) : matrix.getBound(next, column);
+      if (rest <= maxLength - matrix.arcUnits[arc]
+          && (next == column || !region.isTerminal[next])
           && computeLength(next, column)) {
         weights.extendDistance(lengths, getEntry(next, column), region.arcWeights[arc], candidate);
         weights.arithmetic.lowerDistance(lengths, getEntry(row, column), candidate, 0);

@@ -246,7 +246,10 @@ final class ParallelContractor {
   }
 
   private static Arcs restoreIndexes(Arcs arcs, int[] vertices) {
-    return new Arcs(arcs.starts(), RadixSort.permute(vertices, arcs.neighbors()), arcs.weights());
+    return new Arcs(
+        arcs.starts(),
+        RadixSort.permute(vertices, Arrays.copyOf(arcs.neighbors(), arcs.getCount())),
+        arcs.weights());
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -5,8 +5,7 @@ import io.deltaspan.format.DistanceLayout;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * The uncontracted vertices of a cell with their edges and shortcuts, without loops or parallel
- * edges.
+ * The uncontracted vertices of a cell with their edges and shortcuts, without loops.
  *
  * <p>Hubs and other vertices of a very high degree are <em>terminals</em>: they are never
  * contracted and have no arc lists, so that no search crosses them and no update scans their arcs.
@@ -59,32 +58,29 @@ final class RemainingGraph {
         inDegrees[vertex] = 0;
       }
     }
-    outArcs = new ArcLists(outDegrees, weights);
-    inArcs = directed ? new ArcLists(inDegrees, weights) : outArcs;
+    outArcs = new ArcLists(outDegrees);
+    inArcs = directed ? new ArcLists(inDegrees) : outArcs;
     directions = directed ? new ArcLists[] {outArcs, inArcs} : new ArcLists[] {outArcs};
     fixedIndexes.defaultReturnValue(-1);
-    for (int edge = 0; edge < sources.length; edge++) {
-      if (Math.max(sources[edge], targets[edge]) >= vertexCount) {
-        putFixedEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
-      } else if (sources[edge] != targets[edge]) {
-        appendEdge(sources[edge], targets[edge], weights.encodeWeight(cell.weights(), edge));
-      }
-    }
-    for (ArcLists lists : directions) {
-      lists.mergeParallelArcs();
-    }
+    appendEdges(cell);
   }
 
-  /** The edges are in no local order, so a search of the lists would wait for each cache miss. */
-  private void appendEdge(int source, int target, long weight) {
-    if (terminal[source] && terminal[target]) {
-      putFixedEdge(source, target, weight);
-    }
-    if (!terminal[source]) {
-      outArcs.appendArc(source, target, weight);
-    }
-    if (!terminal[target]) {
-      inArcs.appendArc(target, source, weight);
+  private void appendEdges(CoreCell cell) {
+    int[] sources = cell.sources();
+    int[] targets = cell.targets();
+    for (int edge = 0; edge < sources.length; edge++) {
+      int source = sources[edge];
+      int target = targets[edge];
+      long weight = weights.encodeWeight(cell.weights(), edge);
+      if (Math.max(source, target) >= vertexCount) {
+        putFixedEdge(source, target, weight);
+      } else if (source != target) {
+        if ((outArcs.starts[source] | inArcs.starts[target]) == 0) {
+          putFixedEdge(source, target, weight);
+        }
+        outArcs.prependArc(source, target, weight);
+        inArcs.prependArc(target, source, weight);
+      }
     }
   }
 
@@ -93,88 +89,11 @@ final class RemainingGraph {
     return outArcs.sizes[vertex] + (directed ? inArcs.sizes[vertex] : 0);
   }
 
-  int getDegree(int vertex) {
-    return Math.max(outArcs.sizes[vertex], inArcs.sizes[vertex]);
-  }
-
-  /** Tests whether a shortcut around {@code vertex} could extend a list that is too long. */
-  boolean hasFullNeighbor(int vertex) {
-    if (Math.max(outArcs.maxSize, inArcs.maxSize) <= MAX_LIST_SIZE) {
-      return false;
-    }
-    for (ArcLists lists : directions) {
-      int[] reverseSizes = getReverse(lists).sizes;
-      for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
-        if (reverseSizes[lists.neighbors[arc]] > MAX_LIST_SIZE) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Tests whether the arc of weight zero from {@code source} to {@code target} is on no cycle of
-   * them.
-   */
-  boolean isOneWayZeroArc(int source, int target) {
-    if (!directed) {
-      return false;
-    }
-    // ZeroComponents leaves only stars, and their shortcuts also come in opposite pairs.
-    int reverse = inArcs.findArc(source, target);
-    return reverse < 0 || inArcs.weights[reverse] != 0;
-  }
-
-  boolean hasFixedEdge(int source, int target) {
-    return fixedIndexes.containsKey(packEnds(source, target));
-  }
-
-  /** Adds an edge, or lowers the weight of the existing one. */
-  void putEdge(int source, int target, long weight) {
-    if (terminal[source] && terminal[target]) {
-      putFixedEdge(source, target, weight);
-    }
-    if (!terminal[source]) {
-      outArcs.putMinimum(source, target, weight);
-    }
-    if (!terminal[target]) {
-      inArcs.putMinimum(target, source, weight);
-    }
-  }
-
-  /** Removes an edge that is not fixed, if it still exists. */
-  void removeEdge(int source, int target) {
-    if (terminal[source]
-        ? inArcs.findArc(target, source) < 0
-        : outArcs.findArc(source, target) < 0) {
-      return;
-    }
-    if (!terminal[source]) {
-      outArcs.removeArc(source, target);
-    }
-    if (!terminal[target]) {
-      inArcs.removeArc(target, source);
-    }
-  }
-
-  /** Removes all arcs of {@code vertex} in {@code lists}, and their reverses. */
-  void removeArcs(ArcLists lists, int vertex) {
-    ArcLists reverse = getReverse(lists);
-    for (int arc = lists.starts[vertex], end = arc + lists.sizes[vertex]; arc < end; arc++) {
-      if (!terminal[lists.neighbors[arc]]) {
-        reverse.removeArc(lists.neighbors[arc], vertex);
-      }
-    }
-    lists.sizes[vertex] = 0;
-  }
-
-  private ArcLists getReverse(ArcLists lists) {
-    return lists == outArcs ? inArcs : outArcs;
-  }
-
   /** Returns every edge once. The graph must not be used afterwards. */
   EdgeList drainEdges() {
+    for (ArcLists lists : directions) {
+      lists.mergeParallelArcs(weights);
+    }
     for (int vertex = 0; vertex < vertexCount; vertex++) {
       for (int arc = outArcs.starts[vertex], end = arc + outArcs.sizes[vertex]; arc < end; arc++) {
         int target = outArcs.neighbors[arc];
@@ -194,7 +113,7 @@ final class RemainingGraph {
     return fixedEdges;
   }
 
-  private void putFixedEdge(int source, int target, long weight) {
+  void putFixedEdge(int source, int target, long weight) {
     int index = fixedIndexes.putIfAbsent(packEnds(source, target), fixedEdges.size);
     if (index < 0) {
       fixedEdges.add(source, target, weight);

@@ -73,6 +73,23 @@ class CellContractorTest {
   }
 
   @Test
+  void contractsAGridWhoseEdgesAreAllRepeated() {
+    var edges = createGrid(30, 100, false).edges();
+    long[] triples =
+        IntStream.range(0, 8 * edges.getEdgeCount())
+            .map(copy -> copy / 8)
+            .boxed()
+            .flatMapToLong(
+                edge ->
+                    LongStream.of(
+                        edges.sources()[edge], edges.targets()[edge], edges.weights()[edge]))
+            .toArray();
+    CellArcs cell =
+        TestSnapshots.createSnapshot(TestGraph.fromTriples(false, triples), 1, 100, 0).getArcs(0);
+    assertThat(checkCell(cell, false, ContractionOptions.DEFAULT, 0).order()).hasSize(30 * 30);
+  }
+
+  @Test
   void keepsTheCenterOfALargeStarThatIsNoHub() {
     long[] triples =
         LongStream.rangeClosed(1, 1000)

@@ -1,70 +1,111 @@
 package io.deltaspan.engine.hierarchy.build;
 
+import static io.deltaspan.engine.hierarchy.build.ContractionKernels.INT_INFINITY;
+import static io.deltaspan.engine.hierarchy.build.ContractionKernels.SET_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Compares the kernels with scalar code, on entries of which many are infinite or equal. */
 class ContractionKernelsTest {
-  private static final int WIDTH = ContractionKernels.BLOCK_WIDTH;
+  private static final int STRIDE = 128;
   private static final int ROW_COUNT = 9;
 
-  @Test
-  void findsTheFirstEqualValueWithinTheRange() {
-    SplittableRandom random = new SplittableRandom(2);
-    for (int trial = 0; trial < 2000; trial++) {
-      int start = random.nextInt(20);
-      int count = random.nextInt(70);
-      int[] values = random.ints(start + count + ContractionKernels.SEARCH_WIDTH, 0, 40).toArray();
-      int expected =
-          IntStream.range(start, start + count)
-              .filter(index -> values[index] == 7)
-              .findFirst()
-              .orElse(-1);
-      assertThat(ContractionKernels.findValue(values, start, count, 7)).isEqualTo(expected);
-    }
-  }
+  private final SplittableRandom random = new SplittableRandom(1);
 
-  @Test
-  void agreesWithScalarCode() {
-    SplittableRandom random = new SplittableRandom(1);
-    for (int arcCount = 0; arcCount < 40; arcCount++) {
-      int[] block = random.ints((long) ROW_COUNT * WIDTH, 0, 1 << 30).toArray();
-      int[] rows = random.ints(arcCount, 1, ROW_COUNT).toArray();
-      int[] weights = random.ints(arcCount, 0, 1 << 30).toArray();
-      int[] expected = block.clone();
-      for (int arc = arcCount / 3; arc < arcCount; arc++) {
-        for (int column = 0; column < WIDTH; column++) {
-          expected[column] =
-              Math.min(expected[column], block[rows[arc] * WIDTH + column] + weights[arc]);
-        }
-      }
-      ContractionKernels.relaxRow(block, 0, 0, rows, weights, arcCount / 3, arcCount);
-      assertThat(block).isEqualTo(expected);
-    }
-  }
-
-  @Test
-  void relaxesShortRowsWithoutOverflow() {
-    SplittableRandom random = new SplittableRandom(3);
-    int width = 2 * WIDTH;
-    for (int arcCount = 0; arcCount < 40; arcCount++) {
-      short[] block = new short[ROW_COUNT * width];
-      for (int index = 0; index < block.length; index++) {
-        block[index] = (short) Math.min(Short.MAX_VALUE, random.nextInt(40_000));
-      }
-      int[] rows = random.ints(arcCount, 1, ROW_COUNT).toArray();
-      int[] weights = random.ints(arcCount, 0, Short.MAX_VALUE + 1).toArray();
-      short[] expected = block.clone();
+  @ParameterizedTest
+  @ValueSource(ints = {Short.MAX_VALUE, INT_INFINITY})
+  void relaxesQuadsWithoutOverflow(int infinity) {
+    boolean isShort = infinity == Short.MAX_VALUE;
+    int width = isShort ? ContractionKernels.SHORT_BLOCK_WIDTH : ContractionKernels.INT_BLOCK_WIDTH;
+    for (int arcCount = 0; arcCount < 80; arcCount += Region.QUAD_LENGTH) {
+      int[] matrix = drawEntries(ROW_COUNT * STRIDE, infinity);
+      int[] units = drawEntries(arcCount, infinity);
+      int[] ends =
+          IntStream.range(0, arcCount)
+              .map(arc -> (arc / Region.QUAD_LENGTH % ROW_COUNT) << 8 | random.nextInt(ROW_COUNT))
+              .toArray();
+      int[] expected = matrix.clone();
       for (int arc = 0; arc < arcCount; arc++) {
         for (int column = 0; column < width; column++) {
-          expected[column] =
-              (short) Math.min(expected[column], block[rows[arc] * width + column] + weights[arc]);
+          int entry = (ends[arc] >> 8) * STRIDE + column;
+          int sum = expected[(ends[arc] & 0xff) * STRIDE + column] + units[arc];
+          expected[entry] = Math.min(expected[entry], sum);
         }
       }
-      ContractionKernels.relaxRow(block, 0, 0, rows, weights, 0, arcCount);
-      assertThat(block).isEqualTo(expected);
+      short[] shorts = narrowEntries(matrix);
+      if (isShort) {
+        ContractionKernels.relaxQuads(shorts, 0, STRIDE, ends, units, 0, arcCount, 4);
+        assertThat(shorts).isEqualTo(narrowEntries(expected));
+      } else {
+        ContractionKernels.relaxQuads(matrix, 0, STRIDE, ends, units, 0, arcCount, 4);
+        assertThat(matrix).isEqualTo(expected);
+      }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Short.MAX_VALUE, INT_INFINITY})
+  void findsTheUnbeatenPairs(int infinity) {
+    int[] rows = {1, 3, 4, 8};
+    for (int trial = 0; trial < 50; trial++) {
+      int[] matrix = drawEntries(ROW_COUNT * STRIDE, infinity);
+      int[] units = drawEntries(rows.length, infinity);
+      long[] sets = random.longs(ROW_COUNT * (long) SET_LENGTH).toArray();
+      int margin = trial % 2 * infinity / 8;
+      int[] expected = matrix.clone();
+      long[] expectedSets = new long[rows.length * SET_LENGTH];
+      int pairCount = 0;
+      int newCount = 0;
+      for (int index = 0; index < rows.length; index++) {
+        for (int column = 0; column < Long.SIZE; column++) {
+          int entry = rows[index] * STRIDE + column;
+          int sum = Math.min(infinity, units[index] + matrix[column]);
+          long target = sets[0] & 1L << column;
+          pairCount += sum <= matrix[entry] ? Long.bitCount(target) : 0;
+          expectedSets[index * SET_LENGTH] |= sum - margin <= matrix[entry] ? target : 0;
+          expected[entry] = Math.min(sum, matrix[entry]);
+        }
+        newCount +=
+            Long.bitCount(expectedSets[index * SET_LENGTH] & ~sets[rows[index] * SET_LENGTH]);
+      }
+      long[] output = new long[expectedSets.length];
+      short[] shorts = narrowEntries(matrix);
+      if (infinity == Short.MAX_VALUE) {
+        assertThat(
+                ContractionKernels.countUnbeaten(shorts, 0, STRIDE, 0, sets[0], rows, units, 0, 4))
+            .isEqualTo(pairCount);
+        assertThat(
+                ContractionKernels.relaxNeighbors(
+                    shorts, 0, STRIDE, 0, 0, sets, rows, units, 4, margin, output))
+            .isEqualTo(newCount);
+        assertThat(shorts).isEqualTo(narrowEntries(expected));
+      } else {
+        assertThat(
+                ContractionKernels.countUnbeaten(matrix, 0, STRIDE, 0, sets[0], rows, units, 0, 4))
+            .isEqualTo(pairCount);
+        assertThat(
+                ContractionKernels.relaxNeighbors(
+                    matrix, 0, STRIDE, 0, 0, sets, rows, units, 4, margin, output))
+            .isEqualTo(newCount);
+        assertThat(matrix).isEqualTo(expected);
+      }
+      assertThat(output).isEqualTo(expectedSets);
+    }
+  }
+
+  private int[] drawEntries(int count, int infinity) {
+    return random.ints(count, 0, 10).map(step -> Math.min(infinity, infinity / 7 * step)).toArray();
+  }
+
+  private static short[] narrowEntries(int[] entries) {
+    short[] shorts = new short[entries.length];
+    for (int index = 0; index < entries.length; index++) {
+      shorts[index] = (short) entries[index];
+    }
+    return shorts;
   }
 }

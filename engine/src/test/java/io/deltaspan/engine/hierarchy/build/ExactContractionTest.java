@@ -27,7 +27,9 @@ class ExactContractionTest {
           new TestLattice(
               random.nextInt(3, 25), directed, style.isFixedPoint(), random, style::drawWeight);
       CoreCell cell = lattice.cell;
-      ContractedCell contracted = lattice.contractCell();
+      // With fewer sweeps, the two ends of an edge more often have different bounds.
+      ContractedCell contracted =
+          lattice.contractCell(new ContractionOptions(48, 10, 1 + (int) (seed % 3)));
       assertThat(contracted.order()).isNotEmpty();
       ContractionAssertions.assertPreservesDistances(cell, directed, contracted, seed);
       checkStoredWeights(SweepCompiler.compileProgram(cell.layout(), directed, contracted));
@@ -83,7 +85,7 @@ class ExactContractionTest {
         new TestLattice(40, directed, fixedPoint, new SplittableRandom(0), _ -> weight)
             .contractCell();
     assertThat(contracted.order().length).isGreaterThan(40 * 39 * 9 / 10);
-    return contracted.inArcs().neighbors().length + contracted.coreSources().length;
+    return contracted.inArcs().getCount() + contracted.coreSources().length;
   }
 
   private static void checkStoredWeights(SweepProgram program) {

@@ -57,7 +57,10 @@ public final class TestLattice {
   }
 
   public ContractedCell contractCell() {
-    return CellContractor.contractCell(
-        cell, new BitSet(), arithmetic, directed, ContractionOptions.DEFAULT, () -> {});
+    return contractCell(ContractionOptions.DEFAULT);
+  }
+
+  ContractedCell contractCell(ContractionOptions options) {
+    return CellContractor.contractCell(cell, new BitSet(), arithmetic, directed, options, () -> {});
   }
 }

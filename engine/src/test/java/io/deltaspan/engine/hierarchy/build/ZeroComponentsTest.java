@@ -62,7 +62,7 @@ class ZeroComponentsTest {
     ContractedCell contracted = contractDirected(cell, new BitSet());
     ContractionAssertions.assertPreservesDistances(cell, true, contracted, 0);
     assertThat(contracted.coreSources()).isEmpty();
-    assertThat(contracted.inArcs().neighbors().length).isLessThan(2 * width * width);
+    assertThat(contracted.inArcs().getCount()).isLessThan(2 * width * width);
   }
 
   @Test
