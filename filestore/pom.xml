@@ -8,11 +8,45 @@
   </parent>
   <artifactId>deltaspan-filestore</artifactId>
   <description>Files outside the cluster, which all nodes read and write.</description>
+  <properties>
+    <awssdk.version>2.61.10</awssdk.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.deltaspan</groupId>
       <artifactId>deltaspan-common</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${awssdk.version}</version>
+      <!-- The JDK's HTTP client suffices. -->
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${awssdk.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.deltaspan</groupId>
+      <artifactId>deltaspan-filestore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.deltaspan</groupId>
       <artifactId>deltaspan-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

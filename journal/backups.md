@@ -26,3 +26,17 @@ Three things depended on ids in ways that were not planned for:
 | One backup or many | Replacing the backup bounds the size. A scheduled job on the new, empty cluster would then destroy it | Nothing is deleted, and an empty cluster refuses |
 | One state | Pinning by stage inputs would put all artifacts into one plan | One entry makes each voter keep references to its immutable records, and retain their artifacts until the job ends |
 | The restored entries | One entry has 16 MB, and 300 large snapshots about twice that | Pages of 1 MB, which the last commit publishes together |
+
+## Object storage
+
+| Question | Options | Choice |
+|---|---|---|
+| An export's draft | Parts in place need no copy. But deleting an expired draft would then delete under the final name, which another export may have by then, and a crash after the manifest would make the retry delete a finished export | A prefix of its own, and copies on the server. A deletion never leaves `.draft-ID`. The leader copies 32 parts at a time |
+| The rules of part files | A second implementation for keys, or a file system provider, whose library needs native code | `PartFiles` reads a `FileTree`, which one recursive listing answers |
+| An object that changes | A request for the version after each read, as for local files | The listing's ETag goes to all workers, and every read sends `If-Match` |
+| The HTTP client | The SDK's default brings Apache's client and a second Netty | The JDK's |
+
+The SDK does not continue a response that is cut, so `S3InputStream` does. Its three attempts failed the first test with throttling and cuts; the default is now eight.
+The SDK's client is created at the first request, so a node without `s3://` locations and the command line never load it.
+
+A worker reads one range at a time, of 0.75 to 16 MiB. That was only run on loopback; with 30 ms per request, the smallest would limit a worker to about 20 MB/s.

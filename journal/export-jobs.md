@@ -25,7 +25,7 @@ The plan was to write parts under their final keys and commit by the manifest al
 read half an export without an error. An invalid part that stays until the commit stops Parquet readers, but not `cat *.csv`.
 
 So `FileStore` has drafts, and promises of them only what object storage can do: the files may be visible early, and the manifest is written last.
-`LocalFileStore` gives more, by renaming one directory. An implementation for S3 can write in place and publish nothing. None exists yet, so that fit is on paper only.
+`LocalFileStore` gives more, by renaming one directory. The plan for S3 was to write in place and publish nothing; [it copies instead](backups.md#object-storage).
 
 ## Row sources
 
@@ -51,5 +51,4 @@ The cause of the difference was not examined. Other changes lie between the two 
 - A complete export job keeps a blob of 8 bytes per part until it is deleted, so an export needs a little free space on f + 1 machines.
 - An export whose directory hangs fails after three stalls of ten minutes.
 - The catalog compares whole names. `a` and `a/b` can run together, and the one that ends second fails.
-- Server-side loads do not use `FileStore` yet. `PartFiles` follows links and inspects parent directories through `Path`, for the clients too.
 - A snapshot cannot be exported on the server. Its `RowSource` exists, but the job's fingerprint, the route and the clients assume a job.

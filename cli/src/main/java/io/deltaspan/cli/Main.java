@@ -128,8 +128,11 @@ public final class Main {
     // Building a command's model is slow, so the others are skipped when the command is evident.
     String selected =
         arguments.length > 0 && COMMANDS.containsKey(arguments[0]) ? arguments[0] : null;
+    boolean isServerSide = List.of(arguments).contains("--server-side");
     return main.createCommandLine(selected)
-        .registerConverter(Path.class, Main::parsePath)
+        .registerConverter(
+            Path.class,
+            text -> isServerSide && text.startsWith("s3://") ? Path.of(text) : parsePath(text))
         .setExpandAtFiles(false)
         .setPosixClusteredShortOptionsAllowed(false)
         .setUsageHelpWidth(HELP_WIDTH)

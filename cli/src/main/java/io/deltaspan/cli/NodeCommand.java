@@ -2,6 +2,7 @@ package io.deltaspan.cli;
 
 import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.cli.launcher.ClusterBootstrap;
+import io.deltaspan.cli.launcher.LocationConverter;
 import io.deltaspan.cli.launcher.NodeResources;
 import io.deltaspan.server.EssentialThreads;
 import io.deltaspan.server.NodeConfig;
@@ -92,15 +93,19 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
 
   @Option(
       names = "--import-dir",
+      converter = LocationConverter.class,
       paramLabel = "DIR",
-      description = "A directory that 'load --server-side' may read. Repeatable.")
-  List<Path> importDirectories = new ArrayList<>();
+      description =
+          "A directory or s3://BUCKET/PREFIX that 'load --server-side' may read. Repeatable.")
+  List<String> importDirectories = new ArrayList<>();
 
   @Option(
       names = "--export-dir",
+      converter = LocationConverter.class,
       paramLabel = "DIR",
-      description = "Where 'export --server-output' writes: a file system that all nodes share.")
-  @Nullable Path exportDirectory;
+      description =
+          "Where 'export --server-output' and 'backup create' write: a directory that all nodes share, or s3://BUCKET/PREFIX.")
+  @Nullable String exportDirectory;
 
   @Option(
       names = "--fault-tolerance",
@@ -178,7 +183,7 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
         faultTolerance,
         timeoutScale,
         tls != null ? tls : !listen.isLoopback(),
-        importDirectories.stream().map(Path::toAbsolutePath).toList(),
-        exportDirectory == null ? null : exportDirectory.toAbsolutePath());
+        importDirectories,
+        exportDirectory);
   }
 }

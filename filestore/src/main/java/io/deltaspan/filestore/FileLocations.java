@@ -3,12 +3,38 @@ package io.deltaspan.filestore;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stores that an operator has given a node, which serves only locations under them. */
 public record FileLocations(List<FileStore> importStores, @Nullable FileStore exportStore) {
+  /** Opens directories and {@code s3://} prefixes, without accessing them. */
+  public static FileLocations open(List<String> importLocations, @Nullable String exportLocation) {
+    return new FileLocations(
+        importLocations.stream().map(FileLocations::openStore).toList(),
+        exportLocation == null ? null : openStore(exportLocation));
+  }
+
+  private static FileStore openStore(String location) {
+    return location.startsWith(S3FileStore.SCHEME)
+        ? S3FileStore.open(location)
+        : new LocalFileStore(Path.of(location).normalize());
+  }
+
+  /** Returns the segments of a valid key. */
+  static List<String> splitKey(String key) {
+    List<String> segments = List.of(key.split("/", -1));
+    for (String segment : segments) {
+      if (segment.matches("\\.{0,2}")) {
+        throw new DeltaspanException(
+            ErrorCode.INVALID_INPUT, "'%s' has the segment '%s'".formatted(key, segment));
+      }
+    }
+    return segments;
+  }
+
   /** Returns the directory {@code location} of the export store, which it creates. */
   public FileStore createDirectory(String location) throws IOException {
     FileStore store = exportStore;

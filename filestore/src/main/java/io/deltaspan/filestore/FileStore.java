@@ -11,9 +11,9 @@ import java.util.Optional;
  * {@code /}; none is empty, {@code .} or {@code ..}. A prefix is a key that others continue.
  * Thread-safe, and any call may block.
  *
- * <p>A <b>draft</b> collects the files of one prefix. A file system hides them until the draft is
- * published, whereas object storage may show each as it is written. So a writer always ends with a
- * manifest, and a portable reader trusts only that.
+ * <p>A <b>draft</b> collects the files of one prefix. A file system publishes them at once. Object
+ * storage publishes one after the other, and last, in key order, those whose names start with an
+ * underscore. So a writer adds such a manifest, and a portable reader trusts only that.
  */
 public interface FileStore {
   /**
@@ -48,7 +48,7 @@ public interface FileStore {
   /** Does nothing if the file is absent. */
   void deleteFile(String key) throws IOException;
 
-  /** Returns how many more bytes may be written, or {@link Long#MAX_VALUE}. */
+  /** Returns how many more bytes may be written. */
   long getAvailableBytes();
 
   /**
@@ -69,7 +69,10 @@ public interface FileStore {
    */
   FileStore openDraft(String draftId);
 
-  /** Makes the draft's files below {@code prefix}, which must be unused, those of this store. */
+  /**
+   * Makes the draft's files below {@code prefix} those of this store. The prefix must be unused,
+   * except by an interrupted call.
+   */
   void publishDraft(String draftId, String prefix) throws IOException;
 
   /** Deletes a draft, if it exists, with the files that it has not published. */

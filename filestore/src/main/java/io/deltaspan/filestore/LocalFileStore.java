@@ -152,7 +152,8 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
 
   @Override
   public void createDraft(String draftId, String prefix) throws IOException {
-    createDirectory(DRAFT_PREFIX + draftId);
+    createDirectory("");
+    createDirectory(openDraft(draftId).root);
   }
 
   @Override
@@ -244,12 +245,8 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
 
   private Path resolveKey(String key) {
     Path path = root;
-    for (String segment : key.split("/", -1)) {
+    for (String segment : FileLocations.splitKey(key)) {
       path = path.resolve(segment);
-      if (segment.matches("\\.{0,2}")) {
-        throw new DeltaspanException(
-            ErrorCode.INVALID_INPUT, "'%s' has the segment '%s'".formatted(key, segment));
-      }
       if (Files.isSymbolicLink(path)) {
         throw new DeltaspanException(
             ErrorCode.CONFLICT, path + " is a symbolic link; choose another name");

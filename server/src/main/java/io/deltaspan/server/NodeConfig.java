@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param faultTolerance machines that may be lost; used when the cluster is first formed
  * @param timeoutScale the lowest factor of the failure timeouts; the leader may raise it
  * @param tls whether both kinds of link use TLS
- * @param exportDirectory where server-side exports go; all nodes share it
+ * @param exportLocation the absolute path or {@code s3://} prefix of server-side exports and
+ *     backups; all nodes share it
  */
 public record NodeConfig(
     Path dataDirectory,
@@ -35,5 +36,5 @@ public record NodeConfig(
     int faultTolerance,
     int timeoutScale,
     boolean tls,
-    List<Path> importDirectories,
-    @Nullable Path exportDirectory) {}
+    List<String> importLocations,
+    @Nullable String exportLocation) {}

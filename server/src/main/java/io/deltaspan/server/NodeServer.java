@@ -11,8 +11,6 @@ import io.deltaspan.common.PeriodicTask;
 import io.deltaspan.control.ControlNode;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.filestore.FileLocations;
-import io.deltaspan.filestore.FileStore;
-import io.deltaspan.filestore.LocalFileStore;
 import io.deltaspan.ingest.input.ImportDirectories;
 import io.deltaspan.ingest.input.SpillDirectory;
 import io.deltaspan.jobs.JobRows;
@@ -144,14 +142,9 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /** Registers the job types. */
-  private Stream<JobType<?>> createJobTypes(LoadInputs inputs, NodeConfig config) {
-    Path exportDirectory = config.exportDirectory();
-    FileLocations locations =
-        new FileLocations(
-            config.importDirectories().stream()
-                .<FileStore>map(directory -> new LocalFileStore(directory.normalize()))
-                .toList(),
-            exportDirectory == null ? null : new LocalFileStore(exportDirectory.normalize()));
+  private Stream<JobType<?>> createJobTypes(
+      LoadInputs inputs, FileLocations locations, NodeConfig config) {
+
     BackupServices backups =
         new BackupServices(
             locations, config.advertisedAddress(), () -> controlNode.join().getBackupCatalog());
@@ -184,6 +177,7 @@ public final class NodeServer implements AutoCloseable {
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
     store.setCollectionListener(cache::removeArtifacts);
 
+    FileLocations locations = FileLocations.open(config.importLocations(), config.exportLocation());
     LoadInputs inputs =
         new LoadInputs(
             new UploadService(
@@ -191,7 +185,7 @@ public final class NodeServer implements AutoCloseable {
                 () -> controlNode.join().getControlPlane(),
                 credentials.clusterSecret(),
                 config.memoryBytes()),
-            new ImportDirectories(config.importDirectories()),
+            ImportDirectories.fromStores(locations.importStores()),
             new SpillDirectory(directory));
     resources.push(timer::shutdownNow);
     CredentialsScrubber credentialsScrubber =
@@ -215,7 +209,8 @@ public final class NodeServer implements AutoCloseable {
             config.memoryBytes(),
             config.faultTolerance());
     JobTypes types =
-        new JobTypes(Stream.concat(createJobTypes(inputs, config), extraTypes.stream()).toList());
+        new JobTypes(
+            Stream.concat(createJobTypes(inputs, locations, config), extraTypes.stream()).toList());
     NodeStageDriver stageDriver =
         new NodeStageDriver(
             config.memoryBytes(), endpoint, blobs, metrics::recordWorker, cache, types, executor);

@@ -39,7 +39,7 @@ final class TestNodes {
         1 + 2 * faultTolerance,
         false,
         List.of(),
-        directory.resolve("exports"));
+        directory.resolve("exports").toString());
   }
 
   /** Searches below the ephemeral ports, which an outgoing connection could take meanwhile. */

@@ -34,7 +34,7 @@ class LayeringTest {
     "runtime,   common",
     "transport, common runtime",
     "api,       common",
-    "ingest,    common format tables runtime api",
+    "ingest,    common format tables runtime api filestore",
     "engine,    common format runtime",
     "storage,   common transport",
     "consensus, common transport",
@@ -69,6 +69,7 @@ class LayeringTest {
     "de.siegmar.fastcsv..,     tables",
     "io.prometheus..,          server.metrics",
     "com.sun.net.httpserver.., cli",
+    "software.amazon..,        filestore",
     "picocli..,                cli faults"
   })
   void confinesLibraryToItsModules(String libraryPackage, String modules) {

@@ -6,8 +6,6 @@ import io.deltaspan.common.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,11 +53,20 @@ public final class PartFiles {
     static final Rules INSTANCE = readRules();
   }
 
+  private final FileTree tree;
   private final boolean allowsUncommittedFiles;
   private final boolean loadsAllPartitions;
   private final Map<Path, Set<String>> entriesByDirectory = new HashMap<>();
 
   public PartFiles(@Nullable Boolean allowsUncommittedFiles, @Nullable Boolean loadsAllPartitions) {
+    this(allowsUncommittedFiles, loadsAllPartitions, FileTree.LOCAL);
+  }
+
+  public PartFiles(
+      @Nullable Boolean allowsUncommittedFiles,
+      @Nullable Boolean loadsAllPartitions,
+      FileTree tree) {
+    this.tree = tree;
     this.allowsUncommittedFiles = Boolean.TRUE.equals(allowsUncommittedFiles);
     this.loadsAllPartitions = Boolean.TRUE.equals(loadsAllPartitions);
   }
@@ -67,7 +74,7 @@ public final class PartFiles {
   /** Throws INVALID_INPUT if {@code name} starts with a scheme, such as {@code s3://}. */
   public static void refuseUrl(String name) {
     if (name.matches("(?s)[A-Za-z][A-Za-z0-9+.-]+://.*|dbfs:/.*")) {
-      throw createError("url", name);
+      throw formatError("url", name);
     }
   }
 
@@ -77,9 +84,9 @@ public final class PartFiles {
    * directory is not followed.
    */
   public List<Path> listParts(Path directory) throws IOException {
-    List<Path> files = listUnvalidatedParts(directory);
+    List<Path> files = listUnvalidatedParts(directory, tree);
     Map<Path, List<String>> namesByDirectory = groupByDirectory(files);
-    refuseTables(Set.of(directory.toRealPath()), "table_format");
+    refuseTables(Set.of(tree.resolveLinks(directory)), "table_format");
     refuseTables(namesByDirectory.keySet(), "table_format");
     if (!allowsUncommittedFiles) {
       namesByDirectory.forEach(this::requireCommit);
@@ -92,7 +99,7 @@ public final class PartFiles {
             .filter(file -> Rules.INSTANCE.sidecarFile().matcher(getName(file)).matches())
             .toList();
     for (Path sidecar : sidecars) {
-      if (sidecars.size() < files.size() && Files.size(sidecar) > 0) {
+      if (sidecars.size() < files.size() && tree.getSizeBytes(sidecar) > 0) {
         throw createError("sidecar_file", sidecar);
       }
     }
@@ -102,9 +109,9 @@ public final class PartFiles {
   }
 
   /** Returns the files that {@link #listParts} checks, resolved against {@code directory}. */
-  public static List<Path> listUnvalidatedParts(Path directory) throws IOException {
+  public static List<Path> listUnvalidatedParts(Path directory, FileTree tree) throws IOException {
     List<Path> files = new ArrayList<>();
-    addParts(directory, files);
+    addParts(directory, tree, files);
     return files;
   }
 
@@ -143,7 +150,8 @@ public final class PartFiles {
     namesByDirectory.forEach(
         (directory, names) -> {
           Path header = directory.resolve(Rules.INSTANCE.headerFile());
-          if (Files.exists(header) && !names.getFirst().equals(getName(header))) {
+          if (listEntries(directory).contains(getName(header))
+              && !names.getFirst().equals(getName(header))) {
             throw createError("unnamed_header", header);
           }
         });
@@ -158,14 +166,17 @@ public final class PartFiles {
     return ("/" + name).endsWith("/" + Rules.INSTANCE.headerFile());
   }
 
-  private static void addParts(Path directory, List<Path> parts) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      for (Path entry : entries.filter(PartFiles::isPart).sorted().toList()) {
-        if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
-          addParts(entry, parts);
-        } else {
-          parts.add(entry);
-        }
+  private static void addParts(Path directory, FileTree tree, List<Path> parts) throws IOException {
+    for (Path entry :
+        tree.listNames(directory).stream()
+            .map(directory::resolve)
+            .filter(PartFiles::isPart)
+            .sorted()
+            .toList()) {
+      if (tree.isDirectory(entry)) {
+        addParts(entry, tree, parts);
+      } else {
+        parts.add(entry);
       }
     }
   }
@@ -175,10 +186,10 @@ public final class PartFiles {
         || (!getName(entry).startsWith(".") && !getName(entry).startsWith("_"));
   }
 
-  private static Map<Path, List<String>> groupByDirectory(List<Path> files) throws IOException {
+  private Map<Path, List<String>> groupByDirectory(List<Path> files) throws IOException {
     Map<Path, List<String>> namesByDirectory = new TreeMap<>();
     for (Path file : files) {
-      Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
+      Path directory = tree.resolveLinks(Objects.requireNonNull(file.toAbsolutePath().getParent()));
       namesByDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(getName(file));
     }
     return namesByDirectory;
@@ -221,7 +232,7 @@ public final class PartFiles {
     }
   }
 
-  private static void requireOneValue(Path directory, List<Path> parts, Pattern pattern) {
+  private void requireOneValue(Path directory, List<Path> parts, Pattern pattern) {
     Map<String, SortedSet<String>> valuesByKey = new TreeMap<>();
     for (Path part : parts) {
       String path = part.toString();
@@ -248,17 +259,28 @@ public final class PartFiles {
   private Set<String> listEntries(Path directory) {
     return entriesByDirectory.computeIfAbsent(
         directory,
-        _ ->
-            Stream.ofNullable(directory.toFile().list())
-                .flatMap(Stream::of)
-                .collect(Collectors.toSet()));
+        _ -> {
+          try {
+            return Set.copyOf(tree.listNames(directory));
+          } catch (IOException | UncheckedIOException _) {
+            return Set.of();
+          }
+        });
   }
 
   private static String getName(Path path) {
     return String.valueOf(path.getFileName());
   }
 
-  private static DeltaspanException createError(String messageName, Object... arguments) {
+  private DeltaspanException createError(String messageName, Object... arguments) {
+    return formatError(
+        messageName,
+        Stream.of(arguments)
+            .map(each -> each instanceof Path path ? tree.formatPath(path) : each)
+            .toArray());
+  }
+
+  private static DeltaspanException formatError(String messageName, Object... arguments) {
     String message =
         PLACEREPLICA_NODE
             .matcher(Objects.requireNonNull(Rules.INSTANCE.messages().get(messageName)))

@@ -1,6 +1,5 @@
 package io.deltaspan.cli.launcher;
 
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -52,16 +51,19 @@ public final class ClusterOptions {
 
   @Option(
       names = "--import-dir",
+      converter = LocationConverter.class,
       paramLabel = "DIR",
-      description = "A directory that 'load --server-side' may read. Repeatable.")
-  @Nullable List<Path> importDirectories;
+      description =
+          "A directory or s3://BUCKET/PREFIX that 'load --server-side' may read. Repeatable.")
+  @Nullable List<String> importDirectories;
 
   @Option(
       names = "--export-dir",
+      converter = LocationConverter.class,
       paramLabel = "DIR",
       description =
-          "Where 'export --server-output' writes (default: exports in the data directory).")
-  @Nullable Path exportDirectory;
+          "The directory or s3://BUCKET/PREFIX of 'export --server-output' and backups (default: exports in the data directory).")
+  @Nullable String exportDirectory;
 
   public ClusterOptions setNodeCount(int value) {
     nodeCount = value;

@@ -92,14 +92,8 @@ record ClusterSettings(
         resources.override(options.heapBytes, options.threadCount),
         faultTolerance,
         tls,
-        options.importDirectories == null
-            ? importDirectories
-            : options.importDirectories.stream()
-                .map(directory -> directory.toAbsolutePath().toString())
-                .toList(),
-        options.exportDirectory == null
-            ? exportDirectory
-            : options.exportDirectory.toAbsolutePath().toString());
+        Objects.requireNonNullElse(options.importDirectories, importDirectories),
+        options.exportDirectory == null ? exportDirectory : options.exportDirectory);
   }
 
   /** Returns the simulated zone of {@code machine}, if the cluster has zones. */

@@ -83,9 +83,8 @@ record NodeCommandLine(
     settings.importDirectories().forEach(path -> arguments.add("--import-dir=" + path));
     arguments.add(
         "--export-dir="
-            + directory
-                .path()
-                .resolve(Objects.requireNonNullElse(settings.exportDirectory(), "exports")));
+            + Objects.requireNonNullElse(
+                settings.exportDirectory(), directory.path().resolve("exports")));
     if (!extraArguments.contains("--join")) {
       seeds.stream()
           .filter(seed -> seed.getIndex() != node.getIndex())

@@ -196,6 +196,7 @@ public final class SnapshotLoad implements AutoCloseable {
     return job;
   }
 
+  /** A {@link Path} has lost one slash of {@code s3://}. */
   private List<LoadRequest.InputFile> listImports() {
     return paths.stream()
         .flatMap(
@@ -203,7 +204,11 @@ public final class SnapshotLoad implements AutoCloseable {
                 group.paths().stream()
                     .map(
                         path ->
-                            new LoadRequest.InputFile(path.toString(), null, null, group.change())))
+                            new LoadRequest.InputFile(
+                                path.toString().replaceFirst("^s3:/", "s3://"),
+                                null,
+                                null,
+                                group.change())))
         .toList();
   }
 

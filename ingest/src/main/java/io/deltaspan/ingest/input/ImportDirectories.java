@@ -2,6 +2,10 @@ package io.deltaspan.ingest.input;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
+import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.LocalFileStore;
+import io.deltaspan.filestore.S3FileStore;
+import io.deltaspan.tables.FileTree;
 import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,12 +13,31 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Confines the files that a load may read on the nodes to the configured directories. */
 public final class ImportDirectories {
   private final List<Path> directories;
+  private final List<S3FileStore> objectStores;
 
   public ImportDirectories(List<Path> directories) {
+    this(directories, List.of());
+  }
+
+  public static ImportDirectories fromStores(List<FileStore> stores) {
+    return new ImportDirectories(
+        stores.stream()
+            .filter(LocalFileStore.class::isInstance)
+            .map(store -> ((LocalFileStore) store).root())
+            .toList(),
+        stores.stream()
+            .filter(S3FileStore.class::isInstance)
+            .map(S3FileStore.class::cast)
+            .toList());
+  }
+
+  private ImportDirectories(List<Path> directories, List<S3FileStore> objectStores) {
+    this.objectStores = objectStores;
     this.directories = directories.stream().map(path -> path.toAbsolutePath().normalize()).toList();
   }
 
@@ -23,20 +46,45 @@ public final class ImportDirectories {
    * The error does not reveal whether a path outside the directories exists.
    */
   public Path resolvePath(String name) {
-    PartFiles.refuseUrl(name);
+    if (!name.startsWith(S3FileStore.SCHEME)) {
+      PartFiles.refuseUrl(name);
+    }
     Optional<Path> path = findPath(name);
     if (path.isPresent()) {
       return path.get();
     }
     throw createError(
-        directories.isEmpty()
+        directories.isEmpty() && objectStores.isEmpty()
             ? "cannot import "
                 + name
                 + ": the node has no import directory; upload the file instead"
             : "cannot import "
                 + name
                 + ": it does not exist inside the import directories "
-                + directories);
+                + Stream.concat(
+                        directories.stream(),
+                        objectStores.stream().map(store -> store.getLocation("")))
+                    .toList());
+  }
+
+  ImportedObjects createObjectListing() {
+    return new ImportedObjects(objectStores);
+  }
+
+  /** Returns the path of {@code name} in {@code objects}, unless a local directory has the name. */
+  Optional<Path> findObjects(String name, ImportedObjects objects) throws IOException {
+    return objectStores.isEmpty() || findPath(name).isPresent()
+        ? Optional.empty()
+        : objects.findPath(name);
+  }
+
+  byte[] readObject(ImportedObjects.Version object, long offset, int length) throws IOException {
+    for (S3FileStore store : objectStores) {
+      if (store.getLocation("").equals(object.storeUrl())) {
+        return store.readRange(object.file(), offset, length);
+      }
+    }
+    throw new IOException("a node lacks the import directory " + object.storeUrl());
   }
 
   private Optional<Path> findPath(String name) {
@@ -52,7 +100,9 @@ public final class ImportDirectories {
     if (path == null) {
       return List.of();
     }
-    return Files.isDirectory(path) ? PartFiles.listUnvalidatedParts(path) : List.of(path);
+    return Files.isDirectory(path)
+        ? PartFiles.listUnvalidatedParts(path, FileTree.LOCAL)
+        : List.of(path);
   }
 
   /** Returns {@code name} if it is a file, or else the names of its parts in order. */

@@ -2,7 +2,6 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.tables.FileVersion;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,8 +19,7 @@ public final class ImportVersions {
   /**
    * Records the version of the file {@code name}, or throws if it differs from the recorded one.
    */
-  void requireSameVersion(String name, Path path) throws IOException {
-    FileVersion version = FileVersion.readVersion(path);
+  void requireSameVersion(String name, FileVersion version) throws IOException {
     if (!versionsByName.computeIfAbsent(name, _ -> version).equals(version)) {
       throw new IOException(FileVersion.CHANGE_MESSAGE);
     }

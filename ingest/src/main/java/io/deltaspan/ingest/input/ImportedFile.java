@@ -5,12 +5,14 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.FileContent;
+import io.deltaspan.tables.FileVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 
 /** A file in an import directory, which every node reads for itself. */
 record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersions versions)
@@ -32,7 +34,11 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
   /** Throws INVALID_INPUT unless the file is the version that this node saw first. */
   void requireSameVersion() {
     try {
-      versions.requireSameVersion(file.name(), directories.resolveFile(file.name()));
+      versions.requireSameVersion(
+          file.name(),
+          file.object() != null
+              ? new FileVersion(Map.of("object", file.object()))
+              : FileVersion.readVersion(directories.resolveFile(file.name())));
     } catch (IOException e) {
       throw createImportError(file.name(), e);
     }
@@ -50,6 +56,18 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
 
   @Override
   public void readFully(long offset, ByteBuffer target) {
+    try {
+      if (file.object() != null) {
+        target.put(directories.readObject(file.object(), offset, target.remaining()));
+      } else {
+        readLocalFile(offset, target);
+      }
+    } catch (IOException failure) {
+      throw createImportError(file.name(), failure);
+    }
+  }
+
+  private void readLocalFile(long offset, ByteBuffer target) throws IOException {
     Path path = directories.resolveFile(file.name());
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
@@ -64,9 +82,7 @@ record ImportedFile(SourceFile file, ImportDirectories directories, ImportVersio
         target.position(target.position() + count);
         position += count;
       }
-      versions.requireSameVersion(file.name(), path);
-    } catch (IOException e) {
-      throw createImportError(file.name(), e);
+      versions.requireSameVersion(file.name(), FileVersion.readVersion(path));
     }
   }
 }

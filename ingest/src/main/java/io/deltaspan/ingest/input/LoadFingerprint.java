@@ -7,6 +7,7 @@ import io.deltaspan.common.Hashing;
 import io.deltaspan.common.Json;
 import io.deltaspan.tables.ContentDigest;
 import io.deltaspan.tables.FileVersion;
+import io.deltaspan.tables.PartFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -105,6 +106,16 @@ public record LoadFingerprint(
       List<String> versions = new ArrayList<>();
       try {
         if (file.chunks() == null) {
+          ImportedObjects objects = directories.createObjectListing();
+          Path prefix = directories.findObjects(file.name(), objects).orElse(null);
+          if (prefix != null) {
+            for (Path path :
+                objects.isDirectory(prefix)
+                    ? PartFiles.listUnvalidatedParts(prefix, objects)
+                    : List.of(prefix)) {
+              versions.add(objects.getVersion(path).toString());
+            }
+          }
           for (Path path : directories.listExistingFiles(file.name())) {
             versions.add(
                 path.toString() + new TreeMap<>(FileVersion.readVersion(path).attributes()));

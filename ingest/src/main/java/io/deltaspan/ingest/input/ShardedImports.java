@@ -129,7 +129,8 @@ final class ShardedImports {
       }
     }
     SourceFile file = first.file();
-    return new SourceFile(file.name(), file.sizeBytes(), null, file.change(), listNodeIds(copies));
+    return new SourceFile(
+        file.name(), file.sizeBytes(), null, file.change(), listNodeIds(copies), file.object());
   }
 
   private static List<Integer> listNodeIds(List<Copy> copies) {

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uploads null if the nodes import it
  * @param nodeIds null, or the only nodes that have it; see {@link ShardedImports}
+ * @param object null unless it is in object storage
  */
 record SourceFile(
     String name,
     long sizeBytes,
     @Nullable List<UploadedChunk> uploads,
     @Nullable Change change,
-    @Nullable List<Integer> nodeIds) {
+    @Nullable List<Integer> nodeIds,
+    ImportedObjects.@Nullable Version object) {
   /** Lists the files of {@code request}, replacing each imported directory by its parts. */
   static List<SourceFile> listFiles(LoadRequest request, ImportDirectories importDirectories) {
     return listFiles(request, importDirectories, new ImportVersions());
@@ -39,14 +41,43 @@ record SourceFile(
     PartFiles parts = new PartFiles(request.allowUncommittedFiles(), request.allPartitions());
     List<Path> namedFiles = new ArrayList<>();
     Map<Optional<Change>, List<Path>> pathsByChange = new LinkedHashMap<>();
+    ImportedObjects objects = importDirectories.createObjectListing();
+    PartFiles objectParts =
+        new PartFiles(request.allowUncommittedFiles(), request.allPartitions(), objects);
+    List<Path> namedObjects = new ArrayList<>();
+    Map<Optional<Change>, List<Path>> objectsByChange = new LinkedHashMap<>();
     for (LoadRequest.InputFile file : request.files()) {
       List<UploadedChunk> uploads = file.chunks();
       if (uploads != null) {
         long sizeBytes = uploads.stream().mapToLong(UploadedChunk::sizeBytes).sum();
-        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change(), null));
+        files.add(new SourceFile(file.name(), sizeBytes, uploads, file.change(), null, null));
         continue;
       }
       try {
+        Path prefix = importDirectories.findObjects(file.name(), objects).orElse(null);
+        if (prefix != null) {
+          boolean isDirectory = objects.isDirectory(prefix);
+          List<Path> paths =
+              isDirectory
+                  ? objectParts.listParts(prefix).stream().map(prefix::resolve).toList()
+                  : List.of(prefix);
+          versions.requireSameParts(file.name(), paths.stream().map(objects::formatPath).toList());
+          for (Path path : paths) {
+            files.add(
+                new SourceFile(
+                    objects.formatPath(path),
+                    objects.getSizeBytes(path),
+                    null,
+                    file.change(),
+                    null,
+                    objects.getVersion(path)));
+          }
+          objectsByChange
+              .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
+              .addAll(paths);
+          namedObjects.addAll(isDirectory ? List.of() : paths);
+          continue;
+        }
         List<String> names = importDirectories.listParts(file.name(), parts);
         versions.requireSameParts(file.name(), names);
         for (String part : names) {
@@ -54,7 +85,7 @@ record SourceFile(
           // Not the real path, since a link may give a partition its name.
           Path namedPath = importDirectories.resolveName(part);
 
-          files.add(new SourceFile(part, Files.size(path), null, file.change(), null));
+          files.add(new SourceFile(part, Files.size(path), null, file.change(), null, null));
           pathsByChange
               .computeIfAbsent(Optional.ofNullable(file.change()), _ -> new ArrayList<>())
               .add(namedPath);
@@ -68,10 +99,12 @@ record SourceFile(
     }
     try {
       parts.validateNamedFiles(namedFiles);
+      objectParts.validateNamedFiles(namedObjects);
     } catch (IOException e) {
       throw ImportedFile.createImportError(namedFiles.toString(), e);
     }
     pathsByChange.values().forEach(parts::validateUnion);
+    objectsByChange.values().forEach(objectParts::validateUnion);
     return files;
   }
 

@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -144,11 +146,25 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
     // Otherwise the exports n and n/b could both find their names unused.
     synchronized (store) {
       if (findManifest().isEmpty()) {
-        requireUnusedName();
+        requireOnlyOwnFiles(draftId);
         publishParts(draftId, jobId, partCount, sizeBytes);
       }
     }
     store.deleteDraft(draftId);
+  }
+
+  /** On object storage, an interrupted commit may have published some files of the draft. */
+  private void requireOnlyOwnFiles(String draftId) throws IOException {
+    Map<String, Long> ownSizes = new HashMap<>();
+    store
+        .openDraft(draftId)
+        .listFiles(name)
+        .forEach(file -> ownSizes.put(file.key(), file.sizeBytes()));
+    if (store.listFiles(name).stream()
+            .anyMatch(file -> file.sizeBytes() != ownSizes.getOrDefault(file.key(), -1L))
+        && findManifest().isEmpty()) {
+      throw createConflict(name);
+    }
   }
 
   private void publishParts(String draftId, String jobId, int partCount, long sizeBytes)

@@ -1,0 +1,257 @@
+package io.deltaspan.filestore;
+
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+
+/**
+ * The objects below a prefix of a bucket. The SDK finds the credentials, the region and the
+ * endpoint. A draft is a prefix of its own, from which the server copies the published files.
+ */
+public final class S3FileStore implements FileStore {
+  public static final String SCHEME = "s3://";
+
+  private static final String DRAFT_PREFIX = ".draft-";
+
+  /** A draft exists while it has this file. */
+  private static final String DRAFT_MARKER = ".exists";
+
+  private static final int CONCURRENT_REQUEST_COUNT = 32;
+
+  private final S3Bucket bucket;
+
+  /** Empty, or ends with a slash. */
+  private final String root;
+
+  private final boolean isDraft;
+
+  private S3FileStore(S3Bucket bucket, String root, boolean isDraft) {
+    this.bucket = bucket;
+    this.root = root;
+    this.isDraft = isDraft;
+  }
+
+  /** Opens {@code s3://BUCKET/PREFIX} without a request. */
+  public static S3FileStore open(String url) {
+
+    Matcher match = Pattern.compile(SCHEME + "([\\w.-]+)(?:/(.*?))?/*").matcher(url);
+    if (!match.matches()) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT, "'" + url + "' is not s3://BUCKET/PREFIX");
+    }
+    return new S3FileStore(new S3Bucket(match.group(1)), "", false)
+        .openDirectory(Objects.requireNonNullElse(match.group(2), ""));
+  }
+
+  private String resolveKey(String key) {
+    FileLocations.splitKey(key);
+    return root + key;
+  }
+
+  private String resolvePrefix(String prefix) {
+    return prefix.isEmpty() ? root : resolveKey(prefix) + "/";
+  }
+
+  @Override
+  public String getLocation(String key) {
+    return bucket.getUrl((root + key).replaceFirst("/$", ""));
+  }
+
+  /** {@code prefix} may be empty. An object whose key ends with a slash stands for a directory. */
+  @Override
+  public List<FileInfo> listFiles(String prefix) throws IOException {
+    return listPages(resolvePrefix(prefix), null).stream()
+        .flatMap(page -> page.contents().stream())
+        .filter(object -> !object.key().endsWith("/"))
+        .map(
+            object ->
+                new FileInfo(object.key().substring(root.length()), object.size(), object.eTag()))
+        .sorted(Comparator.comparing(FileInfo::key))
+        .toList();
+  }
+
+  /**
+   * Returns the names of the files and the directories directly below {@code prefix}, which may be
+   * empty.
+   */
+  public List<String> listNames(String prefix) throws IOException {
+    String directory = resolvePrefix(prefix);
+    return listPages(directory, "/").stream()
+        .flatMap(
+            page ->
+                Stream.concat(
+                    page.contents().stream().map(each -> each.key()),
+                    page.commonPrefixes().stream().map(each -> each.prefix())))
+        .map(key -> key.substring(directory.length()).replaceFirst("/$", ""))
+        .toList();
+  }
+
+  private List<ListObjectsV2Response> listPages(String keyPrefix, @Nullable String delimiter)
+      throws IOException {
+    return bucket.sendRequest(
+        keyPrefix,
+        client ->
+            client
+                .listObjectsV2Paginator(
+                    list -> list.bucket(bucket.getName()).prefix(keyPrefix).delimiter(delimiter))
+                .stream()
+                .toList());
+  }
+
+  @Override
+  public Optional<FileInfo> findFile(String key) throws IOException {
+    String objectKey = resolveKey(key);
+    try {
+      HeadObjectResponse object =
+          bucket.sendRequest(
+              objectKey,
+              client -> client.headObject(head -> head.bucket(bucket.getName()).key(objectKey)));
+      return Optional.of(new FileInfo(key, object.contentLength(), object.eTag()));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public InputStream openFile(FileInfo file, long offset) {
+    return new S3InputStream(
+        bucket, resolveKey(file.key()), file.version(), offset, file.sizeBytes());
+  }
+
+  @Override
+  public byte[] readRange(FileInfo file, long offset, int length) throws IOException {
+    byte[] bytes = new byte[Math.clamp(file.sizeBytes() - offset, 0, length)];
+    try (InputStream input =
+        new S3InputStream(
+            bucket, resolveKey(file.key()), file.version(), offset, offset + bytes.length)) {
+      input.readNBytes(bytes, 0, bytes.length);
+    }
+    return bytes;
+  }
+
+  @Override
+  public void writeFile(String key, ContentWriter writer) throws IOException {
+    S3OutputStream output = new S3OutputStream(bucket, resolveKey(key));
+    try (Closeable _ = output::abortUpload) {
+      writer.writeContent(output);
+      if (isDraft && findFile(DRAFT_MARKER).isEmpty()) {
+        throw new NoSuchFileException(getLocation(""));
+      }
+      output.commitObject();
+    }
+  }
+
+  @Override
+  public void deleteFile(String key) throws IOException {
+    String objectKey = resolveKey(key);
+    bucket.sendRequest(
+        objectKey,
+        client -> client.deleteObject(delete -> delete.bucket(bucket.getName()).key(objectKey)));
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return Long.MAX_VALUE / 2;
+  }
+
+  @Override
+  public S3FileStore openDirectory(String prefix) {
+    return new S3FileStore(bucket, resolvePrefix(prefix), false);
+  }
+
+  @Override
+  public void createDirectory(String prefix) {}
+
+  @Override
+  public void createDraft(String draftId, String prefix) throws IOException {
+    openDirectory(DRAFT_PREFIX + draftId).writeFile(DRAFT_MARKER, _ -> {});
+  }
+
+  @Override
+  public S3FileStore openDraft(String draftId) {
+    return new S3FileStore(bucket, resolvePrefix(DRAFT_PREFIX + draftId), true);
+  }
+
+  @Override
+  public void publishDraft(String draftId, String prefix) throws IOException {
+    S3FileStore draft = openDraft(draftId);
+    FileAction copy =
+        key ->
+            bucket.sendRequest(
+                resolveKey(key),
+                client ->
+                    client.copyObject(
+                        request ->
+                            request
+                                .sourceBucket(bucket.getName())
+                                .sourceKey(draft.resolveKey(key))
+                                .destinationBucket(bucket.getName())
+                                .destinationKey(resolveKey(key))));
+    List<FileInfo> files = draft.listFiles(prefix);
+    // A deletion removes the marker first, so the listing is whole.
+    if (draft.findFile(DRAFT_MARKER).isEmpty()) {
+      throw new NoSuchFileException(draft.getLocation(""));
+    }
+    Predicate<FileInfo> isManifest = file -> file.key().startsWith(prefix + "/_");
+    runConcurrently(files.stream().filter(isManifest.negate()).toList(), copy);
+    for (FileInfo manifest : files.stream().filter(isManifest).toList()) {
+      copy.run(manifest.key());
+    }
+  }
+
+  @Override
+  public void deleteDraft(String draftId) throws IOException {
+    S3FileStore draft = openDraft(draftId);
+    draft.deleteFile(DRAFT_MARKER);
+    runConcurrently(draft.listFiles(""), draft::deleteFile);
+  }
+
+  @Override
+  public List<String> listDraftIds() throws IOException {
+    String keyPrefix = root + DRAFT_PREFIX;
+    return listPages(keyPrefix, "/").stream()
+        .flatMap(page -> page.commonPrefixes().stream())
+        .map(draft -> draft.prefix().substring(keyPrefix.length()).replaceFirst("/$", ""))
+        .toList();
+  }
+
+  private interface FileAction {
+    void run(String key) throws IOException;
+  }
+
+  private static void runConcurrently(List<FileInfo> files, FileAction action) throws IOException {
+    Function<FileInfo, Optional<IOException>> attempt =
+        file -> {
+          try {
+            action.run(file.key());
+            return Optional.empty();
+          } catch (IOException failure) {
+            return Optional.of(failure);
+          }
+        };
+    Optional<IOException> failure =
+        files.stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, attempt))
+            .flatMap(Optional::stream)
+            .findFirst();
+    if (failure.isPresent()) {
+      throw failure.get();
+    }
+  }
+}
