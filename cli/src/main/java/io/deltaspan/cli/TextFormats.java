@@ -1,5 +1,6 @@
 package io.deltaspan.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
@@ -8,6 +9,7 @@ import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The output of the commands without {@code --json}. */
@@ -27,6 +29,10 @@ final class TextFormats {
                   table.addRow(name, String.format(Locale.ROOT, "%.3f", field.asDouble()));
                 } else if (field.isValueNode()) {
                   table.addRow(name, field.asText());
+                } else if (name.equals("attributes") && !field.isEmpty()) {
+                  table.addRow(
+                      name,
+                      field.valueStream().map(JsonNode::asText).collect(Collectors.joining(",")));
                 }
               });
     }

@@ -3,6 +3,7 @@ package io.deltaspan.system;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.Distance;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.api.SsspRequest;
@@ -13,6 +14,7 @@ import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Json;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.testing.SequentialDijkstra;
+import io.deltaspan.testing.SequentialPaths;
 import io.deltaspan.testing.TestGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -99,6 +106,45 @@ class ResumptionTest {
     assertThat(client.awaitIndex(load.snapshot(), ProgressListener.NONE).indexState())
         .isEqualTo("ready");
     assertDistances(load.snapshot());
+  }
+
+  @Test
+  void loadsColumnsAndAnswersAlthoughMachinesAreLost() throws Exception {
+    LocatedGraph located = new LocatedGraph(3, "v");
+    List<Object> arguments = located.writeFiles(cluster);
+    Set<String> earlierIds = client.listJobs().stream().map(Job::jobId).collect(Collectors.toSet());
+    CompletableFuture<String> load =
+        CompletableFuture.supplyAsync(
+            () ->
+                cluster.loadFile(
+                    (Path) arguments.getFirst(), arguments.subList(1, arguments.size()).toArray()));
+    Supplier<Optional<String>> loadId =
+        () ->
+            client.listJobs().stream()
+                .filter(job -> job.kind().equals("load"))
+                .map(Job::jobId)
+                .filter(id -> !earlierIds.contains(id))
+                .findFirst();
+    waitUntil("the load is submitted", () -> loadId.get().isPresent());
+    LocalNode firstNode = selectFollower();
+    awaitLogLine("committed a checkpoint of " + loadId.get().orElseThrow());
+    firstNode.kill();
+    String name = client.awaitIndex(load.get(), ProgressListener.NONE).snapshot();
+
+    selectFollower().kill();
+    Path snapped = located.assertSnappedPoints(cluster, name);
+    located.assertTerminalForest(
+        cluster, cluster.runJob("mst", name, "--terminals-file", snapped), snapped);
+    Job inbound = cluster.runJob("sssp", name, "--source=v5", "--direction=inbound");
+    List<SequentialPaths.Step> steps =
+        new SequentialPaths(located.graph.reverseArcs(), 5).listSteps(80_000);
+    Distance distance =
+        cluster
+            .run("distance", inbound.jobId(), "v5", "v80000", "--sum=km", "--json")
+            .decodeJson(Distance.class);
+    assertThat(distance.distance()).isEqualTo("" + steps.getLast().distance());
+    assertThat(Double.parseDouble(distance.sums().get("km")))
+        .isEqualTo(steps.stream().mapToDouble(step -> step.edgeId() % 100 / 4.0).sum());
   }
 
   @Test

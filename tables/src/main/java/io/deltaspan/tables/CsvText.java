@@ -39,7 +39,10 @@ public final class CsvText {
   }
 
   public static boolean needsApostrophe(String text) {
-    return FORMULA.matcher(text).matches();
+    // The first test only saves time.
+    return !text.isEmpty()
+        && !Character.isLetterOrDigit(text.charAt(0))
+        && FORMULA.matcher(text).matches();
   }
 
   /**
@@ -57,8 +60,10 @@ public final class CsvText {
         field.isEmpty()
             || field.startsWith(" ")
             || field.endsWith(" ")
-            || (isEdgeList && (field.equals("NA") || !Separator.trimField(field).equals(field)))
-            || field.chars().anyMatch(character -> QUOTED_CHARACTERS.indexOf(character) >= 0);
+            || (isEdgeList && (field.equals("NA") || !Separator.trimField(field).equals(field)));
+    for (int index = 0; index < field.length() && !quoted; index++) {
+      quoted = field.charAt(index) < IS_QUOTED.length && IS_QUOTED[field.charAt(index)];
+    }
     return quoted ? '"' + field.replace("\"", "\"\"") + '"' : field;
   }
 }

@@ -23,8 +23,8 @@ public final class SequentialTerminalForest {
 
   private static final Comparator<Label> ORDER =
       Comparator.comparing(Label::distance)
-          .thenComparing(Label::edgeCount)
-          .thenComparing(Label::terminal);
+          .thenComparingInt(Label::edgeCount)
+          .thenComparingInt(Label::terminal);
 
   public final SortedSet<Long> edgeIds = new TreeSet<>();
   public BigDecimal totalWeight = BigDecimal.ZERO;
@@ -51,7 +51,8 @@ public final class SequentialTerminalForest {
             .boxed()
             .filter(row -> labels.containsKey(edges.sources()[row]))
             .sorted(
-                Comparator.comparing(this::measureLink).thenComparing(row -> edges.edgeIds()[row]))
+                Comparator.comparing(this::measureLink)
+                    .thenComparingLong(row -> edges.edgeIds()[row]))
             .toList();
     for (int row : links) {
       int first = components[getLabel(edges.sources()[row]).terminal];
@@ -99,7 +100,7 @@ public final class SequentialTerminalForest {
                       ORDER.compare(
                               extendLabel(getLabel(getOtherEnd(row, child)), row), getLabel(child))
                           == 0)
-              .min(Comparator.comparing(row -> edges.edgeIds()[row]))
+              .min(Comparator.comparingLong(row -> edges.edgeIds()[row]))
               .orElseThrow();
       addEdge(parent);
       vertex = getOtherEnd(parent, child);

@@ -131,7 +131,7 @@ public final class MstJob implements JobType<MstRequest> {
   private static ResourceEstimate estimateTerminalResources(SnapshotLayout layout) {
     WeightFormat format = layout.weightFormat();
     long wordCount =
-        1 + Math.max(format.float64() ? 2 : 1, format.toDistanceLayout().getWordCount());
+        1L + Math.max(format.float64() ? 2 : 1, format.toDistanceLayout().getWordCount());
     long edgeBytes = TERMINAL_MEMORY_PER_EDGE + TERMINAL_MEMORY_PER_EDGE_WORD * wordCount;
     long slotCount =
         layout.vertexCount() + GraphShape.countMirrors(layout) + 2 * layout.cutEdgeCount();

@@ -1,6 +1,5 @@
 package io.deltaspan.query.snap;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.locationtech.jts.geom.Envelope;
@@ -36,7 +35,7 @@ final class BoxTree {
    */
   void visitBoxes(SpherePoint point, double limit, Visitor visitor) {
     PriorityQueue<Candidate> queue =
-        new PriorityQueue<>(Comparator.comparingDouble(Candidate::bound));
+        new PriorityQueue<>((left, right) -> Double.compare(left.bound, right.bound));
     queue.add(new Candidate(0, root));
     for (double current = limit; !queue.isEmpty() && queue.element().bound <= current; ) {
       Boundable node = queue.remove().node;
@@ -44,10 +43,16 @@ final class BoxTree {
         current = visitor.visitBox((Integer) item.getItem());
       } else {
         for (Object child : ((AbstractNode) node).getChildBoundables()) {
-          queue.add(
-              new Candidate(
-                  point.boundHaversine((Envelope) ((Boundable) child).getBounds()),
-                  (Boundable) child));
+          Envelope box = (Envelope) ((Boundable) child).getBounds();
+          double bound =
+              point.boundHaversine(
+                  (long) box.getMinX(),
+                  (long) box.getMaxX(),
+                  (long) box.getMinY(),
+                  (long) box.getMaxY());
+          if (bound <= current) {
+            queue.add(new Candidate(bound, (Boundable) child));
+          }
         }
       }
     }

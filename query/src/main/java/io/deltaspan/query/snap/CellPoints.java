@@ -72,9 +72,13 @@ final class CellPoints {
               index < Math.min(vertices.length, (run + 1) * RUN_LENGTH);
               index++) {
             int vertex = vertices[index];
-            double haversine =
-                point.measureHaversine(
-                    coordinates.longitudeCodes()[vertex], coordinates.latitudeCodes()[vertex]);
+            long longitude = coordinates.longitudeCodes()[vertex];
+            long latitude = coordinates.latitudeCodes()[vertex];
+            if (point.boundHaversine(longitude, longitude, latitude, latitude)
+                > nearest.haversine) {
+              continue;
+            }
+            double haversine = point.measureHaversine(longitude, latitude);
             if (haversine < nearest.haversine
                 || (haversine == nearest.haversine
                     && (nearest.vertex < 0 || order.compare(vertex, nearest.vertex) < 0))) {

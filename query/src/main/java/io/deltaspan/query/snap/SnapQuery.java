@@ -30,7 +30,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.locationtech.jts.geom.Envelope;
 
@@ -254,17 +253,13 @@ public final class SnapQuery {
             for (int start = 0; start < pending.size(); start += MAX_LOOKUP_LENGTH) {
               IntList indexes =
                   pending.subList(start, Math.min(pending.size(), start + MAX_LOOKUP_LENGTH));
-              long[] values =
-                  indexes
-                      .intStream()
-                      .mapToObj(
-                          point ->
-                              LongStream.of(
-                                  points[point].longitude(),
-                                  points[point].latitude(),
-                                  Double.doubleToRawLongBits(haversines[point])))
-                      .flatMapToLong(stream -> stream)
-                      .toArray();
+              long[] values = new long[3 * indexes.size()];
+              for (int index = 0; index < indexes.size(); index++) {
+                int point = indexes.getInt(index);
+                values[3 * index] = points[point].longitude();
+                values[3 * index + 1] = points[point].latitude();
+                values[3 * index + 2] = Double.doubleToRawLongBits(haversines[point]);
+              }
               pointsOfRequest.add(indexes);
               requests.add(
                   new Request<>(

@@ -1,7 +1,6 @@
 package io.deltaspan.query.snap;
 
 import io.deltaspan.format.snapshot.CellCoordinates;
-import org.locationtech.jts.geom.Envelope;
 
 /**
  * A point in the codes of {@link CellCoordinates}. Differences of codes are exact, so mirrored
@@ -34,20 +33,28 @@ record SpherePoint(long longitude, long latitude, double cosine) {
     return north * north + cosine * computeCosine(otherLatitude) * east * east;
   }
 
-  /** Returns a lower bound on the haversines of the points in {@code box}. */
-  double boundHaversine(Envelope box) {
-    double northCodes = Math.max(0, Math.max(box.getMinY() - latitude, latitude - box.getMaxY()));
-    double eastCodes =
-        longitude >= box.getMinX() && longitude <= box.getMaxX()
+  /** Returns a lower bound on the haversines of the points in a box, at a tenth of their cost. */
+  double boundHaversine(long west, long east, long south, long north) {
+    long northCodes = Math.max(0, Math.max(south - latitude, latitude - north));
+    long eastCodes =
+        longitude >= west && longitude <= east
             ? 0
-            : Math.min(
-                measureLongitudes((long) box.getMinX()), measureLongitudes((long) box.getMaxX()));
-    double polarCodes = Math.max(box.getMaxY() - EQUATOR, EQUATOR - box.getMinY());
-    double north = Math.sin(northCodes * RADIANS_PER_CODE / 2);
-    double east = Math.sin(eastCodes * RADIANS_PER_CODE / 2);
+            : Math.min(measureLongitudes(west), measureLongitudes(east));
+    long polarCodes = FULL_TURN / 4 - Math.max(north - EQUATOR, EQUATOR - south);
+    double northSine = boundSine(northCodes * RADIANS_PER_CODE / 2);
+    double eastSine = boundSine(eastCodes * RADIANS_PER_CODE / 2);
     return BOUND_FACTOR
-        * (north * north
-            + cosine * Math.sin((FULL_TURN / 4.0 - polarCodes) * RADIANS_PER_CODE) * east * east);
+        * (northSine * northSine
+            + cosine * boundSine(polarCodes * RADIANS_PER_CODE) * eastSine * eastSine);
+  }
+
+  /**
+   * The Taylor polynomial of degree 11, which is below the sine by under 10⁻⁷ up to a right angle.
+   */
+  private static double boundSine(double angle) {
+    double square = angle * angle;
+    double tail = 1.0 / 5040 - square * (1.0 / 362_880 - square * (1.0 / 39_916_800));
+    return angle * (1 - square * (1.0 / 6 - square * (1.0 / 120 - square * tail)));
   }
 
   /** Returns the shorter way round, which may cross the antimeridian. */

@@ -7,7 +7,6 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The field separators of text tables, in order of preference. */
 public enum Separator {
@@ -117,9 +116,13 @@ public enum Separator {
 
   private List<Field> parseFields(String text) {
     if (text.indexOf('"') < 0) {
-      return Stream.of(text.split("\\" + character, -1))
-          .map(field -> new Field(field, false))
-          .toList();
+      List<Field> fields = new ArrayList<>();
+      int start = 0;
+      for (int end; (end = text.indexOf(character, start)) >= 0; start = end + 1) {
+        fields.add(new Field(text.substring(start, end), false));
+      }
+      fields.add(new Field(text.substring(start), false));
+      return fields;
     }
     List<Field> fields = new ArrayList<>();
     FieldModifier collector =
