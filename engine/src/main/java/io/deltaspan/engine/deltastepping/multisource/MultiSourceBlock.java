@@ -12,6 +12,9 @@ final class MultiSourceBlock {
    */
   static final int SCRATCH_ROW_COUNT = 64;
 
+  /** Shorter rows do not repay the filter's branches. */
+  private static final int MIN_FILTERED_COUNT = 12;
+
   final MultiSourceGraph graph;
   final RowStore store;
   final RowQueue queue;
@@ -35,12 +38,19 @@ final class MultiSourceBlock {
   /** With many hops, most arcs stay in their tile, whose rows are in the cache. */
   private final boolean prefetchesHeads;
 
+  /** Few arcs of a long row improve anything, so a cheaper kernel finds them first. */
+  final boolean filtersArcs;
+
   /** The initial value of every lane. */
   final long ceiling;
 
   MultiSourceBlock(MultiSourceGraph graph, RowFormat format, long ceiling) {
     this.ceiling = ceiling;
     prefetchesHeads = MultiSourceSearch.getPreferredLaneCount(graph) == RowFormat.MAX_LANE_COUNT;
+    filtersArcs =
+        format.isVectorized()
+            && !prefetchesHeads
+            && graph.localArcs.countArcs(0, graph.tailCount) >= (long) MIN_FILTERED_COUNT * graph.tailCount;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
     queue = new RowQueue(graph.tailCount);
@@ -81,6 +91,17 @@ final class MultiSourceBlock {
   void listArcs(RelaxationList list, RowArcs arcs, int row, int from, int to, long lanes) {
     boolean readsWords = store.format.laneBits() == Long.SIZE;
     int arc = from;
+    if (filtersArcs && to - from >= MIN_FILTERED_COUNT) {
+      for (; arc < to; arc += Long.SIZE) {
+        if (list.size > RelaxationList.CAPACITY - Long.SIZE) {
+          relaxList(list);
+        }
+        listedLanes |= lanes;
+        arcs.appendImprovingArcs(row, arc, Math.min(to, arc + Long.SIZE), list, store, lanes);
+      }
+      return;
+    }
+
     listedLanes |= lanes;
     while (to - arc > RelaxationList.CAPACITY - list.size) {
       int count = RelaxationList.CAPACITY - list.size;

@@ -1,5 +1,7 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
 
 import io.deltaspan.engine.VectorSupport;
@@ -182,6 +184,39 @@ final class RowArcs {
           hasWideWeights ? words[from * wordCount + index] : arcs[from + index] >>> Integer.SIZE;
     }
     list.size = size + count;
+  }
+
+  /**
+   * Appends those of at most 64 arcs of {@code row} that may improve {@code lanes} in {@code store}.
+   * All must fit {@code list}.
+   */
+  void appendImprovingArcs(
+      int row, int from, int to, RelaxationList list, RowStore store, long lanes) {
+    boolean includesWords = store.format.laneBits() == Long.SIZE;
+    int size = list.size;
+    for (long rest = store.findImprovingArcs(row, lanes, arcs, words, from, to);
+        rest != 0;
+        rest &= rest - 1, size++) {
+      int arc = from + Long.numberOfTrailingZeros(rest);
+      list.tails[size] = row;
+      list.arcs[size] = arcs[arc];
+      for (int word = 0; includesWords && word < wordCount; word++) {
+        list.words[size * wordCount + word] = getWeightWord(arc, word);
+      }
+    }
+    list.size = size;
+  }
+
+  /** Loads the arcs of {@code row} into the cache, and returns a value that depends on them. */
+  long prefetchArcs(int row) {
+    long sum = 0;
+    for (int arc = starts[row]; arc < starts[row + 1]; arc += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
+      sum += arcs[arc];
+    }
+    for (int word = starts[row] * wordCount; hasWideWeights && word < starts[row + 1] * wordCount; word += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
+      sum += words[word];
+    }
+    return sum;
   }
 
   long getMemoryBytes() {

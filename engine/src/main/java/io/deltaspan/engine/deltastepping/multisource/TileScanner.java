@@ -126,7 +126,7 @@ final class TileScanner {
     long arcCount = 0;
     for (int first = 0; first < count; first += PREFETCH_COUNT) {
       int end = Math.min(count, first + PREFETCH_COUNT);
-      prefetchArcs(block.store, first, end);
+      prefetchArcs(block, first, end);
       for (int index = first; index < end; index++) {
         arcCount += scanRow(block, rows[index]);
       }
@@ -136,10 +136,10 @@ final class TileScanner {
   }
 
   /** Java has no prefetch instruction, but the cache misses of a short loop of loads overlap. */
-  private void prefetchArcs(RowStore store, int from, int to) {
+  private void prefetchArcs(MultiSourceBlock block, int from, int to) {
     int[] starts = graph.localArcs.starts;
     long[] arcs = graph.localArcs.arcs;
-    long sum = store.prefetchRows(rows, from, to);
+    long sum = block.store.prefetchRows(rows, from, to);
     for (int index = from; index < to; index++) {
       sum +=
           arcs[starts[rows[index]]]
@@ -149,6 +149,9 @@ final class TileScanner {
     for (int index = from; index < to && graph.hasPotentials(); index++) {
       sum +=
           graph.potentials[2 * rows[index]] + graph.cutArcs.arcs[graph.cutArcs.starts[rows[index]]];
+    }
+    for (int index = from; index < to && block.filtersArcs; index++) {
+      sum += graph.localArcs.prefetchArcs(rows[index]);
     }
     prefetchSink += sum;
   }

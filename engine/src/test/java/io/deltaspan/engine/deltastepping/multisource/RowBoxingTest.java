@@ -82,6 +82,7 @@ class RowBoxingTest {
             store.fillLanes(1, ROW_COUNT, 7);
             list.size = 0;
             arcs.appendArcs(0, 0, ROW_COUNT, list, true);
+            arcs.appendImprovingArcs(0, 0, Long.SIZE, list, store, -1L >>> -format.laneCount());
             store.findPriorities(list, store.relaxColumn(list, 0), 0);
             for (int row = 1; row < ROW_COUNT; row++) {
               store.packLanes(row, 0x5555 & ~store.findLanesBelow(row, 0), packed, 0);

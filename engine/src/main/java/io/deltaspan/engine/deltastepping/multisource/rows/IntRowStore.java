@@ -123,6 +123,28 @@ final class IntRowStore extends RowStore {
   }
 
   @Override
+  public long findImprovingArcs(int row, long lanes, long[] arcs, long[] words, int from, int to) {
+    int[] rows = values;
+    int stride = rowStride;
+    long improving = 0;
+    for (long rest = lanes; rest != 0; ) {
+      int lane = Long.numberOfTrailingZeros(rest) & -LENGTH;
+      rest &= -2L << (lane + LENGTH - 1);
+      int first = firstIndex + lane;
+      IntVector tail = fromArray(SPECIES, rows, first + row * stride);
+      IntVector headroom = broadcast(SPECIES, SATURATION).sub(tail).max(0);
+      long bits = 0;
+      for (int arc = to - 1; arc >= from; arc--) {
+        int weight = (int) (arcs[arc] >>> Integer.SIZE);
+        long improved = broadcast(SPECIES, weight).lanewise(MIN, headroom).add(tail).compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride)).toLong();
+        bits = 2 * bits + (-improved >>> 63);
+      }
+      improving |= bits;
+    }
+    return improving;
+  }
+
+  @Override
   public boolean hasSaturatedLane(int count) {
     for (int index = firstIndex, end = findIndex(count); index < end; index += LENGTH) {
       if (fromArray(SPECIES, values, index).eq(SATURATION).anyTrue()) {

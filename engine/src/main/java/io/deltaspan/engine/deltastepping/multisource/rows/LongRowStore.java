@@ -100,6 +100,31 @@ sealed class LongRowStore extends RowStore permits PairRowStore, ScalarRowStore 
     }
   }
 
+  /** Compares only the keys, so with several words a tie may improve. */
+  @Override
+  public long findImprovingArcs(int row, long lanes, long[] arcs, long[] words, int from, int to) {
+    long[] rows = values;
+    int stride = rowStride;
+    long improving = 0;
+    for (long rest = lanes; rest != 0; ) {
+      int lane = Long.numberOfTrailingZeros(rest) & -SPECIES.length();
+      rest &= -2L << (lane + SPECIES.length() - 1);
+      int first = firstIndex + lane;
+      LongVector tail = fromArray(SPECIES, rows, first + row * stride);
+      LongVector headroom = broadcast(SPECIES, OVERFLOW).sub(tail).max(0L);
+      // An unreachable lane must not tie with another.
+      LongVector reduced = tail.sub(headroom.min(wordCount > 1 ? 1L : 0L));
+      long bits = 0;
+      for (int arc = to - 1; arc >= from; arc--) {
+        long weight = words.length == 0 ? arcs[arc] >>> Integer.SIZE : words[arc * wordCount];
+        long improved = broadcast(SPECIES, weight).min(headroom).add(reduced).compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride)).toLong();
+        bits = 2 * bits + (-improved >>> 63);
+      }
+      improving |= bits;
+    }
+    return improving;
+  }
+
   @Override
   public final boolean hasSaturatedLane(int count) {
     return false;

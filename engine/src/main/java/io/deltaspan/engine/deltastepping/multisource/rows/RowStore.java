@@ -96,6 +96,17 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
    */
   public abstract int relaxColumn(RelaxationList list, int lane);
 
+  /**
+   * Returns a bit for each of at most 64 arcs of {@code row} from {@code from} to {@code to}, which
+   * is clear if the arc improves none of {@code lanes}. It stores nothing and keeps the row in a
+   * register, so it costs less than half of {@link #relaxColumn}. Lanes of 16 bits gain nothing from that.
+   *
+   * @param words those of the weights, or empty if {@code arcs} holds them
+   */
+  public long findImprovingArcs(int row, long lanes, long[] arcs, long[] words, int from, int to) {
+    return -1L >>> (from - to);
+  }
+
   /** Sets the priorities of the {@code count} improvements in that column. */
   public abstract void findPriorities(RelaxationList list, int count, int lane);
 
