@@ -97,6 +97,21 @@ class IndexTest {
     assertThat(cluster.runJob("verify", indexed.jobId()).summary().valid()).isTrue();
   }
 
+  /** The plain batches take the sources by cell, and the indexed ones in the order given. */
+  @Test
+  void plainRunOfSeveralBatchesKeepsTheOrderOfItsSources() throws IOException {
+    String name = loadIndexed(createGrid(false, 1000), "auto", "ready");
+    Path sourcesFile = cluster.writeFile(String.join("\n", drawVertices(1, 1030)));
+    Job indexed = cluster.runJob("sssp", name, "--sources-file", sourcesFile);
+    Job plain = cluster.runJob("sssp", name, "--sources-file", sourcesFile, "--no-index");
+
+    assertThat(plain.metrics().stepCount()).isGreaterThan(1);
+    assertThat(plain.summary()).isEqualTo(indexed.summary());
+    Object[] filters = {"--targets-file", cluster.writeFile(drawVertices(2, 1).getFirst())};
+    assertThat(cluster.exportLines(plain, filters))
+        .isEqualTo(cluster.exportLines(indexed, filters));
+  }
+
   /** The smallest weights give distances of two words and of three. */
   @ParameterizedTest
   @CsvSource({"true, 0", "false, 1e-9", "true, 1e-20"})

@@ -60,7 +60,8 @@ public final class DeltaStepping {
     Exchange.Reducer reducer = SuperstepReport.createReducer(windowSize, table::mergeHubUpdates);
     long[] arcCounts = table.reduceArcCounts(exchange);
     long arcCount = arcCounts[0];
-    WorkBudget budget = new WorkBudget(options, windowSize, arcCount, arcCounts[1]);
+    WorkBudget budget =
+        new WorkBudget(options, table.getBucketLimits(), windowSize, arcCount, arcCounts[1]);
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;

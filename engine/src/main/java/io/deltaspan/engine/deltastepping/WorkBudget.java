@@ -12,16 +12,11 @@ public final class WorkBudget {
   /** The distances beyond the threshold, in buckets, to which an idle worker looks in turn. */
   private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
 
-  /** The limit over the last superstep's mean work. It grows while the workers are this even. */
-  private static final double MEAN_WORK_FACTOR = 1.3;
-
-  /** The limit is never below this share of the arcs that one search scans on a worker. */
-  private static final double MIN_SEARCH_SHARE = 1.0 / 8;
-
   /** About 0.2 s of scanning, which keeps the progress current. */
   private static final long MAX_ARC_LIMIT = 1 << 24;
 
   private final SearchOptions options;
+  private final double meanWorkFactor;
   private final long minArcLimit;
 
   /** The largest share of the graph's arcs on one worker, below which no limit can balance. */
@@ -33,11 +28,17 @@ public final class WorkBudget {
   /**
    * {@code largestArcCount} is the most arcs that one worker has of the graph's {@code arcCount}.
    */
-  WorkBudget(SearchOptions options, int searchCount, long arcCount, long largestArcCount) {
+  WorkBudget(
+      SearchOptions options,
+      BucketLimits limits,
+      int searchCount,
+      long arcCount,
+      long largestArcCount) {
     this.options = options;
+    meanWorkFactor = limits.budgetFactor();
     // A lower minArcLimit staggers the searches, and the gain from that grows with searchCount.
     double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
-    minArcLimit = (long) Math.max(barrierArcCount, MIN_SEARCH_SHARE * (double) largestArcCount);
+    minArcLimit = (long) Math.max(barrierArcCount, limits.budgetShare() * (double) largestArcCount);
     largestShare = (double) largestArcCount / Math.max(1.0, (double) arcCount);
   }
 
@@ -63,8 +64,7 @@ public final class WorkBudget {
   void updateLimits(SuperstepReport report) {
     if (options.optimizations().contains(Optimization.WORK_BUDGET)) {
       double meanWork = (double) report.getTotalWork() * largestShare;
-      arcLimit =
-          Math.min(Math.max(minArcLimit, (long) (MEAN_WORK_FACTOR * meanWork)), MAX_ARC_LIMIT);
+      arcLimit = Math.min(Math.max(minArcLimit, (long) (meanWorkFactor * meanWork)), MAX_ARC_LIMIT);
     }
     // Capped at the busiest worker's work, so that the lookahead does not lengthen the superstep.
     lookaheadArcLimit = Math.min(arcLimit, report.getBusiestWork());

@@ -109,6 +109,7 @@ public final class IndexedBatchProgram implements TaskStageProgram {
         runner.decodeOutput(totals).addCounters(counters),
         parameters.plan(),
         parameters.indexArtifactId(),
-        parameters.remainingCount());
+        parameters.remainingCount(),
+        false);
   }
 }

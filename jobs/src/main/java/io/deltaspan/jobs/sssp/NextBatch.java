@@ -21,7 +21,8 @@ import java.util.List;
  *
  * @param indexArtifactId the index that the batch may use, or 0
  */
-record NextBatch(SearchProblem problem, long indexArtifactId, SourceBatchRequest request) {
+record NextBatch(
+    SearchProblem problem, long indexArtifactId, SourceBatchRequest request, boolean sortsSources) {
   static NextBatch read(StageContext context) {
     JobRecord job = context.getJob();
     SsspSpec.Search spec = SsspSpec.Search.decode(job);
@@ -44,24 +45,37 @@ record NextBatch(SearchProblem problem, long indexArtifactId, SourceBatchRequest
     int halvingCount =
         Math.max(0, job.attemptCount() - 1)
             + (SearchPlanner.predictPlan(problem, 1).lacksIndex() ? 2 : 0);
+    boolean sortsSources = previous == null ? spec.noIndex() : previous.sortsSources();
     return new NextBatch(
         problem,
         indexArtifactId,
         new SourceBatchRequest(
-            Arrays.copyOfRange(addresses, storedCount, addresses.length),
+            Arrays.stream(SsspDetail.orderSources(addresses, sortsSources))
+                .skip(storedCount)
+                .mapToLong(source -> addresses[source])
+                .toArray(),
             spec.delta(),
             timed,
             timed == null ? 0 : job.steps().getLast().durationMillis(),
             halvingCount,
-            new MemoryBackoff(addresses.length, context.getPlan().decodeHalvingCount())));
+            new MemoryBackoff(addresses.length, context.getPlan().decodeHalvingCount())),
+        sortsSources);
   }
 
   /** {@code remainingCount} includes the sources of {@code output}. */
   static StageProgram.Outcome describeOutcome(
-      SourceBatchOutput output, SearchPlan plan, long indexArtifactId, int remainingCount) {
+      SourceBatchOutput output,
+      SearchPlan plan,
+      long indexArtifactId,
+      int remainingCount,
+      boolean sortsSources) {
     return new StageProgram.Outcome(
         new SsspDetail(
-            output, plan.method().usesIndex() ? indexArtifactId : 0, plan.lacksIndex(), plan),
+            output,
+            plan.method().usesIndex() ? indexArtifactId : 0,
+            plan.lacksIndex(),
+            plan,
+            sortsSources),
         output.counters(),
         output.sources().size() == remainingCount);
   }

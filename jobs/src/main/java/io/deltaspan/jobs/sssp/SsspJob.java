@@ -207,7 +207,7 @@ public final class SsspJob implements JobType<SsspRequest> {
   public Job.Summary describeResult(JobRecord job) {
     SsspSpec spec = SsspSpec.decode(job);
     List<Job.SourceSummary> sources = new ArrayList<>();
-    for (SourceTotals totals : SsspDetail.listSourceTotals(job)) {
+    for (SourceTotals totals : SsspDetail.listSourceTotals(job, spec.sourceAddresses())) {
       sources.add(
           new Job.SourceSummary(
               spec.sourceNames().get(sources.size()),

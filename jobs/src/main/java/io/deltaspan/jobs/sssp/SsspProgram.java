@@ -57,6 +57,7 @@ public final class SsspProgram implements StageProgram {
         result.output(),
         result.plan(),
         batch.indexArtifactId(),
-        batch.request().sourceAddresses().length);
+        batch.request().sourceAddresses().length,
+        batch.sortsSources());
   }
 }

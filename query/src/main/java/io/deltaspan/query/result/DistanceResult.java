@@ -13,7 +13,6 @@ import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.artifact.ArtifactReader;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -35,7 +34,12 @@ public final class DistanceResult {
   private final String jobId;
   private final SsspSpec spec;
   private final DistanceLayout arithmetic;
-  private final NavigableMap<Integer, StoredBatch> waveOfFirstSource = new TreeMap<>();
+  private final NavigableMap<Integer, StoredBatch> waveOfFirstColumn = new TreeMap<>();
+
+  /** The waves' columns are numbered consecutively. With an index, a source is its column. */
+  private final int[] sourceOfColumn;
+
+  private final int[] columnOfSource;
   private final Map<String, Integer> indexOfName = new HashMap<>();
   private final List<SourceTotals> totals;
   private final long maxDistance;
@@ -52,15 +56,20 @@ public final class DistanceResult {
     arithmetic = layout.weightFormat().toDistanceLayout();
     spec = SsspSpec.decode(job);
     spec.sourceNames().forEach(name -> indexOfName.put(name, indexOfName.size()));
-    totals = SsspDetail.listSourceTotals(job);
+    sourceOfColumn = SsspDetail.listStoredSources(job, spec.sourceAddresses());
+    columnOfSource = new int[sourceOfColumn.length];
+    for (int column = 0; column < sourceOfColumn.length; column++) {
+      columnOfSource[sourceOfColumn[column]] = column;
+    }
+    totals = SsspDetail.listSourceTotals(job, spec.sourceAddresses());
     maxDistance = totals.stream().mapToLong(SourceTotals::maxDistance).max().orElse(0);
-    int firstSource = 0;
+    int firstColumn = 0;
     for (CommittedStage step : job.steps()) {
       StoredBatch wave =
           new StoredBatch(
               step, artifacts, job.request().snapshotArtifactId(), layout, spec.inbound());
-      waveOfFirstSource.put(firstSource, wave);
-      firstSource += wave.getSourceCount();
+      waveOfFirstColumn.put(firstColumn, wave);
+      firstColumn += wave.getSourceCount();
     }
   }
 
@@ -102,7 +111,7 @@ public final class DistanceResult {
   /** Returns the source's smallest distance in the cell, without decoding the cell. */
   public long readMinimum(int cellIndex, int sourceIndex) {
     Map.Entry<Integer, StoredBatch> wave = findWave(sourceIndex);
-    return wave.getValue().readMinima(cellIndex)[sourceIndex - wave.getKey()];
+    return wave.getValue().readMinima(cellIndex)[columnOfSource[sourceIndex] - wave.getKey()];
   }
 
   /** Returns the unrounded distances of the cell's owned vertices, after checking their minimum. */
@@ -112,21 +121,26 @@ public final class DistanceResult {
 
   /** Returns the same for each of the ascending {@code sourceIndexes}. */
   public long[][] readWords(int cellIndex, int[] sourceIndexes) {
-    List<long[]> columns = new ArrayList<>();
-    waveOfFirstSource.forEach(
-        (firstSource, wave) -> {
-          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+    Map<Integer, long[]> wordsOfSource = new HashMap<>();
+    waveOfFirstColumn.forEach(
+        (firstColumn, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstColumn, wave);
           decodedColumnCount.add(sources.length);
-          columns.addAll(wave.readWords(cellIndex, sources));
+          List<long[]> words = wave.readWords(cellIndex, sources);
+          for (int index = 0; index < sources.length; index++) {
+            wordsOfSource.put(sourceOfColumn[firstColumn + sources[index]], words.get(index));
+          }
         });
+    long[][] columns =
+        Arrays.stream(sourceIndexes).mapToObj(wordsOfSource::get).toArray(long[][]::new);
     for (int index = 0; index < sourceIndexes.length; index++) {
-      long[] words = columns.get(index);
+      long[] words = columns[index];
       verifyMinimum(
           arithmetic.roundDistances(words, words.length / arithmetic.getWordCount()),
           readMinimum(cellIndex, sourceIndexes[index]),
           cellIndex);
     }
-    return columns.toArray(long[][]::new);
+    return columns;
   }
 
   /** See {@link StoredBatch#openSource}. */
@@ -134,7 +148,7 @@ public final class DistanceResult {
     Map.Entry<Integer, StoredBatch> wave = findWave(sourceIndex);
     return wave.getValue()
         .openSource(
-            sourceIndex - wave.getKey(),
+            columnOfSource[sourceIndex] - wave.getKey(),
             VertexAddress.getCellIndex(spec.sourceAddresses()[sourceIndex]),
             cache,
             cellIndex -> readWords(cellIndex, sourceIndex));
@@ -178,9 +192,9 @@ public final class DistanceResult {
     for (int member = 0; member < tables.length; member++) {
       Arrays.fill(tables[member], createUnreached(localIndexes.get(member).length));
     }
-    waveOfFirstSource.forEach(
-        (firstSource, wave) -> {
-          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+    waveOfFirstColumn.forEach(
+        (firstColumn, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstColumn, wave);
           if (sources.length == 0) {
             return;
           }
@@ -193,7 +207,9 @@ public final class DistanceResult {
               wave.readTables(cellIndexes, localIndexes, inRange, decodedColumnCount);
           for (int member = 0; member < tables.length; member++) {
             for (int row = 0; row < inRange.length; row++) {
-              tables[member][Arrays.binarySearch(sourceIndexes, firstSource + inRange[row])] =
+              tables[member][
+                      Arrays.binarySearch(
+                          sourceIndexes, sourceOfColumn[firstColumn + inRange[row]])] =
                   distances[member][row];
             }
           }
@@ -211,9 +227,9 @@ public final class DistanceResult {
       long limit,
       ObjIntConsumer<NearestSweep.Nearest> consumer) {
     IntStream.Builder remaining = IntStream.builder();
-    waveOfFirstSource.forEach(
-        (firstSource, wave) -> {
-          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+    waveOfFirstColumn.forEach(
+        (firstColumn, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstColumn, wave);
           long minimum =
               Arrays.stream(sources)
                   .mapToLong(source -> wave.readMinima(cellIndex)[source])
@@ -224,20 +240,21 @@ public final class DistanceResult {
           }
           NearestSweep.Nearest nearest = wave.findNearest(cellIndex, sources, maxDistance);
           if (nearest == null) {
-            Arrays.stream(sources).forEach(source -> remaining.add(firstSource + source));
+            Arrays.stream(sources)
+                .forEach(source -> remaining.add(sourceOfColumn[firstColumn + source]));
           } else {
             decodedColumnCount.increment();
             verifyMinimum(nearest.distances(), minimum, cellIndex);
-            consumer.accept(nearest, firstSource);
+            consumer.accept(nearest, firstColumn);
           }
         });
-    return remaining.build().toArray();
+    return remaining.build().sorted().toArray();
   }
 
   /** Returns those of {@code sourceIndexes} that are in the wave, as indexes within it. */
-  private static int[] selectWaveSources(int[] sourceIndexes, int firstSource, StoredBatch wave) {
+  private int[] selectWaveSources(int[] sourceIndexes, int firstColumn, StoredBatch wave) {
     return Arrays.stream(sourceIndexes)
-        .map(index -> index - firstSource)
+        .map(index -> columnOfSource[index] - firstColumn)
         .filter(source -> source >= 0 && source < wave.getSourceCount())
         .toArray();
   }
@@ -249,7 +266,7 @@ public final class DistanceResult {
 
   /** Returns the artifacts of the waves and of their indexes. */
   List<Long> listArtifactIds() {
-    return waveOfFirstSource.values().stream()
+    return waveOfFirstColumn.values().stream()
         .flatMap(wave -> wave.listArtifactIds().stream())
         .distinct()
         .toList();
@@ -267,6 +284,6 @@ public final class DistanceResult {
   }
 
   private Map.Entry<Integer, StoredBatch> findWave(int sourceIndex) {
-    return Objects.requireNonNull(waveOfFirstSource.floorEntry(sourceIndex));
+    return Objects.requireNonNull(waveOfFirstColumn.floorEntry(columnOfSource[sourceIndex]));
   }
 }

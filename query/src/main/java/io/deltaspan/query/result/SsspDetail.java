@@ -1,11 +1,14 @@
 package io.deltaspan.query.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceBatchOutput;
 import io.deltaspan.engine.batch.SourceTotals;
+import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
 import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param indexArtifactId the index that decodes the batch, or 0 if it stores every distance
  * @param indexMissing whether the batch ran without an index that would have helped
  * @param plan of the whole job, by the method that ran this batch; null in a job of release 0.1.0
+ * @param sortsSources whether the job's batches take the sources by address, so that those of one
+ *     batch are near each other. Equal in all of its batches, and false if any may use an index
  */
 public record SsspDetail(
-    SourceBatchOutput wave, long indexArtifactId, boolean indexMissing, @Nullable SearchPlan plan) {
+    SourceBatchOutput wave,
+    long indexArtifactId,
+    boolean indexMissing,
+    @Nullable SearchPlan plan,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sortsSources) {
   /** Returns the method whose reader decodes the batch. */
   public SearchMethod findMethod() {
     return plan != null
@@ -24,10 +33,30 @@ public record SsspDetail(
         : indexArtifactId != 0 ? SearchMethod.INDEX : SearchMethod.DELTA_STEPPING;
   }
 
-  /** Returns the totals of the sources that {@code job} has committed, in order. */
-  public static List<SourceTotals> listSourceTotals(JobRecord job) {
-    return StageOutput.decodeDetails(job, SsspDetail.class).stream()
-        .flatMap(detail -> detail.wave().sources().stream())
-        .toList();
+  /** Returns the indexes of a job's sources in the order in which its batches take them. */
+  public static int[] orderSources(long[] sourceAddresses, boolean sortsSources) {
+    return sortsSources
+        ? MultiSourceSearch.sortSources(sourceAddresses)
+        : IntStream.range(0, sourceAddresses.length).toArray();
+  }
+
+  /** Returns {@link #orderSources} for a complete {@code job}. */
+  static int[] listStoredSources(JobRecord job, long[] sourceAddresses) {
+    return orderSources(
+        sourceAddresses,
+        StageOutput.decodeDetail(job.steps().getFirst(), SsspDetail.class).sortsSources());
+  }
+
+  /** Returns the totals of a complete {@code job}, in the order of its {@code sourceAddresses}. */
+  public static List<SourceTotals> listSourceTotals(JobRecord job, long[] sourceAddresses) {
+    int[] order = listStoredSources(job, sourceAddresses);
+    SourceTotals[] totals = new SourceTotals[order.length];
+    int column = 0;
+    for (SsspDetail detail : StageOutput.decodeDetails(job, SsspDetail.class)) {
+      for (SourceTotals source : detail.wave().sources()) {
+        totals[order[column++]] = source;
+      }
+    }
+    return List.of(totals);
   }
 }

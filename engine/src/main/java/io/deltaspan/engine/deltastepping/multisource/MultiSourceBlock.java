@@ -50,7 +50,8 @@ final class MultiSourceBlock {
     filtersArcs =
         format.isVectorized()
             && !prefetchesHeads
-            && graph.localArcs.countArcs(0, graph.tailCount) >= (long) MIN_FILTERED_COUNT * graph.tailCount;
+            && graph.localArcs.countArcs(0, graph.tailCount)
+                >= (long) MIN_FILTERED_COUNT * graph.tailCount;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
     queue = new RowQueue(graph.tailCount);

@@ -95,7 +95,8 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     return search;
   }
 
-  static int[] sortSources(long[] sourceAddresses) {
+  /** Returns the indexes of {@code sourceAddresses} by address. Stored results depend on this. */
+  public static int[] sortSources(long[] sourceAddresses) {
     int[] order = IntStream.range(0, sourceAddresses.length).toArray();
     IntArrays.mergeSort(
         order, (left, right) -> Long.compare(sourceAddresses[left], sourceAddresses[right]));

@@ -1,11 +1,11 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
 
 import io.deltaspan.engine.VectorSupport;
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.format.WeightFormat;
 import it.unimi.dsi.fastutil.Swapper;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -187,8 +187,8 @@ final class RowArcs {
   }
 
   /**
-   * Appends those of at most 64 arcs of {@code row} that may improve {@code lanes} in {@code store}.
-   * All must fit {@code list}.
+   * Appends those of at most 64 arcs of {@code row} that may improve {@code lanes} in {@code
+   * store}. All must fit {@code list}.
    */
   void appendImprovingArcs(
       int row, int from, int to, RelaxationList list, RowStore store, long lanes) {
@@ -210,10 +210,14 @@ final class RowArcs {
   /** Loads the arcs of {@code row} into the cache, and returns a value that depends on them. */
   long prefetchArcs(int row) {
     long sum = 0;
-    for (int arc = starts[row]; arc < starts[row + 1]; arc += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
+    for (int arc = starts[row];
+        arc < starts[row + 1];
+        arc += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
       sum += arcs[arc];
     }
-    for (int word = starts[row] * wordCount; hasWideWeights && word < starts[row + 1] * wordCount; word += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
+    for (int word = starts[row] * wordCount;
+        hasWideWeights && word < starts[row + 1] * wordCount;
+        word += RowFormat.CACHE_LINE_BYTES / Long.BYTES) {
       sum += words[word];
     }
     return sum;

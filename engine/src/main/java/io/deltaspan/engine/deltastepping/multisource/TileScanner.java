@@ -3,7 +3,6 @@ package io.deltaspan.engine.deltastepping.multisource;
 import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LENGTH;
 
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
-import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 

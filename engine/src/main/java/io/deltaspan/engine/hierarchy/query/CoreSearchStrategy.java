@@ -26,6 +26,9 @@ public final class CoreSearchStrategy extends IndexStrategy implements Collectiv
 
   private static final double IMBALANCE = 1.1;
 
+  /** The rows of a core are long, so lanes of two words filter their arcs by the first. */
+  private static final double FILTERED_COST_SHARE = 0.6;
+
   @Override
   public Optional<SourceBatchOutput> runBatch(
       Worker worker, Input input, SourceBatchRequest request) {
@@ -67,6 +70,7 @@ public final class CoreSearchStrategy extends IndexStrategy implements Collectiv
     MultiSourceCosts costs = describeCosts(layout, level.remainingArcCount());
     return usesLanes
         ? costs.estimatePartitionedNanos(sourceCount)
+            * (costs.layout().getWordCount() == 2 ? FILTERED_COST_SHARE : 1)
         : SingleSourceStrategy.estimateArcNanos(costs.layout(), CUT_SHARE)
             * costs.arcCount()
             * sourceCount;

@@ -136,7 +136,12 @@ final class IntRowStore extends RowStore {
       long bits = 0;
       for (int arc = to - 1; arc >= from; arc--) {
         int weight = (int) (arcs[arc] >>> Integer.SIZE);
-        long improved = broadcast(SPECIES, weight).lanewise(MIN, headroom).add(tail).compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride)).toLong();
+        long improved =
+            broadcast(SPECIES, weight)
+                .lanewise(MIN, headroom)
+                .add(tail)
+                .compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride))
+                .toLong();
         bits = 2 * bits + (-improved >>> 63);
       }
       improving |= bits;

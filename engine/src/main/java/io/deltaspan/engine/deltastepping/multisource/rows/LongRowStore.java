@@ -117,7 +117,12 @@ sealed class LongRowStore extends RowStore permits PairRowStore, ScalarRowStore 
       long bits = 0;
       for (int arc = to - 1; arc >= from; arc--) {
         long weight = words.length == 0 ? arcs[arc] >>> Integer.SIZE : words[arc * wordCount];
-        long improved = broadcast(SPECIES, weight).min(headroom).add(reduced).compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride)).toLong();
+        long improved =
+            broadcast(SPECIES, weight)
+                .min(headroom)
+                .add(reduced)
+                .compare(LT, fromArray(SPECIES, rows, first + (int) arcs[arc] * stride))
+                .toLong();
         bits = 2 * bits + (-improved >>> 63);
       }
       improving |= bits;

@@ -99,7 +99,8 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   /**
    * Returns a bit for each of at most 64 arcs of {@code row} from {@code from} to {@code to}, which
    * is clear if the arc improves none of {@code lanes}. It stores nothing and keeps the row in a
-   * register, so it costs less than half of {@link #relaxColumn}. Lanes of 16 bits gain nothing from that.
+   * register, so it costs less than half of {@link #relaxColumn}. Lanes of 16 bits gain nothing
+   * from that.
    *
    * @param words those of the weights, or empty if {@code arcs} holds them
    */
