@@ -313,6 +313,24 @@ class DashboardTest {
   }
 
   @Test
+  void explainsAFullQueueByItsCause() {
+    browser.driver.get(url);
+    browser.waitForText("accepting jobs");
+    browser.driver.executeScript(
+        """
+        window.isReady = false;
+        window.fetch = async (path) =>
+          path === "/v1/ready" && isReady
+            ? new Response()
+            : Response.json({ code: "BUSY", message: "too many requests" }, { status: 503 });
+        """);
+    browser.waitForText("The cluster has no leader");
+    browser.driver.executeScript("isReady = true");
+    browser.waitForText("The cluster answers slowly");
+    assertThat(browser.readText()).contains("Last updated").doesNotContain("too many requests");
+  }
+
+  @Test
   void namesTheStepsThatTheTotalsOfTheWorkersCover() {
     browser.driver.get(origin);
     browser.driver.executeScript(

@@ -91,7 +91,7 @@ final class LocatedGraph {
                         + ","
                         + getLongitude(vertex % SIDE)
                         + ","
-                        + getLatitude(vertex / SIDE)
+                        + getLatitude(Math.floorDiv(vertex, SIDE))
                         + "\n")
             .collect(Collectors.joining("", "id,lon,lat\n", ""));
     return List.of(
@@ -140,7 +140,8 @@ final class LocatedGraph {
     double[] point = toVector(longitude, latitude);
     double[] chords = new double[SIDE * SIDE];
     for (int vertex = 0; vertex < chords.length; vertex++) {
-      double[] other = toVector(getLongitude(vertex % SIDE), getLatitude(vertex / SIDE));
+      double[] other =
+          toVector(getLongitude(vertex % SIDE), getLatitude(Math.floorDiv(vertex, SIDE)));
       chords[vertex] =
           Math.hypot(Math.hypot(point[0] - other[0], point[1] - other[1]), point[2] - other[2]);
     }
@@ -176,7 +177,7 @@ final class LocatedGraph {
         Files.readAllLines(snappedFile).stream()
             .skip(1)
             .filter(row -> !row.endsWith(",,"))
-            .mapToLong(row -> Long.parseLong(row.split(",")[4].substring(idPrefix.length())))
+            .mapToLong(row -> Long.parseLong(row.split(",", -1)[4].substring(idPrefix.length())))
             .distinct()
             .toArray();
     SequentialTerminalForest expected = new SequentialTerminalForest(graph, terminalIds);

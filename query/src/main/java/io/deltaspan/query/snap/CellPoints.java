@@ -1,17 +1,13 @@
 package io.deltaspan.query.snap;
 
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.snapshot.CellCoordinates;
 import it.unimi.dsi.fastutil.ints.IntComparator;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.locationtech.jts.geom.Envelope;
-import org.locationtech.jts.shape.fractal.HilbertCode;
 
 /** The owned vertices of a cell that have coordinates, indexed in runs along a Hilbert curve. */
 final class CellPoints {
   private static final int RUN_LENGTH = 16;
-  private static final int HILBERT_LEVEL = 15;
 
   /** A vertex's local index and its haversine. */
   static final class Nearest {
@@ -26,18 +22,11 @@ final class CellPoints {
   CellPoints(CellCoordinates coordinates, int ownedCount) {
     this.coordinates = coordinates;
     int[] known = IntStream.range(0, ownedCount).filter(coordinates::isKnown).toArray();
-    Envelope box = measureBox(known, 0, known.length);
-    double scale = ((1 << HILBERT_LEVEL) - 1) / Math.max(1, box.maxExtent());
-    long[] codes =
-        Arrays.stream(known)
-            .mapToLong(
-                vertex ->
-                    HilbertCode.encode(
-                        HILBERT_LEVEL,
-                        (int) ((coordinates.longitudeCodes()[vertex] - box.getMinX()) * scale),
-                        (int) ((coordinates.latitudeCodes()[vertex] - box.getMinY()) * scale)))
-            .toArray();
-    vertices = RadixSort.permute(known, RadixSort.sortRows(codes));
+    vertices =
+        SpherePoint.sortAlongCurve(
+            known,
+            vertex -> coordinates.longitudeCodes()[vertex],
+            vertex -> coordinates.latitudeCodes()[vertex]);
     runs =
         new BoxTree(
             IntStream.iterate(0, start -> start < known.length, start -> start + RUN_LENGTH)

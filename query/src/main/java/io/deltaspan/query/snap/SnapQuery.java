@@ -205,9 +205,15 @@ public final class SnapQuery {
     SnappedPoints findVertices() {
       BoxTree cells = new BoxTree(listBoxes());
       int[] firstCells = new int[points.length];
+      // Consecutive points then search the same part of a cell, which stays in the processor's
+      // cache.
+      int[] order =
+          SpherePoint.sortAlongCurve(
+              IntStream.range(0, points.length).toArray(),
+              point -> points[point].longitude(),
+              point -> points[point].latitude());
       for (boolean isFirstRound : new boolean[] {true, false}) {
-        for (int index = 0; index < points.length; index++) {
-          int point = index;
+        for (int point : order) {
           cells.visitBoxes(
               points[point],
               haversines[point],
@@ -219,7 +225,7 @@ public final class SnapQuery {
                 firstCells[point] = isFirstRound ? cell : firstCells[point];
                 return isFirstRound ? -1 : haversines[point];
               });
-          if (pendingCount >= MAX_PENDING_COUNT || point == points.length - 1) {
+          if (pendingCount >= MAX_PENDING_COUNT || point == order[order.length - 1]) {
             searchPendingCells();
           }
         }

@@ -1,6 +1,11 @@
 package io.deltaspan.query.snap;
 
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.snapshot.CellCoordinates;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+import org.locationtech.jts.geom.Envelope;
+import org.locationtech.jts.shape.fractal.HilbertCode;
 
 /**
  * A point in the codes of {@link CellCoordinates}. Differences of codes are exact, so mirrored
@@ -10,6 +15,7 @@ record SpherePoint(long longitude, long latitude, double cosine) {
   /** The mean radius of the WGS 84 ellipsoid. */
   private static final double EARTH_RADIUS_METERS = 6_371_008.8;
 
+  private static final int HILBERT_LEVEL = 15;
   private static final long EQUATOR = CellCoordinates.encodeDegrees(0);
   private static final long FULL_TURN = CellCoordinates.encodeDegrees(360) - EQUATOR;
   private static final double RADIANS_PER_CODE = 2 * Math.PI / FULL_TURN;
@@ -61,6 +67,27 @@ record SpherePoint(long longitude, long latitude, double cosine) {
   private long measureLongitudes(long otherLongitude) {
     long difference = Math.abs(otherLongitude - longitude);
     return Math.min(difference, FULL_TURN - difference);
+  }
+
+  /** Returns {@code indexes} in the order of a Hilbert curve through the box of their points. */
+  static int[] sortAlongCurve(
+      int[] indexes, IntToLongFunction longitudes, IntToLongFunction latitudes) {
+    Envelope box = new Envelope();
+    for (int index : indexes) {
+      box.expandToInclude(
+          (double) longitudes.applyAsLong(index), (double) latitudes.applyAsLong(index));
+    }
+    double scale = ((1 << HILBERT_LEVEL) - 1) / Math.max(1, box.maxExtent());
+    long[] codes =
+        Arrays.stream(indexes)
+            .mapToLong(
+                index ->
+                    HilbertCode.encode(
+                        HILBERT_LEVEL,
+                        (int) ((longitudes.applyAsLong(index) - box.getMinX()) * scale),
+                        (int) ((latitudes.applyAsLong(index) - box.getMinY()) * scale)))
+            .toArray();
+    return RadixSort.permute(indexes, RadixSort.sortRows(codes));
   }
 
   static double convertToMeters(double haversine) {
