@@ -67,7 +67,10 @@ public final class CellTracer {
     long[] words = new long[localIndexes.length * arithmetic.getWordCount()];
     LongArrayList queue = new LongArrayList();
     for (int index = 0; index < localIndexes.length; index++) {
-      long[] distance = distances.getDistance(vertices.cellIndex(), localIndexes[index]);
+      long[] distance =
+          localIndexes.length == 1 && vertices.maxTracedKeys()[0] != WeightFormat.OVERFLOW
+              ? distances.getSingleDistance(vertices.cellIndex(), localIndexes[index])
+              : distances.getDistance(vertices.cellIndex(), localIndexes[index]);
       arithmetic.copyDistance(distance, 0, words, index);
       long address = VertexAddress.pack(vertices.cellIndex(), localIndexes[index]);
       if (distance[0] <= vertices.maxTracedKeys()[index] && !isHub(address)) {

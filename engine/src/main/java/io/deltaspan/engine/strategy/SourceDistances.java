@@ -5,6 +5,11 @@ public interface SourceDistances {
   /** Returns the unrounded distance of an owned vertex or, if {@link #isIndexed}, of a mirror. */
   long[] getDistance(int cellIndex, int localIndex);
 
+  /** Like {@link #getDistance}, but faster if no vertex nearby is read afterwards. */
+  default long[] getSingleDistance(int cellIndex, int localIndex) {
+    return getDistance(cellIndex, localIndex);
+  }
+
   /** Returns whether the index computes the distances; otherwise a cell is decoded whole. */
   default boolean isIndexed() {
     return false;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
+import io.deltaspan.engine.hierarchy.query.LabelTables;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
@@ -71,7 +72,6 @@ final class BatchReadAssertions {
         .orElse(0);
   }
 
-  /** Every other cell has few enough targets for a restricted sweep. */
   private void assertTables(int[] cells, int[] vertexCounts) {
     List<int[]> targets =
         Arrays.stream(cells)
@@ -84,6 +84,7 @@ final class BatchReadAssertions {
                         .toArray())
             .toList();
     long[][][] tables = reader.readTables(cells, targets, sources);
+    assertThat(LabelTables.readTables(reader, cells, targets, sources)).isDeepEqualTo(tables);
     for (int member = 0; member < cells.length; member++) {
       for (int source : sources) {
         assertThat(tables[member][source])
@@ -105,6 +106,10 @@ final class BatchReadAssertions {
         arithmetic.copyDistance(sweeps.getDistance(cell, vertex), 0, words, vertex);
       }
       assertThat(words).isEqualTo(expectedWords[cell][source]);
+      for (int vertex = cell % 7; vertex < layout.ownedCount(); vertex += 37) {
+        assertThat(sweeps.getSingleDistance(cell, vertex))
+            .isEqualTo(arithmetic.getDistance(words, vertex));
+      }
       for (int mirror = layout.ownedCount(); mirror < layout.getFirstGhost(); mirror++) {
         int hub = layout.hubIndexes()[mirror - layout.firstHub()];
         int owner = hub % expectedWords.length;

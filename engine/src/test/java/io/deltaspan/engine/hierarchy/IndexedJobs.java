@@ -298,7 +298,6 @@ public record IndexedJobs(
     int[] sources =
         IntStream.range(0, expected.length).map(index -> expected.length - 1 - index).toArray();
     long[][] matrix = reader.readDistances(cellIndex, sources, localIndexes);
-    // A twentieth of the vertices gets a restricted sweep.
     int[] sample = IntStream.range(0, vertices.length / 20).map(index -> 20 * index).toArray();
     long[][] sampleMatrix =
         reader.readDistances(

@@ -36,6 +36,7 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
       @Nullable PatchedView arcCodes,
       BitSet closed,
       boolean directed,
+      boolean isSwapped,
       long memoryBytes) {
     /** Fails like {@link CellWeights#decode}. */
     public static View open(byte[] content, UUID topologyDigest, boolean directed) {
@@ -46,7 +47,12 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
           part.hasSection(ARC_CODES) ? new PatchedView(part.openSection(ARC_CODES)) : null,
           closed,
           directed,
+          false,
           content.length + closed.size() / Byte.SIZE);
+    }
+
+    View swapArcs() {
+      return new View(weights, arcCodes, closed, directed, !isSwapped, memoryBytes);
     }
 
     /** Like {@link CellWeights#getArcWeight}, but an undirected row has both arcs. */
@@ -57,7 +63,7 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
           : ArcCodes.decodeWeight(
               weights.getValue(row),
               arcCodes == null ? 0 : arcCodes.getValue(row),
-              directed && (arcIndex & 1) == 1);
+              directed && (arcIndex & 1) == (isSwapped ? 0 : 1));
     }
   }
 

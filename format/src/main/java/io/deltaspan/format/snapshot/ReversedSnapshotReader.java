@@ -30,6 +30,17 @@ record ReversedSnapshotReader(PartSource parts, SnapshotReader forward) implemen
     return forward.readWeights(cell);
   }
 
+  /** The views keep the stored ends, and swap the two arcs of each row instead. */
+  @Override
+  public CellTopology.View openTopology(int cell) {
+    return forward.openTopology(cell);
+  }
+
+  @Override
+  public CellWeights.View openWeights(int cell, UUID topologyDigest, boolean directed) {
+    return forward.openWeights(cell, topologyDigest, directed).swapArcs();
+  }
+
   @Override
   public CellLayout readLayout(int cell) {
     return forward.readLayout(cell);

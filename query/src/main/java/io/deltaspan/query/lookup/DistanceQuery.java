@@ -88,13 +88,18 @@ public final class DistanceQuery {
             .build();
   }
 
+  /** Precedes each read that a client requests; see {@link ReadPacer}. */
+  public void awaitTurn() {
+    pacer.awaitTurn();
+  }
+
   public Distance readDistance(String jobId, String source, String vertex) {
-    return pacer.runInTurn(
+    return pacer.measureRead(
         () -> results.readResult(jobId, result -> readDistance(result, source, vertex)));
   }
 
   public ShortestPath tracePath(String jobId, String source, String vertex) {
-    return pacer.runInTurn(
+    return pacer.measureRead(
         () -> results.readResult(jobId, result -> tracePath(result, source, vertex)));
   }
 

@@ -45,9 +45,12 @@ final class ReadPacer {
     nextStartNanos = pacedUntilNanos - MAX_CREDIT_NANOS;
   }
 
-  /** Runs {@code read} in its turn, or fails with {@code BUSY} if that is over 10 s away. */
-  <T> T runInTurn(Supplier<T> read) {
+  /** Fails with {@code BUSY} if the read's turn is over 10 s away. */
+  void awaitTurn() {
     LockSupport.parkNanos(reserveTurn());
+  }
+
+  <T> T measureRead(Supplier<T> read) {
     long startNanos = nanoClock.getAsLong();
     try {
       return read.get();

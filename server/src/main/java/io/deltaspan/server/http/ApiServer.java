@@ -167,6 +167,7 @@ public final class ApiServer {
     if (body == null) {
       request.getBody().transferTo(OutputStream.nullOutputStream());
     }
+    route.admission().run();
     MemoryPool.acquirePermits(
         route.permits(),
         1,

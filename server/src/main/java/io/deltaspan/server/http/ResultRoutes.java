@@ -49,6 +49,7 @@ public record ResultRoutes(
                 "getDistance",
                 "One distance; it is absent if the vertex is unreachable.")
             .withResponse(Distance.class)
+            .withAdmission(distances::awaitTurn)
             .withConcurrencyLimit(8 * MAX_PATH_COUNT)
             .serve(this::readDistance),
         declare(
@@ -57,6 +58,7 @@ public record ResultRoutes(
                 "getPath",
                 "The edges of a shortest path.")
             .withResponse(ShortestPath.class)
+            .withAdmission(distances::awaitTurn)
             .withConcurrencyLimit(MAX_PATH_COUNT)
             .serve(this::tracePath),
         FlowRoute.declareRoute(jobRows),

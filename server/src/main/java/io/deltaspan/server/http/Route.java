@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param template the path, with its parameters' names in braces
  * @param role the least role that may send the request; null if it needs no token
+ * @param admission blocks until a request may ask for a permit
  * @param permits bounds the requests that run at once
  */
 public record Route(
@@ -26,6 +27,7 @@ public record Route(
     @Nullable Role role,
     Description description,
     @Nullable Body body,
+    Runnable admission,
     Semaphore permits,
     BodyHandler<Object> handler) {
   /** The response of a request that returns nothing. */
@@ -58,7 +60,8 @@ public record Route(
   record StreamedContent(String contentType, ContentWriter writer) {}
 
   Route withHandler(BodyHandler<Object> newHandler) {
-    return new Route(method, template, path, role, description, body, permits, newHandler);
+    return new Route(
+        method, template, path, role, description, body, admission, permits, newHandler);
   }
 
   /** Writes the body of a response. */
@@ -106,6 +109,7 @@ public record Route(
     private @Nullable Class<?> responseType;
     private List<String> contentTypes = List.of();
     private boolean hasIdempotencyKey;
+    private Runnable admission = () -> {};
     private int concurrencyLimit = Integer.MAX_VALUE;
 
     private Builder(@Nullable Role role, String request, String operationId, String summary) {
@@ -127,6 +131,11 @@ public record Route(
 
     Builder withIdempotencyKey() {
       hasIdempotencyKey = true;
+      return this;
+    }
+
+    Builder withAdmission(Runnable waiter) {
+      admission = waiter;
       return this;
     }
 
@@ -177,6 +186,7 @@ public record Route(
           new Description(
               operationId, summary, parts[2], responseType, contentTypes, hasIdempotencyKey),
           body,
+          admission,
           new Semaphore(concurrencyLimit, true),
           handler);
     }

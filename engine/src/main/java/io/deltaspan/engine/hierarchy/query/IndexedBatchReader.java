@@ -1,5 +1,7 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -71,11 +73,24 @@ public final class IndexedBatchReader implements BatchReader {
     return first.groups().findGroup(cellIndex);
   }
 
-  /** Sweeps the group once for all of {@code cellIndexes}. */
+  /** Labels yield no checksum, so they are compared with the whole sweep of one source and cell. */
   @Override
   public long[][][] readTables(int[] cellIndexes, List<int[]> localIndexes, int[] sources) {
-    return new TableSweep(findGroup(cellIndexes[0]), cellIndexes, localIndexes)
-        .computeTables(sources);
+    TableSweep sweep =
+        new TableSweep(findGroup(cellIndexes[0]), cellIndexes, localIndexes, sources);
+    if (sources.length == 0 || !sweep.prefersLabels()) {
+      return sweep.sweepCells();
+    }
+    long[] expected =
+        layout.selectDistances(readWords(cellIndexes[0], sources[0]), localIndexes.getFirst());
+    long[][][] tables = sweep.joinLabels();
+    if (!Arrays.equals(tables[0][0], expected)) {
+      throw new DeltaspanException(
+          ErrorCode.INTERNAL,
+          "the labels of cell %d differ from the sweep of source %d of a batch"
+              .formatted(cellIndexes[0], sources[0]));
+    }
+    return tables;
   }
 
   /**
@@ -104,7 +119,7 @@ public final class IndexedBatchReader implements BatchReader {
         snapshot, batchParts, indexParts, this::findGroup, source, sourceCell, cache);
   }
 
-  private StoredGroup findGroup(int cellIndex) {
+  StoredGroup findGroup(int cellIndex) {
     StoredLevels levels =
         new StoredLevels(
             IndexSummary.load(indexParts, snapshot.countCells()),

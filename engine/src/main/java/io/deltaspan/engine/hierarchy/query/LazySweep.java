@@ -130,11 +130,10 @@ final class LazySweep {
     }
     if (head <= slotSpans[2 * slot] || head > slotSpans[2 * slot + 1]) {
       int[] writers = positions.positionsBySlot();
-      int end = positions.slotStarts()[slot + 1];
-      int index = Arrays.binarySearch(writers, positions.slotStarts()[slot], end, head);
-      int next = index < 0 ? ~index : index;
-      slotSpans[2 * slot] = writers[next - 1];
-      slotSpans[2 * slot + 1] = next == end ? Integer.MAX_VALUE : writers[next];
+      int index = positions.findWriter(slot, head);
+      slotSpans[2 * slot] = writers[index];
+      slotSpans[2 * slot + 1] =
+          index + 1 == positions.slotStarts()[slot + 1] ? Integer.MAX_VALUE : writers[index + 1];
     }
     return slotSpans[2 * slot];
   }

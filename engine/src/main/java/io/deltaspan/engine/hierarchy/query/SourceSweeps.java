@@ -14,7 +14,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -23,10 +25,6 @@ import java.util.function.Supplier;
  * groups up to the stored level. They yield no checksum.
  */
 final class SourceSweeps implements SourceDistances {
-  /** The {@link StoredColumn} of the source at {@code sourceInPart} of a batch part. */
-  private record ColumnKey(int partIndex, int sourceInPart)
-      implements PartSource.DerivedKey<long[]> {}
-
   private record HubKey(int indexPart, int hubIndex) {}
 
   private final DistanceLayout layout;
@@ -68,7 +66,7 @@ final class SourceSweeps implements SourceDistances {
     LazySweep sweep = sweepOfIndexPart.get(cellIndex);
     if (sweep == null) {
       StoredGroup group = groupOfCell.apply(cellIndex);
-      prefetchColumns(group);
+      var _ = prefetchColumns(group);
       SweepProgram program = CellIndex.loadPart(indexParts, cellIndex).program();
       sweep =
           addSweep(
@@ -80,6 +78,17 @@ final class SourceSweeps implements SourceDistances {
               openMember(group, cellIndex));
     }
     return sweep.getDistance(localIndex);
+  }
+
+  @Override
+  public long[] getSingleDistance(int cellIndex, int localIndex) {
+    StoredGroup group = groupOfCell.apply(cellIndex);
+    Set<ColumnKey> keys = prefetchColumns(group);
+    keys.add(new ColumnKey(sourceCell, source));
+    TargetLabels labels = new TargetLabels(group);
+    labels.addTargets(cellIndex, new int[] {localIndex});
+    return labels.computeDistances(
+        source, key -> keys.contains(key) ? readColumn(key) : new long[0]);
   }
 
   /** Tests the cores of the groups above the cell, from the stored level down, and then its own. */
@@ -143,7 +152,7 @@ final class SourceSweeps implements SourceDistances {
         group.getIndexPart(),
         program,
         group.containsCell(sourceCell)
-            ? readSeeds(createKey(group), storedCount)
+            ? readSeeds(group.createKey(source), storedCount)
             : UpwardSearch.EMPTY,
         openInputs(group));
   }
@@ -153,7 +162,7 @@ final class SourceSweeps implements SourceDistances {
     if (parent != null) {
       return openMember(parent, group.groupIndex());
     }
-    long[] distances = readColumn(createKey(group));
+    long[] distances = readColumn(group.createKey(source));
     return (core, output, index) -> layout.copyDistance(distances, core, output, index);
   }
 
@@ -165,23 +174,19 @@ final class SourceSweeps implements SourceDistances {
     return sweep;
   }
 
-  /** The columns of a cell's groups are on several nodes, and would be fetched in turn. */
-  private void prefetchColumns(StoredGroup firstGroup) {
-    for (StoredGroup group = firstGroup;
-        group != null && !sweepOfIndexPart.containsKey(group.getIndexPart());
-        group = group.findParent()) {
+  /**
+   * Returns the columns of the groups from {@code firstGroup} on that may have words. They are on
+   * several nodes, and would be fetched in turn.
+   */
+  private Set<ColumnKey> prefetchColumns(StoredGroup firstGroup) {
+    Set<ColumnKey> keys = new HashSet<>();
+    for (StoredGroup group = firstGroup; group != null; group = group.findParent()) {
       if (group.findParent() == null || group.containsCell(sourceCell)) {
-        ColumnKey key = createKey(group);
-        cache.prefetchValue(key, () -> readColumn(key));
+        keys.add(group.createKey(source));
       }
     }
-  }
-
-  private ColumnKey createKey(StoredGroup group) {
-    StoredLevels levels = group.levels();
-    return new ColumnKey(
-        levels.findPartIndex(group.level(), group.groupIndex(), source),
-        source % levels.getPartWidth(group.level(), group.groupIndex()));
+    keys.forEach(key -> cache.prefetchValue(key, () -> readColumn(key)));
+    return keys;
   }
 
   private UpwardSearch readSeeds(ColumnKey key, int coreCount) {
@@ -191,7 +196,8 @@ final class SourceSweeps implements SourceDistances {
   private long[] readColumn(ColumnKey key) {
     return cache.getValue(
         key,
-        () -> SourceBatchPart.readColumn(batchParts, key.partIndex, key.sourceInPart).distances(),
+        () ->
+            SourceBatchPart.readColumn(batchParts, key.partIndex(), key.sourceInPart()).distances(),
         words -> 8L * words.length);
   }
 }

@@ -5,7 +5,6 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.DistanceChecksum;
 import io.deltaspan.format.result.SourceBatchPart;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -65,14 +64,6 @@ record StoredColumns(
       searches.add(StoredColumn.decodeSearch(layout, column.distances(), coreCount));
     }
     return new StoredColumns(partOfSource, sources, checksums, searches);
-  }
-
-  StoredColumns selectLanes(int[] lanes) {
-    return new StoredColumns(
-        partOfSource,
-        Arrays.stream(lanes).map(lane -> sources[lane]).toArray(),
-        Arrays.stream(lanes).map(lane -> checksums[lane]).toArray(),
-        Arrays.stream(lanes).mapToObj(searches::get).toList());
   }
 
   /** Throws {@code DATA_LOST} unless the {@code summaries} of a whole sweep have the checksums. */

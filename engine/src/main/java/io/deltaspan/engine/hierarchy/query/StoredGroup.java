@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group of the index, with what a batch stored of it. The group is always swept whole, so its
+ * One group of the index, with what a batch stored of it. Its own sweeps are whole, so their
  * checksums verify the rows of its members.
  */
 record StoredGroup(
@@ -30,7 +30,7 @@ record StoredGroup(
   private record SweepKey(int level, int groupIndex, IntList sources)
       implements PartSource.DerivedKey<List<byte[]>> {}
 
-  private record ColumnKey(int level, int groupIndex, int source)
+  private record SourceKey(int level, int groupIndex, int source)
       implements PartSource.DerivedKey<long[]> {}
 
   /** Cuts {@code sources} into blocks for {@link #readMemberRows}. */
@@ -48,6 +48,12 @@ record StoredGroup(
 
   int getIndexPart() {
     return getIndexLevel(level).firstPart() + groupIndex;
+  }
+
+  ColumnKey createKey(int source) {
+    return new ColumnKey(
+        levels.findPartIndex(level, groupIndex, source),
+        source % levels.getPartWidth(level, groupIndex));
   }
 
   boolean containsCell(int cellIndex) {
@@ -89,7 +95,7 @@ record StoredGroup(
     GroupIndex index = loadIndex();
     long[] distances =
         batchParts.getDerived(
-            new ColumnKey(level, groupIndex, source),
+            new SourceKey(level, groupIndex, source),
             () -> sweepSource(index.program(), source),
             column -> (long) Long.BYTES * column.length);
     int[] localIndexes = index.program().localIndexes();

@@ -2,6 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.SweepProgram;
+import java.util.Arrays;
 
 /**
  * Finds the positions of a program's vertices and slots, since a slot is valid only in the order of
@@ -36,5 +37,11 @@ record SweepPositions(int[] positionOfVertex, int[] slotStarts, int[] positionsB
       positions[--starts[slots[position]]] = position;
     }
     return new SweepPositions(program.computePositions(), starts, positions);
+  }
+
+  /** Returns the index in {@link #positionsBySlot} of what {@code head} reads in a reused slot. */
+  int findWriter(int slot, int head) {
+    int index = Arrays.binarySearch(positionsBySlot, slotStarts[slot], slotStarts[slot + 1], head);
+    return (index < 0 ? ~index : index) - 1;
   }
 }
