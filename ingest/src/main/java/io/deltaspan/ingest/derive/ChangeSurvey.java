@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -116,13 +117,12 @@ public record ChangeSurvey(int[] sampledCells, int cellCount, int shardCount, in
   private static Sample sampleCells(int keyCount, IntFunction<IntStream> cellsOfKey) {
     int sampleCount = Math.min(keyCount, MAX_SAMPLE_COUNT);
     SortedMap<Integer, Integer> keyCountOfCell = new TreeMap<>();
-    for (long sample = 0; sample < sampleCount; sample++) {
-      cellsOfKey
-          .apply((int) (sample * keyCount / sampleCount))
-          .filter(cell -> cell >= 0)
-          .distinct()
-          .forEach(cell -> keyCountOfCell.merge(cell, 1, Integer::sum));
-    }
+    // Each lookup takes several round trips.
+    LongStream.range(0, sampleCount)
+        .mapToObj(sample -> (int) (sample * keyCount / sampleCount))
+        .gather(Gatherers.mapConcurrent(MAX_SAMPLE_COUNT, cellsOfKey::apply))
+        .flatMapToInt(cells -> cells.filter(cell -> cell >= 0).distinct())
+        .forEach(cell -> keyCountOfCell.merge(cell, 1, Integer::sum));
     long singletonCount = keyCountOfCell.values().stream().filter(count -> count == 1).count();
     return new Sample(
         keyCountOfCell.keySet().stream().mapToInt(Integer::intValue).toArray(),

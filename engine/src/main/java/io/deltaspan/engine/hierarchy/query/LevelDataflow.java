@@ -98,6 +98,10 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final IndexedBatchPlan plan;
   private final BatchMemos memos;
   private final int topLevel;
+
+  /** By level, from that of the cells, and by source. */
+  private final int[][] sourceGroups;
+
   private final ValueFetcher fetcher;
   private final LongAdder sweptArcCount = new LongAdder();
   private final LongAdder scannedArcCount = new LongAdder();
@@ -125,6 +129,13 @@ final class LevelDataflow implements ValueFetcher.Values {
     layout = snapshot.weightFormat().toDistanceLayout();
     summary = IndexSummary.load(indexParts, snapshot.countCells());
     topLevel = summary.levels.size();
+    sourceGroups = new int[topLevel + 1][];
+    sourceGroups[0] =
+        Arrays.stream(plan.sourceAddresses()).mapToInt(VertexAddress::getCellIndex).toArray();
+    for (int level = 0; level < topLevel; level++) {
+      sourceGroups[level + 1] =
+          Arrays.stream(sourceGroups[level]).map(getGroups(level)::findGroup).toArray();
+    }
     fetcher = new ValueFetcher(node, this);
   }
 
@@ -220,12 +231,19 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   /** Returns each source's upward search in a cell or group; empty if it starts elsewhere. */
   CompletableFuture<List<UpwardSearch>> listSearches(int level, int group, int from, int to) {
-    CompletableFuture<UpwardSearch> empty = CompletableFuture.completedFuture(UpwardSearch.EMPTY);
+    int[] inside =
+        IntStream.range(from, to).filter(source -> findGroup(level, source) == group).toArray();
     return FutureCache.collectResults(
-        IntStream.range(from, to)
-            .mapToObj(
-                source -> findGroup(level, source) == group ? getSearch(level, source) : empty)
-            .toList());
+            Arrays.stream(inside).mapToObj(source -> getSearch(level, source)).toList())
+        .thenApply(
+            found -> {
+              UpwardSearch[] all = new UpwardSearch[to - from];
+              Arrays.fill(all, UpwardSearch.EMPTY);
+              for (int index = 0; index < inside.length; index++) {
+                all[inside[index] - from] = found.get(index);
+              }
+              return Arrays.asList(all);
+            });
   }
 
   @Override
@@ -296,11 +314,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   private int findGroup(int level, int source) {
-    int group = VertexAddress.getCellIndex(plan.sourceAddresses()[source]);
-    for (int lower = 0; lower <= level; lower++) {
-      group = getGroups(lower).findGroup(group);
-    }
-    return group;
+    return sourceGroups[level - CELL_LEVEL][source];
   }
 
   private CompletableFuture<List<byte[]>> fetchBlocks(
