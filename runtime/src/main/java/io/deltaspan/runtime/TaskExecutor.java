@@ -137,22 +137,23 @@ public final class TaskExecutor implements AutoCloseable {
     }
 
     private boolean yieldsTo(Queue other) {
-      return shortStageCreditNanos > 0
-          && isLongStage()
+      return shortStageCreditNanos > 0 && isLongerThan(other);
+    }
+
+    private boolean isLongerThan(Queue other) {
+      return isLongStage()
           && other.isStage
-          && !other.isLongStage()
-          && other.weight >= weight;
+          && other.weight >= weight
+          && (!other.isLongStage() || SHORTER_FACTOR * other.usedNanos < usedNanos);
     }
 
     private void recordUse(long nanos) {
       boolean wasLong = isLongStage();
       usedNanos += nanos;
       long maxCreditNanos = SHORT_STAGE_FACTOR * LONG_STAGE_NANOS * threadCount;
-      if (wasLong) {
-        shortStageCreditNanos =
-            Math.min(maxCreditNanos, shortStageCreditNanos + SHORT_STAGE_FACTOR * nanos);
-      } else if (isLongStage()) {
-        shortStageCreditNanos = maxCreditNanos;
+      if (isLongStage() && backloggedQueues.stream().noneMatch(other -> other.isLongerThan(this))) {
+        long earnedNanos = SHORT_STAGE_FACTOR * (wasLong ? nanos : usedNanos);
+        shortStageCreditNanos = Math.min(maxCreditNanos, shortStageCreditNanos + earnedNanos);
       } else if (isStage) {
         shortStageCreditNanos = Math.max(0, shortStageCreditNanos - nanos);
       }

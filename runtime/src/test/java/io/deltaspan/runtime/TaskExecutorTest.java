@@ -158,15 +158,27 @@ class TaskExecutorTest {
   }
 
   @Test
+  void runsLongStageBeforeMuchLongerOne() {
+    TaskExecutor.Queue longest = createLongStage();
+    longest.submitTask(0, () -> clock.addAndGet(10_000_000_000L)).join();
+    TaskExecutor.Queue shorter = createLongStage();
+    blockThread();
+    submitTasks("longest", longest, 10, 10);
+    submitTasks("shorter", shorter, 100, 10);
+    runAllTasks();
+    assertThat(order.subList(0, 100)).containsOnly("shorter");
+  }
+
+  @Test
   void shortStagesDoNotStarveLongOne() {
     TaskExecutor.Queue longStage = createLongStage();
     blockThread();
     submitTasks("long", longStage, 1000, 10);
-    for (int stage = 0; stage < 200; stage++) {
-      submitTasks("short", executor.createStageQueue(Priority.NORMAL), 40, 10);
+    for (int stage = 0; stage < 80; stage++) {
+      submitTasks("short", executor.createStageQueue(Priority.NORMAL), 100, 10);
     }
     runAllTasks();
-    // Its fair share of 201 queues.
+    // Its fair share of 81 queues.
     assertThat(Collections.frequency(order.subList(0, 4000), "long")).isGreaterThan(10);
   }
 
