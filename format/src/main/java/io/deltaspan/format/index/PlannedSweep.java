@@ -23,7 +23,7 @@ public record PlannedSweep(
     output.putByte(SweepProgram.PLANNED_FLAG | directedFlag).putInt(ownedCoreCount);
     fronts.write(output);
     PatchedColumn.writeInts(output, topPlanIndexes);
-    sides.forEach(arcs -> arcs.write(output));
+    sides.forEach(arcs -> arcs.write(output, false));
   }
 
   /** Reads what follows the flags. */
@@ -32,13 +32,13 @@ public record PlannedSweep(
     FrontTree fronts = FrontTree.read(input);
     int[] topPlanIndexes = PatchedColumn.readInts(input);
     int positionCount = topPlanIndexes.length + fronts.getPivotCount();
-    SweepArcs inArcs = SweepArcs.read(input, positionCount, wordCount);
+    SweepArcs inArcs = SweepArcs.read(input, positionCount, wordCount, false);
     return new PlannedSweep(
         ownedCoreCount,
         fronts,
         topPlanIndexes,
         directed
-            ? List.of(inArcs, SweepArcs.read(input, positionCount, wordCount))
+            ? List.of(inArcs, SweepArcs.read(input, positionCount, wordCount, false))
             : List.of(inArcs));
   }
 

@@ -117,7 +117,8 @@ public final class SweepArcs {
     return 4L * starts.length + 4L * arcs.length + 8L * wideWeights.length;
   }
 
-  void write(ByteWriter output) {
+  /** {@code hasSlots} is false if the arcs name columns, as in a {@link PlannedSweep}. */
+  void write(ByteWriter output, boolean hasSlots) {
     int arcCount = getArcCount();
     output.putVarLong(maxWeight);
     PatchedColumn.writeBlocks(
@@ -128,7 +129,11 @@ public final class SweepArcs {
             block[index] = (long) starts[start + index + 1] - starts[start + index];
           }
         });
-    writeArcField(output, 0);
+    if (hasSlots) {
+      SlotColumn.write(output, arcs);
+    } else {
+      writeArcField(output, 0);
+    }
     if (!isWide(maxWeight, wordCount)) {
       writeArcField(output, 1);
       return;
@@ -162,7 +167,7 @@ public final class SweepArcs {
         });
   }
 
-  static SweepArcs read(ByteReader input, int positionCount, int wordCount) {
+  static SweepArcs read(ByteReader input, int positionCount, int wordCount, boolean hasSlots) {
     long maxWeight = input.getVarLong();
     int[] starts = new int[positionCount + 1];
     PatchedColumn.readBlocks(
@@ -175,7 +180,11 @@ public final class SweepArcs {
         });
     int arcCount = starts[positionCount];
     int[] arcs = new int[Math.multiplyExact(2, arcCount)];
-    readArcField(input, arcs, 0);
+    if (hasSlots) {
+      SlotColumn.read(input, arcs);
+    } else {
+      readArcField(input, arcs, 0);
+    }
     if (!isWide(maxWeight, wordCount)) {
       readArcField(input, arcs, 1);
       return new SweepArcs(starts, arcs, new long[0], maxWeight, wordCount);

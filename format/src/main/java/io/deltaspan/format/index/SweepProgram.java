@@ -122,11 +122,17 @@ public record SweepProgram(
         .putInt(ownedCoreCount)
         .putInt(inputCount)
         .putInt(slotCount);
-    PatchedColumn.writeInts(output, localIndexes);
+    PatchedColumn.writeColumn(
+        output,
+        localIndexes.length,
+        position -> {
+          int step = localIndexes[position] - (position == 0 ? 0 : localIndexes[position - 1]);
+          return step << 1 ^ step >> 31;
+        });
     PatchedColumn.writeInts(output, slots);
-    inArcs.write(output);
+    inArcs.write(output, true);
     if (isDirected()) {
-      outArcs.write(output);
+      outArcs.write(output, true);
     }
   }
 
@@ -140,11 +146,15 @@ public record SweepProgram(
     int slotCount = input.getInt();
     boolean patched = (flags & PATCHED_FLAG) != 0;
     int[] localIndexes = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
+    for (int position = 0, previous = 0; patched && position < localIndexes.length; position++) {
+      previous += localIndexes[position] >>> 1 ^ -(localIndexes[position] & 1);
+      localIndexes[position] = previous;
+    }
     int[] slots = patched ? PatchedColumn.readInts(input) : input.getPackedInts();
     Supplier<SweepArcs> arcReader =
         () ->
             patched
-                ? SweepArcs.read(input, slots.length, wordCount)
+                ? SweepArcs.read(input, slots.length, wordCount, true)
                 : PackedSweeps.readArcs(input, wordCount);
     SweepArcs inArcs = arcReader.get();
     SweepArcs outArcs = (flags & DIRECTED_FLAG) != 0 ? arcReader.get() : inArcs;
