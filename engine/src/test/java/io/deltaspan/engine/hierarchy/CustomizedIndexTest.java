@@ -27,6 +27,7 @@ import io.deltaspan.testing.TestGraph;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Builds indexes with the plans of an earlier snapshot, and compares them with Dijkstra. */
@@ -64,7 +65,7 @@ class CustomizedIndexTest {
   @Test
   void customizesSimilarWeightsAndContractsUnrelatedOnes() {
     SplittableRandom random = new SplittableRandom(1);
-    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("transport", 14, 1));
+    TestGraph graph = generateRoads(128, random);
     MemoryArtifact plans = planCells(TestSnapshots.createSnapshot(graph, 1, 100, 0));
     long[] weights = graph.edges().weights();
 
@@ -81,6 +82,26 @@ class CustomizedIndexTest {
     unrelated.verifyBatch(graph.drawVertexIds(20, random), 1, 1, false);
     assertThat(countCustomizedCells(unrelated)).isZero();
     assertThat(BuiltPart.readSize(unrelated.index(), 0).needsPlan()).isTrue();
+  }
+
+  @Test
+  void plansNoLattice() {
+    TestGraph graph = TestJobs.generateGraph(GraphGenerator.create("transport", 14, 1));
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, 100, 0);
+    assertThat(CustomizationPlan.load(planCells(snapshot), 0)).isEmpty();
+  }
+
+  /** Returns a square grid without a third of its edges. */
+  private static TestGraph generateRoads(int side, SplittableRandom random) {
+    return TestGraph.fromTriples(
+        false,
+        LongStream.range(0, 2L * side * (side - 1))
+            .filter(_ -> random.nextInt(3) > 0)
+            .flatMap(
+                edge ->
+                    LongStream.of(
+                        edge / 2, edge / 2 + (edge % 2 == 0 ? 1 : side), random.nextInt(1, 100)))
+            .toArray());
   }
 
   /** Most cells of random graphs are too small to be worth a plan. */

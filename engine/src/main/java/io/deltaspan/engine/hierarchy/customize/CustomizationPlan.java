@@ -35,18 +35,13 @@ public record CustomizationPlan(
   /** The parameters of {@link NestedDissection} and {@link FrontPlanner}. */
   private static final double DELAY = 0.4;
 
-  private static final int MAX_ROAD_DEGREE = 256;
-  private static final int MAX_LATTICE_DEGREE = 512;
+  private static final int MAX_DEGREE = 256;
 
-  /** Road networks leave 1.7 to 3.3 arcs per vertex, and lattices with highways 6 to 7.6. */
-  private static final double MAX_ROAD_ARCS_PER_VERTEX = 4.5;
-
-  private static final double MAX_LATTICE_ARCS_PER_VERTEX = 8;
+  /** Road networks leave 1.7 to 3.4 arcs per vertex, and lattices 5 to 8. */
+  private static final double MAX_ARCS_PER_VERTEX = 4.5;
 
   /** The trial's arcs per arc of a contraction; more would enlarge the index. */
-  private static final double MAX_ROAD_ARC_RATIO = 1.25;
-
-  private static final double MAX_LATTICE_ARC_RATIO = 1.65;
+  private static final double MAX_ARC_RATIO = 1.25;
 
   /** With more edges in the top, as a share of the cell's, a contraction is cheaper. */
   private static final double MAX_TOP_SHARE = 0.45;
@@ -63,21 +58,11 @@ public record CustomizationPlan(
   /** A core may have this share of the sweep's arcs more than a contraction's. */
   private static final double CORE_TOLERANCE = 0.005;
 
-  /**
-   * Returns whether a cell's customization may be cheaper than this contraction of it was. That of
-   * a lattice has 1.5 times the arcs, which slows a sweep of exact sums by as much as the build
-   * gains.
-   */
+  /** Returns whether a cell's customization may be much cheaper than this contraction of it was. */
   public static boolean isWorthPlanning(ContractedCell contracted) {
-    int arcCount = countArcs(contracted);
-    double maxArcsPerVertex =
-        contracted.wordCount() == 1 ? MAX_LATTICE_ARCS_PER_VERTEX : MAX_ROAD_ARCS_PER_VERTEX;
-    return arcCount < maxArcsPerVertex * contracted.order().length
+    int arcCount = contracted.inArcs().getCount();
+    return arcCount < MAX_ARCS_PER_VERTEX * contracted.order().length
         && contracted.coreSources().length < arcCount / 10;
-  }
-
-  private static int countArcs(ContractedCell contracted) {
-    return contracted.inArcs().starts()[contracted.order().length];
   }
 
   /**
@@ -95,10 +80,8 @@ public record CustomizationPlan(
     NeighborLists graph =
         NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
     int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
-    int arcCount = countArcs(contracted);
-    boolean isRoad = arcCount < MAX_ROAD_ARCS_PER_VERTEX * order.length;
-    FrontTree fronts =
-        FrontPlanner.planFronts(graph, order, isRoad ? MAX_ROAD_DEGREE : MAX_LATTICE_DEGREE);
+    int arcCount = contracted.inArcs().getCount();
+    FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
       return new Part.Writer().encode();
     }
@@ -107,7 +90,7 @@ public record CustomizationPlan(
         new CustomizationPlan(
             fronts,
             (int) (MAX_TOP_SHARE * edgeCount),
-            (int) ((isRoad ? MAX_ROAD_ARC_RATIO : MAX_LATTICE_ARC_RATIO) * arcCount),
+            (int) (MAX_ARC_RATIO * arcCount),
             (int) (1.1 * contracted.coreSources().length + CORE_TOLERANCE * arcCount));
     return trial
         .customizeCell(cell, IntUnaryOperator.identity(), arithmetic, directed, checkAborted)

@@ -39,6 +39,6 @@ public record CustomizedCell(
 
   /** Counts the incoming arcs of the sweep. */
   int countArcs() {
-    return pivots.countIncomingArcs() + top.inArcs().starts()[top.order().length];
+    return pivots.countIncomingArcs() + top.inArcs().getCount();
   }
 }
