@@ -40,3 +40,17 @@ The SDK does not continue a response that is cut, so `S3InputStream` does. Its t
 The SDK's client is created at the first request, so a node without `s3://` locations and the command line never load it.
 
 A worker reads one range at a time, of 0.75 to 16 MiB. That was only run on loopback; with 30 ms per request, the smallest would limit a worker to about 20 MB/s.
+
+## Speed
+
+`transport` at scale 23, seed 77, with its index, a depot run and a tree: 302 parts, 510 MB. Three cores of a host with a load of 79 on 32, and one disk for the nodes and the location.
+Three nodes back up, and four restore two copies. Beside each job, one `dd` moved the same bytes with `conv=fsync` or `iflag=direct`. The jobs' own seconds; the command adds 0.35.
+
+| | Job | `dd` | Share of its speed |
+|---|---|---|---|
+| Create | 0.92, 0.95, 0.92 | 0.73, 0.75, 0.78 | 79 to 85% |
+| Create again | 0.07, with no part | | |
+| Verify | 0.47, 0.47, 0.43 | 0.37, 0.39, 0.41 | 80 to 95% |
+| Restore | 3.5, 2.4, 2.2 | 1.4, 1.7, 1.5 | 40% in new JVMs, then 68 and 71% |
+
+A backup reads its parts from the page cache here. Separate machines and the speed of S3 were not measured.

@@ -85,13 +85,19 @@ class Rows:
         # Path would turn "./-", the name of a file, into "-".
         path = Path.cwd() / "-" if path == "./-" else parse_path(path)
         file_format = select_format(path, file_format)
-        export = self._create_export(file_format, verbatim_ids)
         with open_output(path) as file:
-            if file_format == "csv":
-                self._write_csv(export, file)
-            else:
-                self._write_stream(export, file)
+            self.write_stream(file, file_format=file_format, verbatim_ids=verbatim_ids)
         return path
+
+    def write_stream(
+        self, file: IO[bytes], *, file_format: FileFormat = "csv", verbatim_ids: bool = False
+    ) -> None:
+        """Write the bytes of :meth:`export_file` to an open binary file."""
+        export = self._create_export(file_format, verbatim_ids)
+        if file_format == "csv":
+            self._write_csv(export, file)
+        else:
+            self._write_stream(export, file)
 
     def export_on_server(
         self,

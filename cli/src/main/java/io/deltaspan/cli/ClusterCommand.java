@@ -125,10 +125,25 @@ final class ClusterCommand extends RecoveryCommands {
       description =
           "Move a node's data and duties to the others. It may be stopped once 'cluster wait' returns.",
       footer = {"%nExample:", "  deltaspan cluster drain 7"})
-  void drainNode(
-      @Parameters(paramLabel = "NODE", description = "The id in 'cluster status'.") int nodeId) {
+  void drainNodes(
+      @Parameters(paramLabel = "NODE", arity = "0..1", description = "The id in 'cluster status'.")
+          @Nullable Integer nodeId,
+      @Option(
+              names = "--machine",
+              paramLabel = "NAME",
+              description = "Drain all nodes of this machine.")
+          @Nullable String machine) {
+    requireUsage((nodeId == null) != (machine == null), "pass either NODE or --machine");
     DeltaspanClient client = createClient();
-    client.drainNode(nodeId);
+    List<Integer> nodeIds =
+        nodeId != null
+            ? List.of(nodeId)
+            : client.getClusterStatus().nodes().stream()
+                .filter(node -> node.machine().equals(machine))
+                .map(ClusterStatus.Node::id)
+                .toList();
+    requireUsage(!nodeIds.isEmpty(), "the cluster has no machine '" + machine + "'");
+    nodeIds.forEach(client::drainNode);
     printStatus(client);
   }
 

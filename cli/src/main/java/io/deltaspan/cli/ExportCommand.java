@@ -207,7 +207,7 @@ final class ExportCommand extends BaseCommand implements Runnable {
     ExportRequest filters =
         new ExportRequest(
             sourceIds,
-            lists.collectVertexIds(null, targetsFile, this::fetchSnapshot, getConsole()),
+            lists.readTargets(targetsFile, this::fetchSnapshot, getConsole()),
             maxDistance,
             nearest,
             selectedFormat,

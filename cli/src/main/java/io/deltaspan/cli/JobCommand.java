@@ -93,14 +93,23 @@ final class JobCommand extends BaseCommand {
 
   @Command(
       name = "cancel",
-      description = "Cancel a job that has not finished.",
+      description = "Cancel jobs that have not finished.",
       footer = {"%nExample:", "  deltaspan job cancel job-3"})
-  void cancelJob(@Parameters(paramLabel = "JOB", description = JOB_DESCRIPTION) String jobId) {
-    Job job = createClient().cancelJob(jobId);
-    if (!job.state().equals("cancelled")) {
-      getConsole().printNote("note: " + jobId + " had already finished; it stays " + job.state());
+  void cancelJobs(
+      @Parameters(paramLabel = "JOB", arity = "1..*", description = JOB_DESCRIPTION)
+          List<String> jobIds) {
+    List<Job> jobs = jobIds.stream().distinct().map(createClient()::cancelJob).toList();
+    for (Job job : jobs) {
+      if (!job.state().equals("cancelled")) {
+        getConsole()
+            .printNote("note: " + job.jobId() + " had already finished; it stays " + job.state());
+      }
     }
-    printJob(job);
+    if (jobIds.size() == 1) {
+      printJob(jobs.getFirst());
+    } else {
+      getConsole().printResult(jobs, TextFormats.formatJobs(jobs));
+    }
   }
 
   @Command(

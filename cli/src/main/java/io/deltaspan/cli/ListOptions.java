@@ -11,11 +11,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -27,6 +26,12 @@ final class ListOptions {
       description =
           "The column of the vertex ids in a list of several columns; A|B accepts either.")
   @Nullable String idColumn;
+
+  @Option(
+      names = "--target-id-column",
+      paramLabel = "NAME",
+      description = "--id-column of --targets-file, if that differs.")
+  @Nullable String targetIdColumn;
 
   @Option(
       names = "--skip-lines",
@@ -45,18 +50,30 @@ final class ListOptions {
       @Nullable Path file,
       Supplier<Snapshot> snapshot,
       Console console) {
-    if (file == null) {
-      return ids;
-    }
+    return file == null
+        ? ids
+        : Stream.concat(
+                Stream.ofNullable(ids).flatMap(List::stream),
+                readIds(file, idColumn, snapshot, console).stream())
+            .toList();
+  }
+
+  @Nullable List<String> readTargets(
+      @Nullable Path file, Supplier<Snapshot> snapshot, Console console) {
+    return file == null
+        ? null
+        : readIds(file, targetIdColumn != null ? targetIdColumn : idColumn, snapshot, console);
+  }
+
+  private List<String> readIds(
+      Path file, @Nullable String column, Supplier<Snapshot> snapshot, Console console) {
     IdList list =
         IdList.readFile(
             file,
-            new IdList.Options(idColumn, skipLineCount, keepTotals),
+            new IdList.Options(column, skipLineCount, keepTotals),
             () -> snapshot.get().idType().equals("text"));
     list.notes().forEach(note -> console.printNote("note: " + note));
-    List<String> allIds = new ArrayList<>(Objects.requireNonNullElse(ids, List.of()));
-    allIds.addAll(list.ids());
-    return allIds;
+    return list.ids();
   }
 
   /** Returns the pairs in {@code file}; {@code columns} has the entries of {@code --columns}. */

@@ -107,11 +107,17 @@ final class SnapshotCommand extends BaseCommand {
 
   @Command(
       name = "delete",
-      description = "Delete a snapshot that no job or result uses.",
+      description =
+          "Delete snapshots that no job or result uses. Stops at the first that cannot be deleted.",
       footer = {"%nExample:", "  deltaspan snapshot delete roads"})
-  void deleteSnapshot(
-      @Parameters(paramLabel = "NAME", description = "The snapshot's name.") String name) {
-    createClient().deleteSnapshot(name);
-    getConsole().printResult(Map.of("deleted", List.of(name)), "deleted snapshot " + name);
+  void deleteSnapshots(
+      @Parameters(paramLabel = "NAME", arity = "1..*", description = "A snapshot's name.")
+          List<String> names) {
+    List<String> distinctNames = names.stream().distinct().toList();
+    distinctNames.forEach(createClient()::deleteSnapshot);
+    getConsole()
+        .printResult(
+            Map.of("deleted", distinctNames),
+            "deleted snapshot " + String.join(", ", distinctNames));
   }
 }

@@ -71,8 +71,7 @@ final class SsspCommand extends BaseCommand implements Runnable {
             List.of());
     requireUsage(!ids.isEmpty(), "name at least one source with --source or --sources-file");
     List<String> targets =
-        lists.collectVertexIds(
-            null, targetsFile, () -> createClient().getSnapshot(snapshot), getConsole());
+        lists.readTargets(targetsFile, () -> createClient().getSnapshot(snapshot), getConsole());
     runJob(
         "sssp",
         new SsspRequest(snapshot, ids, delta, noIndex, priority.value)

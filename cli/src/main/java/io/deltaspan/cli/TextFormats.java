@@ -77,10 +77,17 @@ final class TextFormats {
 
   static String formatJobs(List<Job> jobs) {
     TextTable table =
-        new TextTable().addRow("job_id", "kind", "state", "snapshot", "user", "submitted_at");
+        new TextTable()
+            .addRow("job_id", "kind", "state", "snapshot", "user", "submitted_at", "elapsed_s");
     for (Job job : jobs) {
       table.addRow(
-          job.jobId(), job.kind(), job.state(), job.snapshot(), job.user(), job.submittedAt());
+          job.jobId(),
+          job.kind(),
+          job.state(),
+          job.snapshot(),
+          job.user(),
+          job.submittedAt(),
+          formatMillis(job.metrics().elapsedSeconds()));
     }
     return table.toString();
   }

@@ -304,6 +304,12 @@ public final class Catalog implements ReplicatedState {
   }
 
   public synchronized JobEntry getEntry(String jobId) {
+    if (snapshots.findSnapshot(jobId).isPresent() && jobIndex.findJob(jobId).isEmpty()) {
+      throw new DeltaspanException(
+          ErrorCode.NOT_FOUND,
+          "job %1$s does not exist; %1$s is a snapshot, so run sssp or mst on it, and pass that job's id"
+              .formatted(jobId));
+    }
     return jobIndex.getJob(jobId);
   }
 

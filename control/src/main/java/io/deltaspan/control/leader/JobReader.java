@@ -6,7 +6,6 @@ import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.JobFilter;
-import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads of jobs from the catalog and the scheduler. It reads no blob. */
@@ -49,16 +49,16 @@ record JobReader(Catalog catalog, Membership membership, Scheduler scheduler, St
 
   CatalogTotals getTotals() {
     Map<JobState, Long> jobCounts = new EnumMap<>(JobState.class);
-    Map<JobKind, JobEntry> latestOfKind = new LinkedHashMap<>();
+    SequencedMap<List<Object>, JobEntry> latestJobs = new LinkedHashMap<>();
     for (JobEntry entry : catalog.listAllJobs()) {
       jobCounts.merge(entry.status().state(), 1L, Long::sum);
       if (entry.status().state() == JobState.COMPLETE) {
-        latestOfKind.put(entry.status().kind(), entry);
+        latestJobs.putLast(List.of(entry.status().kind(), entry.status().user()), entry);
       }
     }
     return new CatalogTotals(
         jobCounts,
-        latestOfKind.values().stream().map(this::summarizeJob).toList(),
+        latestJobs.values().stream().map(this::summarizeJob).toList(),
         catalog.estimateSize().getTotalBytes(),
         Admission.computeCatalogLimit(membership.getMembers().values()),
         catalog.countUnmovedJobs());

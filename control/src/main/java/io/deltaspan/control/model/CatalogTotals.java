@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * Aggregates over all jobs.
  *
- * @param latestCompleteJobs the last submitted complete job of each kind
+ * @param latestCompleteJobs the last submitted complete job of each kind and user, in order
  * @param sizeBytes the estimated heap that the catalog takes on a voter
  * @param limitBytes the size at which submissions are refused
  * @param unmovedJobCount complete jobs whose details are not yet in blobs

@@ -98,6 +98,17 @@ public final class ClusterMetrics {
         "deltaspan_unmoved_jobs",
         "Complete jobs whose details are not yet in blobs.",
         totals::unmovedJobCount);
+    metrics.addGauges(
+        "deltaspan_last_success_timestamp_seconds",
+        "When the latest complete job of each kind and user was submitted.",
+        List.of("kind", "user"),
+        callback ->
+            totals
+                .latestCompleteJobs()
+                .forEach(
+                    job ->
+                        callback.call(
+                            job.submittedAtMillis() / 1000.0, job.kind().getName(), job.user())));
     addLastJobs(metrics, totals.latestCompleteJobs().stream().map(JobViews::describeJob).toList());
     return metrics.formatText();
   }

@@ -157,6 +157,11 @@ final class ListColumnResolver extends ColumnResolver {
         candidates = keys.size() == 1 && mayBeOwnKey(table, keys.getFirst()) ? List.of() : keys;
       }
     }
+    if (idColumn != null && idColumn.contains("|") && candidates.size() > 1) {
+      throw new InvalidRowException(
+          "--id-column matches the columns %s; name one, and that of --targets-file with --target-id-column"
+              .formatted(ColumnNames.quoteNames(header, candidates)));
+    }
     if (candidates.size() != 1) {
       throw new InvalidRowException(
           "%s; name the column of the vertex ids with --id-column NAME, out of %s"
