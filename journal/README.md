@@ -150,6 +150,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Output files and Python tables](client-files.md)
 - [Bounding what requests take from a node](request-limits.md)
 - [Backups](backups.md)
+- [Quotas and the audit log](audit-log.md)
 
 ## Bugs
 

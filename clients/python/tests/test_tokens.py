@@ -75,3 +75,14 @@ def test_only_an_administrator_may_confirm_a_recovery(cluster, client):
     with pytest.raises(deltaspan.ConflictError, match="waits for no absent voter"):
         client.accept_absent_voters(plan)
     client.resume_cluster()
+
+
+def test_reports_limits_usage_and_audit_events(client, snapshot_name):
+    token = client.create_token(snapshot_name, max_storage_bytes=5000, expires_after="2h")
+    assert (token.expires_at - token.created_at).total_seconds() == 7200
+    quotas = {usage.user: usage.max_storage_bytes for usage in client.list_usage()}
+    assert quotas[snapshot_name] == 5000
+    client.revoke_token(snapshot_name)
+    events = client.list_audit_events(since="1h", user=client.get_identity().user)
+    actions = {event.action for event in events if token.token_id in event.request + event.detail}
+    assert actions == {"createToken", "revokeToken"}

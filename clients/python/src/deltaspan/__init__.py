@@ -31,11 +31,12 @@ from deltaspan.models import (
 )
 from deltaspan.results import MstResult, ShortestPath, SsspResult
 from deltaspan.rows import Rows
-from deltaspan.tokens import DashboardToken, Identity, Token
+from deltaspan.tokens import AuditEvent, DashboardToken, Identity, Token, Usage
 
 __version__ = "0.3.0"
 
 __all__ = [
+    "AuditEvent",
     "BackupSummary",
     "BusyError",
     "Client",
@@ -67,6 +68,7 @@ __all__ = [
     "UnauthorizedError",
     "UnavailableError",
     "UnfinishedExport",
+    "Usage",
     "VerificationError",
     "WaitTimeoutError",
 ]

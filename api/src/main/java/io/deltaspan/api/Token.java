@@ -15,9 +15,12 @@ public record Token(
     boolean admin,
     Priority maxPriority,
     String createdAt,
+    @Nullable String expiresAt,
+    @Nullable Long maxStorageBytes,
     @Nullable String token) {
   public Token withoutSecret() {
-    return new Token(name, tokenId, role, admin, maxPriority, createdAt, null);
+    return new Token(
+        name, tokenId, role, admin, maxPriority, createdAt, expiresAt, maxStorageBytes, null);
   }
 
   @Override

@@ -104,6 +104,8 @@ public final class Main {
     commands.put("verify", VerifyCommand.class);
     commands.put("backup", BackupCommand.class);
     commands.put("token", TokenCommand.class);
+    commands.put("usage", UsageCommand.class);
+    commands.put("audit", AuditCommand.class);
     commands.put("dashboard", DashboardCommand.class);
     commands.put("completion", CompletionCommand.class);
     return commands;

@@ -2,6 +2,7 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
+import io.deltaspan.cli.launcher.ByteSizeConverter;
 import io.deltaspan.client.ClientConfig;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.OutputFiles;
@@ -10,6 +11,7 @@ import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +51,18 @@ final class TokenCommand extends BaseCommand {
                   "The highest priority of the token's jobs: low, normal (default) or high.")
           @Nullable Priority maxPriority,
       @Option(
+              names = "--max-storage",
+              paramLabel = "SIZE",
+              converter = ByteSizeConverter.class,
+              description = "Refuse the user's jobs beyond this size in 'usage', such as 200g.")
+          @Nullable Long maxStorageBytes,
+      @Option(
+              names = "--expires-after",
+              paramLabel = "DURATION",
+              converter = DurationConverter.class,
+              description = "The token's lifetime, such as 90d.")
+          @Nullable Duration lifetime,
+      @Option(
               names = "--inherit",
               description = "Own the jobs and snapshots of revoked tokens of this name.")
           boolean inherit,
@@ -67,7 +81,16 @@ final class TokenCommand extends BaseCommand {
     }
     DeltaspanClient client = getMain().createClient(config);
     ClientConfig current = ClusterCommand.refreshAddresses(config, client);
-    Token token = client.createToken(new TokenRequest(name, role, admin, inherit, maxPriority));
+    Token token =
+        client.createToken(
+            new TokenRequest(
+                name,
+                role,
+                admin,
+                inherit,
+                maxPriority,
+                maxStorageBytes,
+                lifetime == null ? null : lifetime.toSeconds()));
     String secret = Objects.requireNonNull(token.token());
     if (outputFile == null) {
       getConsole().printResult(token, secret);
@@ -88,11 +111,17 @@ final class TokenCommand extends BaseCommand {
       footer = {"%nExample:", "  deltaspan token list --json"})
   void listTokens() {
     List<Token> tokens = createClient().listTokens();
-    TextTable table = new TextTable().addRow("name", "admin", "created_at", "role", "max_priority");
+    TextTable table =
+        new TextTable().addRow("name", "admin", "created_at", "role", "max_priority", "expires_at");
     tokens.forEach(
         token ->
             table.addRow(
-                token.name(), token.admin(), token.createdAt(), token.role(), token.maxPriority()));
+                token.name(),
+                token.admin(),
+                token.createdAt(),
+                token.role(),
+                token.maxPriority(),
+                Objects.toString(token.expiresAt(), "-")));
     getConsole().printResult(tokens, table.toString());
   }
 

@@ -114,7 +114,7 @@ class HelpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sn, snapshot", "token re, revoke", "sssp roads --no-i, --no-index"})
+  @CsvSource({"snaps, snapshot", "token re, revoke", "sssp roads --no-i, --no-index"})
   void completesInBash(String typed, String expected, @TempDir Path directory) throws Exception {
     Path script =
         Files.writeString(directory.resolve("completion.sh"), runCommand("deltaspan completion"));

@@ -2,8 +2,7 @@ package io.deltaspan.control;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Priority;
-import io.deltaspan.common.Role;
+import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.CatalogTotals;
 import io.deltaspan.control.model.ClusterView;
@@ -15,6 +14,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.model.Upload;
+import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import java.time.Duration;
 import java.util.List;
@@ -149,8 +149,10 @@ public interface ControlPlane {
   void resumeCluster(String suspensionId);
 
   /** Stores a token's hash; {@code CONFLICT} if the name has another token. */
-  TokenRecord createToken(
-      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority);
+  TokenRecord createToken(Command.IssueToken token);
+
+  /** Returns what each user with data or a quota stores, by name. */
+  List<UserUsage> listUsage();
 
   Optional<TokenRecord> findToken(String hash);
 

@@ -13,6 +13,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.agent.NodeIdentity;
+import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -110,10 +111,14 @@ class VoterLossTest {
   @Test
   void refusesARevokedTokenAfterARebuildFromAnOlderLog() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
-      cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
+      cluster
+          .getControlPlane()
+          .createToken(new Command.IssueToken("ana", "hash", Role.ANALYST, false, null));
       // This commit needs node 2, which then has the token too.
       cluster.killNode(1);
-      cluster.getControlPlane().createToken("bo", "other", Role.ANALYST, false, null);
+      cluster
+          .getControlPlane()
+          .createToken(new Command.IssueToken("bo", "other", Role.ANALYST, false, null));
       cluster.startNode(1);
       cluster.waitUntilHealthy();
       cluster.killNode(2);
@@ -134,8 +139,10 @@ class VoterLossTest {
       assertFails(
           ErrorCode.CONFLICT,
           "has been revoked",
-          () -> control.createToken("ana", "hash", Role.ANALYST, false, null));
-      control.createToken("bo", "new", Role.ANALYST, true, null);
+          () ->
+              control.createToken(
+                  new Command.IssueToken("ana", "hash", Role.ANALYST, false, null)));
+      control.createToken(new Command.IssueToken("bo", "new", Role.ANALYST, true, null));
       assertThat(control.listTokens()).extracting(TokenRecord::hash).containsExactly("new");
     }
   }
@@ -169,7 +176,9 @@ class VoterLossTest {
   @ExpectedFailure("the revoked token")
   void refusesARevokedTokenAfterAllLogsWereRestored() throws IOException {
     try (ControlCluster cluster = ControlCluster.start(directory, 3, 1, TIMINGS)) {
-      cluster.getControlPlane().createToken("ana", "hash", Role.ANALYST, false, null);
+      cluster
+          .getControlPlane()
+          .createToken(new Command.IssueToken("ana", "hash", Role.ANALYST, false, null));
       restoreLogsAfter(cluster, () -> cluster.getControlPlane().revokeToken("ana", null));
       assertThat(cluster.getControlPlane().findToken("hash")).as("the revoked token").isEmpty();
     }
@@ -257,7 +266,7 @@ class VoterLossTest {
       formerVoter.recoverCluster(formerVoter.recoverCluster(null).recoveryId());
       ControlPlane former = formerVoter.getControlPlane();
       waitUntil("the former voters lead", () -> catchThrowable(formerVoter::checkReady) == null);
-      former.createToken("ana", "hash", Role.ANALYST, false, null);
+      former.createToken(new Command.IssueToken("ana", "hash", Role.ANALYST, false, null));
 
       cluster.startNode(5);
       ControlNode worker = cluster.getNode(5).control();

@@ -47,9 +47,11 @@ import io.deltaspan.query.rows.SnapshotExporter;
 import io.deltaspan.query.rows.SplitService;
 import io.deltaspan.query.snap.SnapQuery;
 import io.deltaspan.runtime.TaskExecutor;
+import io.deltaspan.server.audit.AuditLog;
 import io.deltaspan.server.auth.Authenticator;
 import io.deltaspan.server.http.ApiRoutes;
 import io.deltaspan.server.http.ApiServer;
+import io.deltaspan.server.http.AuditRoutes;
 import io.deltaspan.server.http.HttpListener;
 import io.deltaspan.server.http.OperationRoutes;
 import io.deltaspan.server.http.ResultRoutes;
@@ -228,7 +230,7 @@ public final class NodeServer implements AutoCloseable {
 
     ApiRoutes routes =
         createRoutes(config, node, endpoint, blobs, cache, executor, inputs, types, metrics);
-    startApiServer(config, credentials, routes, metrics);
+    startApiServer(config, credentials, routes, metrics, endpoint);
     LOG.info("serving at {} on machine {}", config.advertisedAddress(), config.machine());
     node.addCopyListener(
         refusal -> {
@@ -329,20 +331,37 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void startApiServer(
-      NodeConfig config, ClusterCredentials credentials, ApiRoutes routes, NodeMetrics metrics)
+      NodeConfig config,
+      ClusterCredentials credentials,
+      ApiRoutes routes,
+      NodeMetrics metrics,
+      NettyEndpoint endpoint)
       throws IOException {
     ControlNode node = routes.node();
     Authenticator authenticator = new Authenticator(node.getControlPlane(), credentials);
     URI httpAddress = URI.create("//" + toHttpAddress(config.listenAddress()));
+    AuditRoutes audit =
+        new AuditRoutes(
+            node.getControlPlane(),
+            closeOnShutdown(
+                new AuditLog(
+                    config.dataDirectory(), endpoint, config.machine(), node::getKnownNodes)));
     List<Route> allRoutes =
-        new OperationRoutes(node, authenticator, metrics).extendRoutes(routes.listRoutes());
+        new OperationRoutes(node, authenticator, metrics)
+            .extendRoutes(
+                Stream.concat(routes.listRoutes().stream(), audit.listRoutes().stream()).toList());
     closeOnShutdown(
         new HttpListener(
             new InetSocketAddress(httpAddress.getHost(), httpAddress.getPort()),
             config.tls() ? credentials : null,
             HttpListener.Limits.forNode(config.threadCount(), config.memoryBytes()),
             new ApiServer(
-                allRoutes, authenticator, metrics, node::getAffiliation, config.memoryBytes())));
+                allRoutes,
+                authenticator,
+                metrics,
+                node::getAffiliation,
+                audit,
+                config.memoryBytes())));
   }
 
   /** Returns the HTTP address of the node at {@code address}: the next port. */

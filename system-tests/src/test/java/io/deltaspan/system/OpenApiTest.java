@@ -238,6 +238,8 @@ class OpenApiTest {
     String token = callOperation(200, "POST /v1/tokens", "{'name': 'described'}");
     callOperation(200, "POST /v1/dashboard-tokens", "{}");
     getBody("/v1/tokens");
+    getBody("/v1/usage");
+    getBody("/v1/audit-events?since_seconds=60&limit=5");
     revokeToken(token);
 
     assertThat(listOperations().keySet())

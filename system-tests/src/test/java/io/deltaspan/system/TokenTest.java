@@ -93,11 +93,12 @@ class TokenTest {
   private static Role getExpectedRole(String method, String path) {
     if (path.matches("/v1/(identity|cluster|metrics.*)")) {
       return Role.MONITOR;
-    } else if (path.matches("/v1/(tokens|nodes|cluster/).*")) {
+    } else if (path.matches(
+        "/v1/(tokens|nodes|cluster/|audit-events|jobs/(backup|verify_backup|restore)).*")) {
       return Role.ADMIN;
     }
     boolean onlyReads =
-        path.matches(".*/(export|export-plan|export-piece|dashboard-tokens|prune-plan)");
+        path.matches(".*/(export|export-plan|export-piece|flows|snap|dashboard-tokens|prune-plan)");
     return method.equals("GET") || onlyReads ? Role.READER : Role.ANALYST;
   }
 

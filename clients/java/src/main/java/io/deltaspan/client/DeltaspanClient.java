@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import io.deltaspan.api.AuditEvent;
 import io.deltaspan.api.BackupRequest;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
@@ -32,6 +33,7 @@ import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.Token;
 import io.deltaspan.api.TokenRequest;
 import io.deltaspan.api.UnfinishedExport;
+import io.deltaspan.api.Usage;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -595,6 +597,21 @@ public final class DeltaspanClient {
             null,
             HttpCall.CONTROL_TIMEOUT,
             HttpCall.ResponseReader.decodeJson(DashboardToken.class)));
+  }
+
+  public List<Usage> listUsage() {
+    return List.of(get("/v1/usage", Usage[].class));
+  }
+
+  /** Returns the latest events, the oldest first. Each filter may be null. */
+  public List<AuditEvent> listAuditEvents(
+      @Nullable Duration since, @Nullable String user, int limit) {
+    String query =
+        "?limit="
+            + limit
+            + (since == null ? "" : "&since_seconds=" + since.toSeconds())
+            + (user == null ? "" : "&user=" + encode(user));
+    return List.of(get("/v1/audit-events" + query, AuditEvent[].class));
   }
 
   public List<Token> listTokens() {

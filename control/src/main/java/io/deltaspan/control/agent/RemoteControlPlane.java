@@ -6,8 +6,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
-import io.deltaspan.common.Priority;
-import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.model.ArtifactRecord;
@@ -23,6 +21,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.model.Upload;
+import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
 import io.deltaspan.storage.BlobClient;
@@ -300,10 +299,13 @@ public final class RemoteControlPlane implements ControlPlane {
   }
 
   @Override
-  public TokenRecord createToken(
-      String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority) {
-    return commitIdempotent(
-        new Command.IssueToken(name, hash, role, inherit, maxPriority), TokenRecord.class);
+  public TokenRecord createToken(Command.IssueToken token) {
+    return commitIdempotent(token, TokenRecord.class);
+  }
+
+  @Override
+  public List<UserUsage> listUsage() {
+    return List.of(leader.callLeader(LeaderProtocol.LIST_USAGE, true));
   }
 
   @Override

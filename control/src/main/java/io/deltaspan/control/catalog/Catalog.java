@@ -413,6 +413,10 @@ public final class Catalog implements ReplicatedState {
     jobs.checkNamesUnbound(restored);
   }
 
+  public synchronized Optional<Long> findQuotaBytes(String user) {
+    return tokens.findToken(user).map(TokenRecord::findMaxStorageBytes);
+  }
+
   public synchronized List<TokenRecord> listTokens() {
     return tokens.listTokens();
   }

@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.control.model.TokenLimits;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.storage.BlobId;
 import java.util.List;
@@ -213,11 +214,22 @@ public sealed interface Command {
       Role role,
       boolean inherit,
       @Nullable Priority maxPriority,
-      @Nullable Boolean storedInherit)
+      @Nullable Boolean storedInherit,
+      @Nullable TokenLimits limits)
       implements Command {
     public IssueToken(
         String name, String hash, Role role, boolean inherit, @Nullable Priority maxPriority) {
-      this(name, hash, role, inherit, maxPriority, inherit ? Boolean.TRUE : null);
+      this(name, hash, role, inherit, maxPriority, null);
+    }
+
+    public IssueToken(
+        String name,
+        String hash,
+        Role role,
+        boolean inherit,
+        @Nullable Priority maxPriority,
+        @Nullable TokenLimits limits) {
+      this(name, hash, role, inherit, maxPriority, inherit ? Boolean.TRUE : null, limits);
     }
   }
 

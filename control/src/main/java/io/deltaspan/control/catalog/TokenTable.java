@@ -7,6 +7,7 @@ import io.deltaspan.control.model.TokenRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -38,7 +39,15 @@ final class TokenTable {
   TokenRecord createToken(Command.CreateToken command, long nowMillis) {
     return addToken(
         new TokenRecord(
-            command.name(), command.hash(), command.admin(), nowMillis, null, null, null, null));
+            command.name(),
+            command.hash(),
+            command.admin(),
+            nowMillis,
+            null,
+            null,
+            null,
+            null,
+            null));
   }
 
   /** Adds a token, and has {@code userRenamer} take from or give to it what its name has owned. */
@@ -58,7 +67,8 @@ final class TokenTable {
                 command.role(),
                 command.maxPriority(),
                 replaced == null ? command.storedInherit() : replaced.inherit(),
-                replaced == null ? null : replaced.listIds()));
+                replaced == null ? null : replaced.listIds(),
+                command.limits()));
     if (isRepeated) {
       if (token.resolveRole() != command.role() || token.maxPriority() != command.maxPriority()) {
         throw createConflict(
@@ -68,6 +78,10 @@ final class TokenTable {
                 + token.resolveRole()
                 + " and the maximum priority "
                 + token.resolveMaxPriority());
+      }
+      if (!Objects.equals(token.limits(), command.limits())) {
+        throw createConflict(
+            "this idempotency key created token " + name + " with another quota or lifetime");
       }
     } else if (command.inherit()) {
       if (replaced == null) {
@@ -126,6 +140,10 @@ final class TokenTable {
     }
     replaceableTokens.putAll(tokens);
     tokens.clear();
+  }
+
+  Optional<TokenRecord> findToken(String name) {
+    return Optional.ofNullable(tokens.get(name));
   }
 
   List<TokenRecord> listTokens() {

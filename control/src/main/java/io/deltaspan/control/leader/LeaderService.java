@@ -15,11 +15,13 @@ import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
+import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.protocol.AssignmentCodec;
 import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
+import io.deltaspan.control.scheduler.UsageCounter;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.control.term.TermClock;
 import io.deltaspan.storage.BlobClient;
@@ -126,6 +128,9 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
     registerRead(
         LeaderProtocol.GET_ARTIFACTS,
         ids -> Arrays.stream(ids).map(catalog::getArtifact).toArray(ArtifactRecord[]::new));
+    registerRead(
+        LeaderProtocol.LIST_USAGE,
+        _ -> UsageCounter.countUsage(catalog).values().toArray(UserUsage[]::new));
     registerRead(LeaderProtocol.LIST_TOKENS, _ -> catalog.listTokens().toArray(TokenRecord[]::new));
     registerRead(
         LeaderProtocol.FIND_TOKEN,

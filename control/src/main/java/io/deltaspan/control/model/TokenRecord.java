@@ -24,7 +24,8 @@ public record TokenRecord(
     @Nullable Role role,
     @Nullable Priority maxPriority,
     @Nullable Boolean inherit,
-    @Nullable List<String> replacedIds) {
+    @Nullable List<String> replacedIds,
+    @Nullable TokenLimits limits) {
   /** Marks the owner of a revoked user's data. No token's name has the character. */
   public static final String REVOKED_SUFFIX = "~revoked";
 
@@ -32,6 +33,10 @@ public record TokenRecord(
 
   /** Returns what distinguishes this token from the others that have had its name. */
   public String deriveId() {
+    return deriveId(hash);
+  }
+
+  public static String deriveId(String hash) {
     return hash.substring(0, Math.min(ID_LENGTH, hash.length()));
   }
 
@@ -40,6 +45,17 @@ public record TokenRecord(
     return Stream.concat(
             Stream.ofNullable(replacedIds).flatMap(List::stream), Stream.of(deriveId()))
         .toList();
+  }
+
+  /** Returns the time on the leader's wall clock from which the token is refused, if any. */
+  public @Nullable Long findExpiryMillis() {
+    return limits == null || limits.lifetimeSeconds() == null
+        ? null
+        : createdAtMillis + 1000 * limits.lifetimeSeconds();
+  }
+
+  public @Nullable Long findMaxStorageBytes() {
+    return limits == null ? null : limits.maxStorageBytes();
   }
 
   public Priority resolveMaxPriority() {

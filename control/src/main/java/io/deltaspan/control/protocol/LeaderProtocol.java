@@ -15,6 +15,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.control.model.Upload;
+import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.List;
@@ -155,6 +156,9 @@ public final class LeaderProtocol {
 
   public static final RpcMethod<Boolean, TokenRecord[]> LIST_TOKENS =
       RpcMethod.forJson("control.list_tokens", Boolean.class, TokenRecord[].class);
+
+  public static final RpcMethod<Boolean, UserUsage[]> LIST_USAGE =
+      RpcMethod.forJson("control.list_usage", Boolean.class, UserUsage[].class);
 
   /** Returns the token with the given hash, or none. */
   public static final RpcMethod<String, TokenRecord[]> FIND_TOKEN =

@@ -66,14 +66,14 @@ final class DeletionAdvice {
         .sum();
   }
 
-  private static LongStream streamResultIds(Catalog catalog, JobEntry entry) {
+  static LongStream streamResultIds(Catalog catalog, JobEntry entry) {
     return entry.detailsId() == 0
         ? entry.job().steps().stream().mapToLong(CommittedStage::artifactId)
         : catalog.findArtifact(entry.detailsId()).stream()
             .flatMapToLong(details -> LongStream.of(details.references()));
   }
 
-  private static LongStream streamIds(SnapshotRecord snapshot) {
+  static LongStream streamIds(SnapshotRecord snapshot) {
     return Stream.of(snapshot.load(), snapshot.index(), snapshot.conversion())
         .filter(Objects::nonNull)
         .mapToLong(CommittedStage::artifactId);

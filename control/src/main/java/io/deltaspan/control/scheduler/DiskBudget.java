@@ -12,6 +12,7 @@ import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.DiskStatus;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
+import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.control.placement.RepairCapacity;
 import io.deltaspan.storage.BlobSpace;
 import java.util.Arrays;
@@ -123,7 +124,10 @@ public final class DiskBudget {
       return;
     }
     releaseBytes(request);
-    long neededBytes = request.diskBytes() + request.getFollowUpDiskBytes();
+    long neededBytes = UsageCounter.countReservedBytes(request);
+    catalog
+        .findQuotaBytes(request.user())
+        .ifPresent(quotaBytes -> checkQuota(request.user(), neededBytes, quotaBytes));
     DiskStatus status = getStatus();
     if (neededBytes >= status.headroomBytes()) {
       boolean fitsLater = neededBytes < status.capacityBytes() - getTotals().dataBytes;
@@ -139,6 +143,26 @@ public final class DiskBudget {
                   getDeletionAdvice()));
     }
     bytesBySubmission.put(request, neededBytes);
+  }
+
+  private void checkQuota(String user, long neededBytes, long quotaBytes) {
+    UserUsage usage = UsageCounter.countUsage(catalog).get(user);
+    long usedBytes =
+        (usage == null ? 0 : usage.storedBytes() + usage.reservedBytes())
+            + bytesBySubmission.keySet().stream()
+                .filter(request -> request.user().equals(user))
+                .mapToLong(UsageCounter::countReservedBytes)
+                .sum();
+    if (usedBytes + neededBytes > quotaBytes) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          "the job needs about %s of disk per copy, and %s has used %s of a quota of %s, unfinished jobs included; delete results or snapshots, for example with 'deltaspan prune'"
+              .formatted(
+                  Admission.formatMebibytes(neededBytes),
+                  user,
+                  Admission.formatMebibytes(usedBytes),
+                  Admission.formatMebibytes(quotaBytes)));
+    }
   }
 
   public synchronized void releaseBytes(JobRequest request) {

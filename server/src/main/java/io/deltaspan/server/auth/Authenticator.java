@@ -12,6 +12,8 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import io.deltaspan.common.Role;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.model.TokenLimits;
 import io.deltaspan.control.model.TokenRecord;
 import io.deltaspan.transport.tls.ClusterCredentials;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +26,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -58,14 +59,15 @@ public final class Authenticator {
       Pattern.compile(GRANT_PREFIX + "([\\w-]+)\\.([0-9a-f]{32})");
   private static final Duration DEFAULT_GRANT_LIFETIME = Duration.ofHours(1);
   private static final Duration MAX_GRANT_LIFETIME = Duration.ofDays(1);
+  private static final Duration MAX_TOKEN_LIFETIME = Duration.ofDays(100_000);
 
   /** A leader whose clock is further behind a dashboard token's issuer must not prolong it. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}._@-]{0,63}");
 
-  /** The catalog's answer for one token; {@code identity} is null if it was revoked. */
-  private record Lookup(@Nullable Identity identity, long startNanos) {}
+  /** The catalog's answer for one token; {@code token} is null if it was revoked. */
+  private record Lookup(@Nullable TokenRecord token, long startNanos) {}
 
   /** The signed content of a dashboard token; {@code creatorHash} is null for the root token. */
   private record Grant(
@@ -93,7 +95,7 @@ public final class Authenticator {
     if (named.matches()
         && (isEqual(named.group(2), signText("signature", named.group(1)))
             || loadEarlierHashes().contains(hashToken(token)))) {
-      return requireUnrevoked(hashToken(token));
+      return requireValid(hashToken(token));
     }
     Matcher dashboard = DASHBOARD_TOKEN.matcher(token);
     if (dashboard.matches() && isEqual(dashboard.group(2), signGrant(dashboard.group(1)))) {
@@ -130,7 +132,7 @@ public final class Authenticator {
           "the dashboard's token has expired; run 'deltaspan dashboard' for a new one");
     }
     if (grant.creatorHash() != null) {
-      var _ = requireUnrevoked(grant.creatorHash());
+      var _ = requireValid(grant.creatorHash());
     }
     return new Identity(grant.user(), Role.READER, Priority.NORMAL);
   }
@@ -168,24 +170,40 @@ public final class Authenticator {
     return signText("dashboard", content + "\n" + credentials.clientToken());
   }
 
-  private Identity requireUnrevoked(String hash) {
+  private Identity requireValid(String hash) {
     long nowNanos = System.nanoTime();
     Lookup lookup = lookupsByHash.get(hash);
     if (lookup == null || nowNanos - lookup.startNanos() > CACHE_LIFETIME.toNanos()) {
-      Optional<Identity> identity =
-          control
-              .findToken(hash)
-              .map(
-                  token ->
-                      new Identity(token.name(), token.resolveRole(), token.resolveMaxPriority()));
-      lookup = new Lookup(identity.orElse(null), nowNanos);
+      lookup = new Lookup(control.findToken(hash).orElse(null), nowNanos);
       lookupsByHash.put(hash, lookup);
     }
-    Identity identity = lookup.identity();
-    if (identity == null) {
-      throw new DeltaspanException(ErrorCode.UNAUTHORIZED, "the token has been revoked");
+    TokenRecord token = lookup.token();
+    if (token == null) {
+      throw new DeltaspanException(
+          ErrorCode.UNAUTHORIZED,
+          "the token has been revoked (token_id %s)".formatted(TokenRecord.deriveId(hash)));
     }
-    return identity;
+    Long expiryMillis = token.findExpiryMillis();
+    if (expiryMillis != null && control.estimateLeaderWallMillis() >= expiryMillis) {
+      throw new DeltaspanException(
+          ErrorCode.UNAUTHORIZED,
+          "the token of %s expired at %s"
+              .formatted(token.name(), Instant.ofEpochMilli(expiryMillis)));
+    }
+    return new Identity(token.name(), token.resolveRole(), token.resolveMaxPriority());
+  }
+
+  private static @Nullable TokenLimits validateLimits(TokenRequest request) {
+    Long sizeBytes = request.maxStorageBytes();
+    Long seconds = request.lifetimeSeconds();
+    if ((sizeBytes != null && sizeBytes < 1)
+        || (seconds != null && (seconds < 1 || seconds > MAX_TOKEN_LIFETIME.toSeconds()))) {
+      throw new DeltaspanException(
+          ErrorCode.INVALID_INPUT,
+          "max_storage_bytes must be positive, and lifetime_seconds from 1 to "
+              + MAX_TOKEN_LIFETIME.toSeconds());
+    }
+    return sizeBytes == null && seconds == null ? null : new TokenLimits(sizeBytes, seconds);
   }
 
   public Token createToken(ControlPlane boundControl, TokenRequest request, String idempotencyKey) {
@@ -214,7 +232,13 @@ public final class Authenticator {
     String token = TOKEN_PREFIX + secret + signText("signature", secret);
     return describeToken(
         boundControl.createToken(
-            request.name(), hashToken(token), role, request.inherit(), request.maxPriority()),
+            new Command.IssueToken(
+                request.name(),
+                hashToken(token),
+                role,
+                request.inherit(),
+                request.maxPriority(),
+                validateLimits(request))),
         token);
   }
 
@@ -244,6 +268,7 @@ public final class Authenticator {
 
   private static Token describeToken(TokenRecord record, @Nullable String token) {
     String createdAt = Instant.ofEpochMilli(record.createdAtMillis()).toString();
+    Long expiryMillis = record.findExpiryMillis();
     return new Token(
         record.name(),
         record.deriveId(),
@@ -251,6 +276,8 @@ public final class Authenticator {
         record.admin(),
         record.resolveMaxPriority(),
         createdAt,
+        expiryMillis == null ? null : Instant.ofEpochMilli(expiryMillis).toString(),
+        record.findMaxStorageBytes(),
         token);
   }
 

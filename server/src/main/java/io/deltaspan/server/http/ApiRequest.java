@@ -43,6 +43,7 @@ final class ApiRequest implements AutoCloseable {
   private final Authenticator authenticator;
   private final OpenExchanges openExchanges;
   private final List<Runnable> releases = new ArrayList<>();
+  private @Nullable String authenticatedUser;
 
   ApiRequest(
       HttpExchange exchange,
@@ -158,7 +159,15 @@ final class ApiRequest implements AutoCloseable {
 
   /** Fails with {@code UNAUTHORIZED} unless the request has a valid token. */
   Identity getIdentity() {
-    return authenticator.authenticateToken(getToken(), () -> getHeader("Deltaspan-User", "root"));
+    Identity identity =
+        authenticator.authenticateToken(getToken(), () -> getHeader("Deltaspan-User", "root"));
+    authenticatedUser = identity.user();
+    return identity;
+  }
+
+  /** Returns the user that {@link #getIdentity} has found, if any. */
+  @Nullable String findAuthenticatedUser() {
+    return authenticatedUser;
   }
 
   void checkRole(@Nullable Role requiredRole) {

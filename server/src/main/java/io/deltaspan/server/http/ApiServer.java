@@ -29,6 +29,14 @@ import org.slf4j.LoggerFactory;
 
 /** Serves routes. It checks a request's token, role and length before it reads the body. */
 public final class ApiServer {
+  interface RequestObserver {
+    /**
+     * Called before {@code response} is sent, which may be a {@link DeltaspanException}. Does not
+     * block.
+     */
+    void observeRequest(Route route, ApiRequest request, Object response);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ApiServer.class);
   private static final Duration ROUTE_QUEUE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -39,6 +47,7 @@ public final class ApiServer {
   private final Authenticator authenticator;
   private final NodeMetrics metrics;
   private final Supplier<ClusterAffiliation> affiliationSupplier;
+  private final RequestObserver observer;
   private final RequestMemory memory;
   private final OpenExchanges openExchanges = new OpenExchanges();
 
@@ -48,7 +57,9 @@ public final class ApiServer {
       Authenticator authenticator,
       NodeMetrics metrics,
       Supplier<ClusterAffiliation> affiliationSupplier,
+      RequestObserver observer,
       long memoryBytes) {
+    this.observer = observer;
     this.routes = routes;
     this.authenticator = authenticator;
     this.metrics = metrics;
@@ -122,7 +133,9 @@ public final class ApiServer {
       if (route.role() != null) {
         request.checkQuery(route.listQueryNames());
       }
-      sendResponse(exchange, runHandler(route, request));
+      Object response = runHandler(route, request);
+      observer.observeRequest(route, request, response);
+      sendResponse(exchange, response);
     } catch (IOException failure) {
       LOG.debug("the connection of {} failed", route.getName(), failure);
     } catch (RuntimeException | OutOfMemoryError failure) {
@@ -133,6 +146,7 @@ public final class ApiServer {
       if (error.getCode() == ErrorCode.INTERNAL && !(failure instanceof UncheckedIOException)) {
         LOG.error("{} failed", exchange.getHead().uri(), failure);
       }
+      observer.observeRequest(route, request, error);
       exchange.sendError(
           error, route.description().hasIdempotencyKey() ? SUBMISSION_RETRY_SECONDS : 1);
     } finally {

@@ -105,6 +105,7 @@ class ApiServerTest {
                 new Authenticator(null, CREDENTIALS),
                 new NodeMetrics(null),
                 () -> ClusterAffiliation.NONE,
+                (_, _, _) -> {},
                 64 << 20));
   }
 
@@ -184,7 +185,7 @@ class ApiServerTest {
       value = {
         "/export | {} {\"targets\": [\"1\"]} | after the JSON object",
         "/export | {\"targets\": [\"1\"], \"targets\": null} | Duplicate field 'targets'",
-        "/export | {\"target\": [\"1\"]} | unknown field 'target'; the fields are edges_only, format, max_distance,",
+        "/export | {\"target\": [\"1\"]} | unknown field 'target'; the fields are base, edges_only,",
         "/export | {\"targets\": \"1\"} | field 'targets' must be an array",
         "/export | {\"targets\": [\"1\", [2]]} | field 'targets[1]' must be a string",
         "/export | {\"targets\": | malformed JSON at line 1, column 12",

@@ -1,0 +1,2 @@
+/** The record of changes, exports and refusals. */
+package io.deltaspan.server.audit;
