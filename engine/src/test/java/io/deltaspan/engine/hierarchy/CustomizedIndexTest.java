@@ -115,7 +115,7 @@ class CustomizedIndexTest {
           IntStream.range(arcs.layout().boundaryCount(), arcs.layout().firstHub()).toArray();
       FrontTree fronts =
           FrontPlanner.planFronts(
-              graph, NestedDissection.orderVertices(graph, interior, 0, () -> {}), 100);
+              graph, NestedDissection.orderVertices(graph, interior, 0, () -> {}), 100, () -> {});
       plans.writePart(
           PartId.pack(CustomizationPlan.LAYER, cell),
           new CustomizationPlan(fronts, Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)

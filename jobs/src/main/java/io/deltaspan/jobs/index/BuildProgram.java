@@ -15,6 +15,7 @@ import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +87,11 @@ final class BuildProgram implements TaskStageProgram {
     return new Outcome(
         outcome.output(),
         true,
-        PlanJob.prepareFollowUp(context.getJob(), layout, totals.unplannedCellCount()));
+        PlanJob.prepareFollowUp(
+            context.getJob(),
+            layout,
+            BitSet.valueOf(parameters.stage().changedCells()).cardinality(),
+            totals.unplannedCellCount()));
   }
 
   @Override

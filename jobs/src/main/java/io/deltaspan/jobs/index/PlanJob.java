@@ -43,10 +43,11 @@ public final class PlanJob implements JobType<JobSubmission> {
   private static final double MIN_UNPLANNED_CELL_SHARE = 0.1;
   private static final long PLAN_BYTES_PER_VERTEX = 6;
 
-  /** Returns the job that should follow {@code build}, if any. */
+  /** Returns the job that should follow {@code build}, if any. None follows a what-if's. */
   static @Nullable JobRequest prepareFollowUp(
-      JobRecord build, SnapshotLayout layout, int unplannedCellCount) {
+      JobRecord build, SnapshotLayout layout, int builtCellCount, int unplannedCellCount) {
     if (layout.edgeCount() < MIN_EDGE_COUNT
+        || 2L * builtCellCount <= layout.countCells()
         || unplannedCellCount < MIN_UNPLANNED_CELL_SHARE * layout.countCells()) {
       return null;
     }

@@ -81,7 +81,7 @@ public record CustomizationPlan(
         NeighborLists.create(cell.layout().getFirstGhost(), cell.sources(), cell.targets());
     int[] order = NestedDissection.orderVertices(graph, contracted.order(), DELAY, checkAborted);
     int arcCount = contracted.inArcs().getCount();
-    FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE);
+    FrontTree fronts = FrontPlanner.planFronts(graph, order, MAX_DEGREE, checkAborted);
     if (fronts.countEntries() > MAX_ENTRIES_PER_ARC * arcCount) {
       return new Part.Writer().encode();
     }

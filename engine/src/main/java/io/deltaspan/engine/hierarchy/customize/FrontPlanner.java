@@ -17,6 +17,7 @@ public final class FrontPlanner {
   private static final int LANE_COUNT = 16;
 
   private static final int FRONT_CYCLES = 300;
+  private static final int VERTICES_PER_CHECK = 1024;
 
   /** A front under construction, in local indexes. */
   private static final class Front {
@@ -65,10 +66,14 @@ public final class FrontPlanner {
    * The top consists of the vertices that are not in {@code order}, those that have more than
    * {@code maxDegree} neighbors when their turn comes, and the later neighbors of these.
    */
-  public static FrontTree planFronts(NeighborLists graph, int[] order, int maxDegree) {
+  public static FrontTree planFronts(
+      NeighborLists graph, int[] order, int maxDegree, Runnable checkAborted) {
     FrontPlanner planner = new FrontPlanner(graph, order);
     IntArrayList outer = new IntArrayList();
     for (int vertex : order) {
+      if (planner.ranks[vertex] % VERTICES_PER_CHECK == 0) {
+        checkAborted.run();
+      }
       planner.listLaterNeighbors(vertex, outer);
       if (planner.inTop[vertex] || outer.size() > maxDegree) {
         planner.inTop[vertex] = true;

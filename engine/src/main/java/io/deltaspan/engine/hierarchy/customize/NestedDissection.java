@@ -95,7 +95,7 @@ public final class NestedDissection {
 
   private void appendSides(int[] vertices, NeighborLists subgraph, IntArrayList separator) {
     IntArrayList[] lists = {new IntArrayList(), new IntArrayList(), separator};
-    byte[] sides = VertexSeparator.bisectGraph(subgraph);
+    byte[] sides = VertexSeparator.bisectGraph(subgraph, checkAborted);
     for (int index = 0; index < vertices.length; index++) {
       lists[sides[index]].add(vertices[index]);
     }

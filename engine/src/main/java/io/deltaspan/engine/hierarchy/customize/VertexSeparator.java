@@ -53,17 +53,18 @@ final class VertexSeparator {
   }
 
   /** Returns the side of each vertex. Neither side has all of them. */
-  static byte[] bisectGraph(NeighborLists graph) {
-    return new VertexSeparator(graph, selectAxis(graph)).findMinimumCut();
+  static byte[] bisectGraph(NeighborLists graph, Runnable checkAborted) {
+    return new VertexSeparator(graph, selectAxis(graph, checkAborted)).findMinimumCut(checkAborted);
   }
 
   /** Returns the positions along the one of four axes whose median has the fewest neighbors. */
-  private static int[] selectAxis(NeighborLists graph) {
+  private static int[] selectAxis(NeighborLists graph, Runnable checkAborted) {
     int count = graph.getVertexCount();
     int[] queue = new int[count];
     var _ = countHops(graph, 0, queue);
     int[] west = countHops(graph, queue[count - 1], queue);
     int[] east = countHops(graph, queue[count - 1], queue);
+    checkAborted.run();
     int remotest = 0;
     for (int vertex = 1; vertex < count; vertex++) {
       if (Math.min(west[vertex], east[vertex]) > Math.min(west[remotest], east[remotest])) {
@@ -75,6 +76,7 @@ final class VertexSeparator {
     int[] best = queue;
     int bestSize = Integer.MAX_VALUE;
     for (int[] axis : new int[][] {{1, 0}, {0, 1}, {1, 1}, {1, -1}}) {
+      checkAborted.run();
       int[] keys = new int[count];
       for (int vertex = 0; vertex < count; vertex++) {
         keys[vertex] =
@@ -138,7 +140,7 @@ final class VertexSeparator {
   }
 
   /** Each phase augments along disjoint paths. The last one finds none, and so marks a side. */
-  private byte[] findMinimumCut() {
+  private byte[] findMinimumCut(Runnable checkAborted) {
     IntArrayList sources = new IntArrayList();
     for (int vertex = 0; vertex < positions.length; vertex++) {
       if (positions[vertex] < sourceCount) {
@@ -151,6 +153,7 @@ final class VertexSeparator {
       }
     }
     for (boolean augmented = true; augmented; ) {
+      checkAborted.run();
       phase++;
       augmented = false;
       for (int index = 0; index < sources.size(); index++) {

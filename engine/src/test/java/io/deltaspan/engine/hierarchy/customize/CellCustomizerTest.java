@@ -255,7 +255,7 @@ class CellCustomizerTest {
     int[] order = NestedDissection.orderVertices(graph, interior, delay, () -> {});
     assertThat(Arrays.stream(order).sorted().toArray()).isEqualTo(interior);
     ByteWriter output = new ByteWriter();
-    FrontPlanner.planFronts(graph, order, maxDegree).write(output);
+    FrontPlanner.planFronts(graph, order, maxDegree, () -> {}).write(output);
     return FrontTree.read(new ByteReader(output.toByteArray()));
   }
 
