@@ -143,6 +143,9 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Tables and exports on one scatter-gather executor](scatter-gather.md)
 - [Distances and routes without sweeping whole cells](point-reads.md)
 - [The nearest source of every vertex](nearest-sources.md)
+- [Attributes, coordinates and snapping](attributes-and-coordinates.md)
+- [Inbound runs](inbound-runs.md)
+- [A forest over terminals](terminal-forests.md)
 - [Resolving vertex ids](vertex-resolution.md)
 - [Named tokens](tokens.md)
 - [Job traces](job-traces.md)

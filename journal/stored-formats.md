@@ -184,7 +184,7 @@ The second option was built. On a synthetic cell of 858,000 rows, decoding takes
 Sorting only the leading 33 bits and then the ties took the sort of doubles from 80 to 35. Interleaving the columns before the gather was no faster: its 20 MB leave the cache.
 The third option is the next step, then sorting only rows that a filter keeps.
 
-**Attributes and coordinates are only defined here.** No code writes or reads their layers yet.
+[Attributes and coordinates](attributes-and-coordinates.md) lists how their layers depart from this definition.
 
 ## Released data
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * handled; it is 0 in loads and verifications, and in an index build apart from its warm-up.
  *
  * @param intervals in order of time
- * @param workerGroups over the steps that had the workers of the last one
+ * @param workerGroups over the steps that had as many workers as the last one, with its machines
  * @param phases of the task stages, by step and then by their ends
  * @param slowWorker describes a worker that computed far longer than most
  */

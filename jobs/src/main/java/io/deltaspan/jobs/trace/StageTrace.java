@@ -262,7 +262,7 @@ public record StageTrace(
     List<String> machines = steps.getLast().machines;
     long[] totals = new long[2 * groupCount];
     steps.stream()
-        .filter(step -> step.workerCount == workerCount && step.machines.equals(machines))
+        .filter(step -> step.workerCount == workerCount)
         .forEach(step -> Exchange.Reducer.SUM.merge(totals, step.groupMaxima));
     return IntStream.range(0, groupCount)
         .mapToObj(
