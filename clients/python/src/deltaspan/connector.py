@@ -220,7 +220,7 @@ class NodeConnector:
         """Return a finished future, or None after a stall. A failed probe raises ``HTTPError``."""
         detector.record_activity()
         while True:
-            timeout = request.limit_timeout(_PROBE_INTERVAL_SECONDS)
+            timeout = request.limit_timeout(min(_PROBE_INTERVAL_SECONDS, probe_timeout / 2))
             if finished := wait(futures, timeout, FIRST_COMPLETED).done:
                 return finished.pop()
             if time.monotonic() >= request.deadline:

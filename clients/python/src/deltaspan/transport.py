@@ -37,6 +37,9 @@ logger = logging.getLogger("deltaspan")
 _SUSPICION_SECONDS = 20
 _MIN_PROBE_SECONDS = 2
 _MAX_PROBE_SECONDS = 10
+# A new client does not know which addresses are silent, so it leaves the first ones sooner.
+_FIRST_CONTACT_SECONDS = 0.4
+_MAX_SHORT_ATTEMPT_COUNT = 2
 _MAX_BACKOFF_SECONDS = 0.5
 _MIN_LIFETIME_SECONDS = 2
 _EXTENDED_LIFETIME_SECONDS = 30
@@ -235,8 +238,12 @@ class Transport:
         self, address: str, request: Request, attempts: _Attempts
     ) -> BaseHTTPResponse:
         """A change is not sent to a node without the revision; a read's response is returned."""
+        is_first_round = not (self._has_reached_cluster or attempts.round_count)
+        short_attempt_count = min(_MAX_SHORT_ATTEMPT_COUNT, len(self._addresses) - 1)
+        is_short = is_first_round and len(attempts.addresses_in_round) < short_attempt_count
+        contact_timeout = _FIRST_CONTACT_SECONDS if is_short else attempts.probe_timeout
         if request.has_side_effect:
-            timeout = request.limit_timeout(attempts.probe_timeout)
+            timeout = request.limit_timeout(contact_timeout)
             is_supported, leader_millis = self._connector.check_node(address, timeout)
             if not is_supported:
                 # A proxy may have answered, but it forwards a request that needs the token.
@@ -250,7 +257,8 @@ class Transport:
                 request = attempts.add_deadline(request, leader_millis, self._retry_timeout)
             date = {"Deltaspan-Client-Time": str(time.time_ns() // 1_000_000)}
             request = replace(request, headers={**request.headers, **date})
-        return self._connector.send_attempt(address, request, attempts.probe_timeout)
+            return self._connector.send_attempt(address, request, attempts.probe_timeout)
+        return self._connector.send_attempt(address, request, contact_timeout)
 
     def _select_address(self, attempts: _Attempts, preferred: Sequence[str], rotation: int) -> str:
         suspicion_start = time.monotonic() - _SUSPICION_SECONDS

@@ -112,6 +112,21 @@ class GrayFailureTest {
   }
 
   @Test
+  void excludesASlowLinkInsteadOfThePeerThatItMisses() {
+    int slow = (leader + 1) % CLUSTER_SIZE;
+    int peer = (leader + 2) % CLUSTER_SIZE;
+    cluster.network.cutLink(getAddress(slow), getAddress(peer));
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
+      if (index != slow) {
+        cluster.network.delayLink(getAddress(slow), getAddress(index), Duration.ofMillis(250));
+      }
+    }
+    cluster.getNode(slow).endpoint().getPeerHealth().recordSuspect(getAddress(peer));
+
+    awaitFault(slow, NodeFault.Kind.SLOW_LINK);
+  }
+
+  @Test
   void excludesBothHungDisksOfAZone() {
     List<Integer> indexes = List.of((leader + 1) % CLUSTER_SIZE, (leader + 2) % CLUSTER_SIZE);
     for (int index : indexes) {

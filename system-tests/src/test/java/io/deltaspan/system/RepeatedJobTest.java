@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
@@ -40,6 +41,8 @@ class RepeatedJobTest {
       voter.kill();
       reader.setPaused(false);
       FileUtils.copyDirectory(log.toFile(), backup.toFile());
+      Path identity = voter.getDataDirectory().resolve("node.json");
+      byte[] identityBackup = Files.readAllBytes(identity);
       cluster.startNodes();
       readerClient.awaitCompletion(job, ProgressListener.NONE);
       assertThat(exportForest(cluster, reader, job)).contains(",1,2,3", ",2,3,4");
@@ -47,10 +50,14 @@ class RepeatedJobTest {
       voter.kill();
       TemporaryCluster.deleteRecursively(log);
       Files.move(backup, log);
+      Files.write(identity, identityBackup);
       // Garbage collection deletes the first result, which the catalog does not know.
       listBlobs(cluster).stream()
           .filter(blob -> !snapshotBlobs.contains(blob))
           .forEach(File::delete);
+      cluster.getLauncher().startNode(voter);
+      waitUntil("the reader is reported", () -> voterClient.getClusterStatus().suspensionId() != null);
+      voterClient.resumeCluster();
       cluster.startNodes();
       voterClient.awaitCompletion(job, ProgressListener.NONE);
       for (LocalNode node : List.of(reader, voter)) {

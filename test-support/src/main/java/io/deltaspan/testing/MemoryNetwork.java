@@ -1,5 +1,6 @@
 package io.deltaspan.testing;
 
+import java.util.concurrent.locks.LockSupport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.rpc.PeerHealth;
@@ -24,6 +25,7 @@ public final class MemoryNetwork {
   private record Route(String destination, String methodName) {}
 
   private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final Map<Link, Duration> linkDelays = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<String> failingCallers = ConcurrentHashMap.newKeySet();
   private final Map<Route, String> redirections = new ConcurrentHashMap<>();
@@ -70,7 +72,13 @@ public final class MemoryNetwork {
     redirections.clear();
   }
 
+  /** Delays each request from {@code source} to {@code destination}. */
+  public void delayLink(String source, String destination, Duration delay) {
+    linkDelays.put(new Link(source, destination), delay);
+  }
+
   public void healLinks() {
+    linkDelays.clear();
     failingCallers.clear();
     cutLinks.clear();
   }
@@ -176,6 +184,7 @@ public final class MemoryNetwork {
         if (failingCallers.contains(address) && !destination.equals(address)) {
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
         }
+        LockSupport.parkNanos(linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
         deliveryHook.accept(destination, methodName);
         String actualAddress =
             redirections.getOrDefault(

@@ -23,6 +23,11 @@ final class FailoverTransport {
   private static final Duration SUSPICION_PERIOD = Duration.ofSeconds(20);
   private static final int MIN_PROBE_SECONDS = 2;
   private static final int MAX_PROBE_SECONDS = 10;
+
+  /** A new client does not know which addresses are silent, so it leaves the first ones sooner. */
+  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofMillis(400);
+
+  private static final int MAX_SHORT_ATTEMPT_COUNT = 2;
   private static final long MAX_BACKOFF_MILLIS = 500;
   private static final long BUSY_DELAY_MILLIS = 500;
   private static final int REPORTED_BUSY_COUNT = 4;
@@ -85,6 +90,7 @@ final class FailoverTransport {
     AttemptDeadlines deadlines = new AttemptDeadlines(System::nanoTime);
     String requestId = UUID.randomUUID().toString();
     DeltaspanException uploadRefusal = null;
+    int shortAttemptCount = Math.min(MAX_SHORT_ATTEMPT_COUNT, configuredAddresses.size() - 1);
     rounds:
     for (int round = 0; ; round++) {
       Duration probeTimeout =
@@ -95,9 +101,11 @@ final class FailoverTransport {
         if (uploadRefusal != null && isRecent(refusalNanosByAddress.get(address))) {
           continue;
         }
+        Duration contactTimeout =
+            !hasReachedCluster && shortAttemptCount-- > 0 ? FIRST_CONTACT_TIMEOUT : probeTimeout;
         try {
           Long leaderMillis =
-              call.changesCatalog() ? connector.fetchLeaderMillis(address, probeTimeout) : null;
+              call.changesCatalog() ? connector.fetchLeaderMillis(address, contactTimeout) : null;
           Long deadlineMillis = null;
           if (leaderMillis != null) {
             hasReachedCluster = true;
@@ -105,7 +113,7 @@ final class FailoverTransport {
                 deadlines.createDeadline(leaderMillis, attempts.getRemainingTime(retryTimeout));
           }
           T response =
-              connector.sendAttempt(address, call, requestId, deadlineMillis, probeTimeout);
+              connector.sendAttempt(address, call, requestId, deadlineMillis, call.changesCatalog() ? probeTimeout : contactTimeout);
           hasReachedCluster = true;
           failureNanosByAddress.remove(address);
           return response;

@@ -114,13 +114,14 @@ final class NodeConnector {
     try {
       exchanges.add(completions.submit(sender));
       Future<T> first;
-      while ((first = completions.poll(PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) == null) {
+      long intervalMillis = Math.min(PROBE_INTERVAL_MILLIS, probeTimeout.toMillis() / 2);
+      while ((first = completions.poll(intervalMillis, TimeUnit.MILLISECONDS)) == null) {
         boolean isResponsive = probeNode(address, requestId, probeTimeout, detector);
         if (exchanges.stream().anyMatch(Future::isDone)) {
           continue;
         }
         if (!isResponsive) {
-          throw new SocketTimeoutException("no response in " + probeTimeout.toSeconds() + " s");
+          throw new SocketTimeoutException("no response in " + probeTimeout.toMillis() + " ms");
         }
         if (call.allowsDuplicate() && detector.pollStall()) {
           exchanges.add(completions.submit(sender));

@@ -86,7 +86,13 @@ public final class HealthAgent {
   private static final double MAX_LOSS_RATIO = 0.001;
   private static final double HIGH_LOSS_RATIO = 0.01;
 
-  private static final Measurement BUSY = new Measurement(null, true, 0, 0);
+  /** Round trips count up to this, since the queue of a slow link lengthens them too. */
+  private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(10);
+
+  /** A transfer is given up after this many times its limit, which busy processors cannot explain. */
+  private static final int STALLED_TRANSFER_FACTOR = 4;
+
+  private static final Measurement BUSY = new Measurement(null, true, Long.MAX_VALUE, 0);
 
   private final RpcEndpoint endpoint;
   private final DiskMonitor disk;
@@ -276,21 +282,22 @@ public final class HealthAgent {
 
   private Measurement measureTransfers(String address, long roundTripNanos, double lossRatio) {
     // TCP needs several round trips to open its window.
-    long lateNanos = scaleDuration(LATE_TRANSFER) + 16 * roundTripNanos;
+    long lateNanos = scaleDuration(LATE_TRANSFER) + 16 * Math.min(roundTripNanos, scaleDuration(MAX_ROUND_TRIP));
+    long stalledNanos = STALLED_TRANSFER_FACTOR * lateNanos;
     long nanos = 0;
     for (int sizeBytes : TRANSFER_BYTES) {
       long startBytes = endpoint.countTransferredBytes() + sizeBytes;
       MachineCounters startCounters = MachineCounters.readCounters();
-      nanos = measureEcho(address, sizeBytes, 3 * lateNanos);
+      nanos = measureEcho(address, sizeBytes, lateNanos + 1);
       if (nanos > lateNanos) {
         // The first transfer may have had to connect, or have run in the interpreter.
         startBytes = endpoint.countTransferredBytes() + sizeBytes;
-        nanos = measureEcho(address, sizeBytes, 3 * lateNanos);
+        nanos = measureEcho(address, sizeBytes, stalledNanos);
       }
       if (nanos > lateNanos) {
         // Encrypting the large transfer takes as long when the workers leave no processor free.
-        if (sizeBytes > TRANSFER_BYTES[0] && startCounters.readIncrease().isProcessorBusy()) {
-          return BUSY;
+        if (sizeBytes > TRANSFER_BYTES[0] && nanos < stalledNanos && startCounters.readIncrease().isProcessorBusy()) {
+          return new Measurement(null, true, nanos, lossRatio);
         }
         String detail =
             "sending %d KiB to %s and back took at least %d ms"

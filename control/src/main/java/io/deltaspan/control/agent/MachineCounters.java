@@ -1,5 +1,6 @@
 package io.deltaspan.control.agent;
 
+import java.math.BigInteger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,24 +12,30 @@ import java.util.stream.LongStream;
  * The kernel's counters for this machine. All are zero where the operating system lacks them.
  *
  * @param sentCount TCP segments
- * @param idleTicks the part of {@code totalTicks} in which a processor had nothing to run
+ * @param idleTicks the part of {@code totalTicks} in which a processor of this process had nothing to run
  */
 record MachineCounters(long sentCount, long retransmittedCount, long idleTicks, long totalTicks) {
-  private static final int IDLE_COLUMN = 3;
-  private static final int IO_WAIT_COLUMN = 4;
+  private static final int IDLE_COLUMN = 4;
+  private static final int IO_WAIT_COLUMN = 5;
 
   static MachineCounters readCounters() {
     try {
       List<List<String>> tcp = readRows("/proc/net/snmp", "Tcp: ");
       ToLongFunction<String> column =
           name -> Long.parseLong(tcp.getLast().get(tcp.getFirst().indexOf(name)));
-      long[] ticks =
-          readRows("/proc/stat", "cpu ").getFirst().stream().mapToLong(Long::parseLong).toArray();
+      long idleTicks = 0;
+      long totalTicks = 0;
+      String mask = readRows("/proc/self/status", "Cpus_allowed:").getFirst().getFirst();
+ BigInteger processors = new BigInteger(mask.replace(",", ""), 16);
+      for (List<String> row : readRows("/proc/stat", "cpu").stream().skip(1).toList()) {
+        long[] fields = row.stream().mapToLong(Long::parseLong).toArray();
+        if (processors.testBit((int) fields[0])) {
+          idleTicks += fields[IDLE_COLUMN] + fields[IO_WAIT_COLUMN];
+          totalTicks += LongStream.of(fields).skip(1).sum();
+        }
+      }
       return new MachineCounters(
-          column.applyAsLong("OutSegs"),
-          column.applyAsLong("RetransSegs"),
-          ticks[IDLE_COLUMN] + ticks[IO_WAIT_COLUMN],
-          LongStream.of(ticks).sum());
+          column.applyAsLong("OutSegs"), column.applyAsLong("RetransSegs"), idleTicks, totalTicks);
     } catch (IOException | RuntimeException _) {
       return new MachineCounters(0, 0, 0, 0);
     }

@@ -179,6 +179,13 @@ public final class HealthMonitor {
           return true;
         }
         if (--remainingCount <= 0 && context.getNanos() - deadlineNanos >= 0) {
+          if (!fault.get().address().equals(suspect.reporterAddress())
+              && findHealthy(suspect.reporterAddress())
+                  .filter(reporter -> !checker.hasFaultyLink(reporter, suspect.address()))
+                  .isEmpty()) {
+            // The reporter's link is a suspect too, and has its own check.
+            return false;
+          }
           membership.recordFault(fault.get());
           return true;
         }

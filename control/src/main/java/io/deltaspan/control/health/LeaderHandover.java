@@ -79,7 +79,10 @@ final class LeaderHandover {
     }
     List<String> addresses = selectTestedAddresses(silentNodes);
     List<String> cutOff = addresses.isEmpty() ? List.of() : confirmCutOff(addresses);
-    if (!cutOff.isEmpty()) {
+    boolean isExplained =
+        cutOff.size() == 1
+            && membership.findMember(ownAddress).filter(leader -> checker.hasFaultyLink(leader, cutOff.getFirst())).isPresent();
+    if (!cutOff.isEmpty() && !isExplained) {
       boolean isKnown =
           silentNodes.stream()
               .filter(node -> cutOff.contains(node.getAddress()))

@@ -95,7 +95,8 @@ record NodeChecker(LeaderContext context, Membership membership) {
     if (measurement.fault() != null) {
       Measurement control = Futures.awaitResult(pendingControl);
       requireConclusive(
-          control.isHealthy()
+          // Late round trips alone may stem from busy processors, but a stalled transfer does not.
+          (measurement.nanos() == Long.MAX_VALUE ? control.isHealthy() : control.fault() == null)
               && control.nanos() < measurement.nanos() / SLOWNESS_FACTOR
               && control.lossRatio() < measurement.lossRatio() / SLOWNESS_FACTOR,
           List.of(measurement, control));
@@ -148,6 +149,17 @@ record NodeChecker(LeaderContext context, Membership membership) {
         unreachable.size() > 1
             ? NodeFault.createBrokenLink(reporter.getAddress(), peer.getAddress(), detail)
             : NodeFault.createBrokenLink(peer.getAddress(), reporter.getAddress(), detail));
+  }
+
+  /**
+   * Returns whether the link of {@code reporter} explains why it misses {@code peerAddress}. A slow
+   * or lossy link misses one healthy peer after another.
+   */
+  boolean hasFaultyLink(Member reporter, String peerAddress) {
+    return selectReferences(reporter, 0, Set.of(peerAddress)).stream()
+        .filter(reference -> !reference.equals(peerAddress))
+        .limit(1)
+        .anyMatch(reference -> measureLink(reporter.getAddress(), reference).fault() != null);
   }
 
   /**
