@@ -1,5 +1,6 @@
 package io.deltaspan.client;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -230,6 +231,19 @@ class FailoverTest {
               "user");
       assertThat(transport.send(call, List.of("127.0.0.1:" + paused.getLocalPort()), 0))
           .isEqualTo(body.length);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2000 ms", "3, 400 ms"})
+  void leavesASilentAddressSoonerAtTheFirstContactIfThereAreOthers(int addressCount, String expectedTimeout) throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"));
+        ServerSocket second = new ServerSocket(0, 16, paused.getInetAddress());
+        ServerSocket third = new ServerSocket(0, 16, paused.getInetAddress())) {
+      List<String> addresses =
+          Stream.of(paused, second, third).limit(addressCount).map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+      DeltaspanClient client = new DeltaspanClient(new ClientConfig(addresses, "token", null), Duration.ZERO);
+      assertThatThrownBy(client::listJobs).hasMessageContaining("no response in " + expectedTimeout);
     }
   }
 
