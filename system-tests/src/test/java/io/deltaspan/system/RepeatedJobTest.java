@@ -56,7 +56,8 @@ class RepeatedJobTest {
           .filter(blob -> !snapshotBlobs.contains(blob))
           .forEach(File::delete);
       cluster.getLauncher().startNode(voter);
-      waitUntil("the reader is reported", () -> voterClient.getClusterStatus().suspensionId() != null);
+      waitUntil(
+          "the reader is reported", () -> voterClient.getClusterStatus().suspensionId() != null);
       voterClient.resumeCluster();
       cluster.startNodes();
       voterClient.awaitCompletion(job, ProgressListener.NONE);

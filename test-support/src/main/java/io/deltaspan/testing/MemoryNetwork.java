@@ -1,6 +1,5 @@
 package io.deltaspan.testing;
 
-import java.util.concurrent.locks.LockSupport;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.transport.rpc.PeerHealth;
@@ -14,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +184,8 @@ public final class MemoryNetwork {
         if (failingCallers.contains(address) && !destination.equals(address)) {
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
         }
-        LockSupport.parkNanos(linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
+        LockSupport.parkNanos(
+            linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
         deliveryHook.accept(destination, methodName);
         String actualAddress =
             redirections.getOrDefault(

@@ -113,7 +113,12 @@ final class FailoverTransport {
                 deadlines.createDeadline(leaderMillis, attempts.getRemainingTime(retryTimeout));
           }
           T response =
-              connector.sendAttempt(address, call, requestId, deadlineMillis, call.changesCatalog() ? probeTimeout : contactTimeout);
+              connector.sendAttempt(
+                  address,
+                  call,
+                  requestId,
+                  deadlineMillis,
+                  call.changesCatalog() ? probeTimeout : contactTimeout);
           hasReachedCluster = true;
           failureNanosByAddress.remove(address);
           return response;

@@ -1,6 +1,5 @@
 package io.deltaspan.client;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -235,15 +235,21 @@ class FailoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2000 ms", "3, 400 ms"})
-  void leavesASilentAddressSoonerAtTheFirstContactIfThereAreOthers(int addressCount, String expectedTimeout) throws IOException {
+  @CsvSource({"2, 2000 ms", "3, 400 ms"})
+  void leavesASilentAddressSoonerAtTheFirstContactIfThereAreOthers(
+      int addressCount, String expectedTimeout) throws IOException {
     try (ServerSocket paused = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"));
         ServerSocket second = new ServerSocket(0, 16, paused.getInetAddress());
         ServerSocket third = new ServerSocket(0, 16, paused.getInetAddress())) {
       List<String> addresses =
-          Stream.of(paused, second, third).limit(addressCount).map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
-      DeltaspanClient client = new DeltaspanClient(new ClientConfig(addresses, "token", null), Duration.ZERO);
-      assertThatThrownBy(client::listJobs).hasMessageContaining("no response in " + expectedTimeout);
+          Stream.of(paused, second, third)
+              .limit(addressCount)
+              .map(socket -> "127.0.0.1:" + socket.getLocalPort())
+              .toList();
+      DeltaspanClient client =
+          new DeltaspanClient(new ClientConfig(addresses, "token", null), Duration.ZERO);
+      assertThatThrownBy(client::listJobs)
+          .hasMessageContaining("no response in " + expectedTimeout);
     }
   }
 

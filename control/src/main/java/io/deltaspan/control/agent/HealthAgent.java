@@ -89,7 +89,9 @@ public final class HealthAgent {
   /** Round trips count up to this, since the queue of a slow link lengthens them too. */
   private static final Duration MAX_ROUND_TRIP = Duration.ofMillis(10);
 
-  /** A transfer is given up after this many times its limit, which busy processors cannot explain. */
+  /**
+   * A transfer is given up after this many times its limit, which busy processors cannot explain.
+   */
   private static final int STALLED_TRANSFER_FACTOR = 4;
 
   private static final Measurement BUSY = new Measurement(null, true, Long.MAX_VALUE, 0);
@@ -282,7 +284,8 @@ public final class HealthAgent {
 
   private Measurement measureTransfers(String address, long roundTripNanos, double lossRatio) {
     // TCP needs several round trips to open its window.
-    long lateNanos = scaleDuration(LATE_TRANSFER) + 16 * Math.min(roundTripNanos, scaleDuration(MAX_ROUND_TRIP));
+    long lateNanos =
+        scaleDuration(LATE_TRANSFER) + 16 * Math.min(roundTripNanos, scaleDuration(MAX_ROUND_TRIP));
     long stalledNanos = STALLED_TRANSFER_FACTOR * lateNanos;
     long nanos = 0;
     for (int sizeBytes : TRANSFER_BYTES) {
@@ -296,7 +299,9 @@ public final class HealthAgent {
       }
       if (nanos > lateNanos) {
         // Encrypting the large transfer takes as long when the workers leave no processor free.
-        if (sizeBytes > TRANSFER_BYTES[0] && nanos < stalledNanos && startCounters.readIncrease().isProcessorBusy()) {
+        if (sizeBytes > TRANSFER_BYTES[0]
+            && nanos < stalledNanos
+            && startCounters.readIncrease().isProcessorBusy()) {
           return new Measurement(null, true, nanos, lossRatio);
         }
         String detail =

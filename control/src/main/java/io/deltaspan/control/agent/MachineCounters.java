@@ -1,7 +1,7 @@
 package io.deltaspan.control.agent;
 
-import java.math.BigInteger;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,7 +12,8 @@ import java.util.stream.LongStream;
  * The kernel's counters for this machine. All are zero where the operating system lacks them.
  *
  * @param sentCount TCP segments
- * @param idleTicks the part of {@code totalTicks} in which a processor of this process had nothing to run
+ * @param idleTicks the part of {@code totalTicks} in which a processor of this process had nothing
+ *     to run
  */
 record MachineCounters(long sentCount, long retransmittedCount, long idleTicks, long totalTicks) {
   private static final int IDLE_COLUMN = 4;
@@ -26,7 +27,7 @@ record MachineCounters(long sentCount, long retransmittedCount, long idleTicks, 
       long idleTicks = 0;
       long totalTicks = 0;
       String mask = readRows("/proc/self/status", "Cpus_allowed:").getFirst().getFirst();
- BigInteger processors = new BigInteger(mask.replace(",", ""), 16);
+      BigInteger processors = new BigInteger(mask.replace(",", ""), 16);
       for (List<String> row : readRows("/proc/stat", "cpu").stream().skip(1).toList()) {
         long[] fields = row.stream().mapToLong(Long::parseLong).toArray();
         if (processors.testBit((int) fields[0])) {

@@ -81,7 +81,10 @@ final class LeaderHandover {
     List<String> cutOff = addresses.isEmpty() ? List.of() : confirmCutOff(addresses);
     boolean isExplained =
         cutOff.size() == 1
-            && membership.findMember(ownAddress).filter(leader -> checker.hasFaultyLink(leader, cutOff.getFirst())).isPresent();
+            && membership
+                .findMember(ownAddress)
+                .filter(leader -> checker.hasFaultyLink(leader, cutOff.getFirst()))
+                .isPresent();
     if (!cutOff.isEmpty() && !isExplained) {
       boolean isKnown =
           silentNodes.stream()
