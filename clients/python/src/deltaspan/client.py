@@ -451,12 +451,13 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         sources: VertexIds,
         *,
         targets: VertexIds | None = None,
+        skip_unknown_ids: bool = False,
         direction: Literal["outbound", "inbound"] = "outbound",
         priority: Priority | None = None,
     ) -> SsspResult:
         """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
         job = self.submit_sssp(
-            snapshot, sources, targets=targets, direction=direction, priority=priority
+            snapshot, sources, targets=targets, skip_unknown_ids=skip_unknown_ids, direction=direction, priority=priority
         )
         return self.get_sssp_result(job)
 
@@ -466,6 +467,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         sources: VertexIds,
         *,
         targets: VertexIds | None = None,
+        skip_unknown_ids: bool = False,
         direction: Literal["outbound", "inbound"] = "outbound",
         delta: Weight | str | None = None,
         use_index: bool = True,
@@ -486,6 +488,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
             "sources": format_ids("sources", sources),
             "targets": None if targets is None else format_ids("targets", targets),
             "direction": None if direction == "outbound" else direction,
+            "skip_unknown_ids": skip_unknown_ids or None,
             "delta": format_weight(delta),
             "no_index": not use_index,
             "priority": priority,

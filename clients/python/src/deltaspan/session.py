@@ -30,7 +30,7 @@ _REINDEX_CALL = r'call reindex_snapshot("\1")'
 class Session:
     transport: Transport
     show_progress: bool | None
-    _noted_job_ids: set[str] = field(default_factory=set)
+    _logged_notes: set[tuple[str, str]] = field(default_factory=set)
 
     def create_bar(self, description: str, total: float | None, **options: Any) -> ProgressBar:
         """Return a progress bar. By default it is visible on a terminal and in a notebook."""
@@ -94,9 +94,9 @@ class Session:
         raise create_error(cause.code, f"{job.kind} {job_id}: {cause.message}", job)
 
     def _log_notes(self, job: Job) -> Job:
-        if job.notes and job.job_id not in self._noted_job_ids:
-            self._noted_job_ids.add(job.job_id)
-            for note in job.notes:
+        for note in job.notes:
+            if (job.job_id, note) not in self._logged_notes:
+                self._logged_notes.add((job.job_id, note))
                 logger.warning("%s: %s", job.job_id, _REINDEX_COMMAND.sub(_REINDEX_CALL, note))
         return job
 

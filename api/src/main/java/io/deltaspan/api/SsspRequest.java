@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param targets the job also stores the distances to these vertices, so that their export sweeps
  *     nothing
  * @param direction outbound if absent
+ * @param skipUnknownIds reports unknown sources and targets in a note of the job instead of an error
  */
 public record SsspRequest(
     String snapshot,
@@ -22,7 +23,8 @@ public record SsspRequest(
     @Nullable Priority priority,
     @Nullable Long snapshotId,
     @Nullable List<String> targets,
-    @Nullable Direction direction)
+    @Nullable Direction direction,
+ @Nullable Boolean skipUnknownIds)
     implements SnapshotQuery {
   /** Whether the distances lead from the sources, or to them. */
   public enum Direction {
@@ -42,7 +44,7 @@ public record SsspRequest(
       @Nullable String delta,
       boolean noIndex,
       @Nullable Priority priority) {
-    this(snapshot, sources, delta, noIndex, priority, null, null, null);
+    this(snapshot, sources, delta, noIndex, priority, null, null, null, null);
   }
 
   public SsspRequest(
@@ -52,15 +54,19 @@ public record SsspRequest(
 
   @Override
   public SsspRequest withSnapshotId(@Nullable Long id) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets, direction);
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets, direction, skipUnknownIds);
   }
 
   public SsspRequest withTargets(@Nullable List<String> ids) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids, direction);
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids, direction, skipUnknownIds);
   }
 
   public SsspRequest withDirection(@Nullable Direction newDirection) {
     return new SsspRequest(
-        snapshot, sources, delta, noIndex, priority, snapshotId, targets, newDirection);
+        snapshot, sources, delta, noIndex, priority, snapshotId, targets, newDirection, skipUnknownIds);
+  }
+
+  public SsspRequest withSkipUnknownIds(boolean skips) {
+    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, targets, direction, skips ? true : null);
   }
 }

@@ -49,6 +49,9 @@ final class SsspCommand extends BaseCommand implements Runnable {
 
   @Mixin ListOptions lists;
 
+  @Option(names = "--skip-unknown-ids", description = "Skip unknown sources and targets, with a note.")
+  boolean skipUnknownIds;
+
   @Option(
       names = "--delta",
       paramLabel = "D",
@@ -75,7 +78,7 @@ final class SsspCommand extends BaseCommand implements Runnable {
     runJob(
         "sssp",
         new SsspRequest(snapshot, ids, delta, noIndex, priority.value)
-            .withTargets(targets)
+            .withTargets(targets).withSkipUnknownIds(skipUnknownIds)
             .withDirection(direction),
         submission);
   }

@@ -1,6 +1,7 @@
 package io.deltaspan.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import org.jspecify.annotations.Nullable;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
@@ -39,27 +40,20 @@ final class TextFormats {
     return table;
   }
 
+  /** Prints the job and its result, and then how it ran. */
   static String formatJob(Job job) {
-    Object[] sections =
-        Stream.of(
-                job,
-                job.search(),
-                job.progress(),
-                job.error(),
-                job.metrics(),
-                job.summary(),
-                job.summary() == null ? null : job.summary().backup())
-            .filter(Objects::nonNull)
-            .toArray();
-    TextTable fields = tabulateFields(sections);
     Job.Summary summary = job.summary();
+    TextTable fields = tabulatePresent(job, job.progress(), job.error(), summary, summary == null ? null : summary.backup());
     if (summary != null && summary.violations() != null) {
       summary.violations().forEach(violation -> fields.addRow("violation", violation));
     }
-    if (summary == null || summary.sources() == null) {
-      return fields.toString();
-    }
-    return fields + "\n\n" + formatSources(summary.sources());
+    String sources =
+        summary == null || summary.sources() == null ? "" : formatSources(summary.sources()) + "\n\n";
+    return fields + "\n\n" + sources + tabulatePresent(job.search(), job.metrics());
+  }
+
+  private static TextTable tabulatePresent(@Nullable Object... sections) {
+    return tabulateFields(Stream.of(sections).filter(Objects::nonNull).toArray());
   }
 
   /** Shows only the first sources, so that the job's id stays on the screen. */

@@ -145,4 +145,9 @@ public interface JobType<R extends JobSubmission> {
   default Job.@Nullable Summary describeResult(JobRecord job) {
     return null;
   }
+
+  /** Returns what the user should know about {@code job}, whose summary is that of its result. */
+  default List<String> listNotes(JobRecord job, Job.@Nullable Summary summary) {
+    return List.of();
+  }
 }

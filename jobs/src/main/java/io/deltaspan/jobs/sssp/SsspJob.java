@@ -1,5 +1,8 @@
 package io.deltaspan.jobs.sssp;
 
+import java.util.Objects;
+import java.util.function.Consumer;
+import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
@@ -42,6 +45,8 @@ public final class SsspJob implements JobType<SsspRequest> {
 
   private static final int MAX_SOURCE_COUNT = 20_000;
 
+  private static final int MAX_NAMED_SOURCE_COUNT = 10;
+
   /** The targets are part of the job's log entry. */
   private static final int MAX_TARGET_COUNT = 100_000;
 
@@ -71,9 +76,11 @@ public final class SsspJob implements JobType<SsspRequest> {
             ? 0
             : Math.max(
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
+    List<String> notes = new ArrayList<>();
+    Consumer<String> skipListener = Boolean.TRUE.equals(request.skipUnknownIds()) ? notes::add : null;
     VertexResolver.Vertices sources =
-        services.resolver().resolveVertices(snapshot, "source", sourceNames);
-    long[] targetAddresses = resolveTargets(services, snapshot, request.targets());
+        services.resolver().resolveVertices(snapshot, "source", sourceNames, skipListener);
+    long[] targetAddresses = resolveTargets(services, snapshot, request.targets(), skipListener);
     List<NodeRecord> nodes = control.listNodes();
     SearchPlan plan =
         SearchPlans.predictPlan(
@@ -94,7 +101,9 @@ public final class SsspJob implements JobType<SsspRequest> {
             plan.lacksIndex(),
             plan,
             targetAddresses,
-            request.direction() == SsspRequest.Direction.INBOUND);
+            request.direction() == SsspRequest.Direction.INBOUND,
+ layout.vertexCount(),
+ notes.isEmpty() ? null : notes);
     boolean interactive = sources.addresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1);
     return submission.createRequest(
         snapshot.name(),
@@ -106,7 +115,7 @@ public final class SsspJob implements JobType<SsspRequest> {
   }
 
   private static long @Nullable [] resolveTargets(
-      SubmissionServices services, SnapshotRecord snapshot, @Nullable List<String> targets) {
+      SubmissionServices services, SnapshotRecord snapshot, @Nullable List<String> targets, @Nullable Consumer<String> skipListener) {
     if (targets == null || targets.isEmpty()) {
       return null;
     }
@@ -117,8 +126,9 @@ public final class SsspJob implements JobType<SsspRequest> {
           "a job stores the table of at most %d targets, not %d; pass them to the export only"
               .formatted(MAX_TARGET_COUNT, targets.size()));
     }
-    long[] addresses = services.resolver().resolveAddresses(snapshot, "target", names);
-    return Arrays.stream(addresses).sorted().distinct().toArray();
+    long[] addresses = services.resolver().resolveKnownAddresses(snapshot, "target", names, skipListener);
+    long[] known = Arrays.stream(addresses).filter(address -> address != VertexAddress.ABSENT).sorted().distinct().toArray();
+    return known.length == 0 ? null : known;
   }
 
   private static List<String> listSources(SsspRequest request) {
@@ -201,6 +211,32 @@ public final class SsspJob implements JobType<SsspRequest> {
   public JobTotals sumTotals(JobRecord job) {
     boolean hasSpec = job.state() == JobState.COMPLETE || !job.state().isTerminal();
     return JobTotals.sumStages(job, hasSpec ? SsspSpec.Search.decode(job) : null);
+  }
+
+  @Override
+  public List<String> listNotes(JobRecord job, Job.@Nullable Summary summary) {
+    if (summary == null && job.state().isTerminal()) {
+      return List.of();
+    }
+    SsspSpec.Search spec = SsspSpec.Search.decode(job);
+    List<String> notes = new ArrayList<>(Objects.requireNonNullElse(spec.notes(), List.of()));
+    List<Job.SourceSummary> sources = summary == null || summary.sources() == null ? List.of() : summary.sources();
+    List<String> isolated =
+        sources.stream()
+            .filter(source -> 100 * source.reachedCount() < spec.vertexCount())
+            .map(Job.SourceSummary::source)
+            .toList();
+    if (!isolated.isEmpty()) {
+      notes.add(
+          "%d of %d sources %s under 1%% of the vertices: %s%s"
+              .formatted(
+                  isolated.size(),
+                  sources.size(),
+                  spec.inbound() ? "are reached from" : "reach",
+                  String.join(", ", isolated.subList(0, Math.min(isolated.size(), MAX_NAMED_SOURCE_COUNT))),
+                  isolated.size() > MAX_NAMED_SOURCE_COUNT ? ", ..." : ""));
+    }
+    return notes;
   }
 
   @Override

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan at the submission; null in a job of release 0.1.0
  * @param inbound whether the distances lead to the sources; all reads then see the graph reversed
  * @param targetAddresses ascending; the vertices whose table the job stores, if any
+ * @param vertexCount that of the snapshot; 0 in a job of a release before 0.3.0
+ * @param notes about the unknown ids that the submission skipped; null if there are none
  */
 public record SsspSpec(
     WeightFormat weightFormat,
@@ -29,7 +31,9 @@ public record SsspSpec(
     boolean indexMissing,
     @Nullable SearchPlan plan,
     long @Nullable [] targetAddresses,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
+ @Nullable List<String> notes) {
   /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
   @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
   public record Search(
@@ -39,7 +43,9 @@ public record SsspSpec(
       boolean indexMissing,
       @Nullable SearchPlan plan,
       long @Nullable [] targetAddresses,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
+ @Nullable List<String> notes) {
     public static Search decode(JobRecord job) {
       return job.request().spec().unpackStrictly(Search.class);
     }

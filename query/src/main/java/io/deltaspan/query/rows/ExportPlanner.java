@@ -45,14 +45,15 @@ public record ExportPlanner(
     return new PairExporter(results, resolver, locator, splits, routes);
   }
 
-  ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+  ExportPlan planExport(ResultCatalog.Result result, ExportRequest listedRequest) {
+    ListedIds ids = new ListedIds(resolver, result, listedRequest);
+    ExportRequest request = ids.getRequest();
     if (ExportSelection.needsPairBlocks(result, request)) {
-      return getPairExporter().planExport(result, request);
+      return getPairExporter().planExport(result, ids);
     }
     ExportSelection selection = ExportSelection.parse(result, request);
     ExportRequest export = request.withoutTargets();
     List<String> targets = request.targets();
-    ListedIds ids = new ListedIds(resolver, result, request);
     List<ExportPiece> firstSplits =
         targets != null
             ? groupTargets(export, ids.resolveTargets())

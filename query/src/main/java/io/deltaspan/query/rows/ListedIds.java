@@ -29,8 +29,24 @@ final class ListedIds {
   ListedIds(VertexResolver resolver, ResultCatalog.Result result, ExportRequest request) {
     this.resolver = resolver;
     this.result = result;
-    this.request = request;
     skipsUnknownIds = Boolean.TRUE.equals(request.skipUnknownIds());
+    this.request = skipsUnknownIds ? dropUnknownSources(request) : request;
+  }
+
+  /** Keeps the sources if none is known, so that they are refused. */
+  private ExportRequest dropUnknownSources(ExportRequest original) {
+    List<String> sources = Objects.requireNonNullElse(original.sources(), List.of());
+    List<String> known = sources.stream().filter(id -> result.requireDistances().findSourceIndex(id) >= 0).toList();
+    if (known.isEmpty() || known.size() == sources.size()) {
+      return original;
+    }
+    notes.add("skipped %d listed source(s) that the job does not have".formatted(sources.size() - known.size()));
+    return original.withChanges(export -> export.sources = known);
+  }
+
+  /** Returns the request without the sources that are skipped. */
+  ExportRequest getRequest() {
+    return request;
   }
 
   List<String> getNotes() {

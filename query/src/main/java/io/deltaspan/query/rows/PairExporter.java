@@ -62,13 +62,13 @@ public record PairExporter(
   /** The cuts of one piece of {@code blocks[blockIndex]} by its rows, with its end. */
   private record RouteCuts(int blockIndex, LongArrayList ends) {}
 
-  ExportPlan planExport(ResultCatalog.Result result, ExportRequest request) {
+  ExportPlan planExport(ResultCatalog.Result result, ListedIds ids) {
+    ExportRequest request = ids.getRequest();
     ExportRequest.Pairs pairs = request.pairs();
     List<String> targets = request.targets();
     checkBase(request);
     PairSelection selection =
         PairSelection.parse(results, result, request, pairs != null || targets != null);
-    ListedIds ids = new ListedIds(resolver, result, request);
     List<CellBlock> blocks;
     if (pairs != null) {
       requireValid(

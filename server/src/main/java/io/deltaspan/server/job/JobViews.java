@@ -1,5 +1,6 @@
 package io.deltaspan.server.job;
 
+import java.util.stream.Stream;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
@@ -33,11 +34,13 @@ public final class JobViews {
   public static Job describeJob(JobTypes types, JobRecord job, long nowMillis) {
     JobType<?> type = types.getType(job.request());
     byte[] summary = job.status().summary();
+    Job.Summary result = job.state() == JobState.COMPLETE ? type.describeResult(job) : null;
     return createJob(
         job.status(),
         selectSnapshotId(job.status(), JobTotals.findCreatedSnapshotId(job)),
         summary != null ? JobTotals.decode(summary) : type.sumTotals(job),
-        job.state() == JobState.COMPLETE ? type.describeResult(job) : null,
+        result,
+ type.listNotes(job, result),
         nowMillis);
   }
 
@@ -50,7 +53,7 @@ public final class JobViews {
   public static Job describeJob(JobStatus job, long nowMillis) {
     JobTotals totals = JobTotals.decode(Objects.requireNonNull(job.summary()));
     return createJob(
-        job, selectSnapshotId(job, totals.createdSnapshotId()), totals, null, nowMillis);
+        job, selectSnapshotId(job, totals.createdSnapshotId()), totals, null, List.of(), nowMillis);
   }
 
   /** Returns {@code job} as the response to its submission showed it. */
@@ -84,6 +87,7 @@ public final class JobViews {
       @Nullable Long snapshotId,
       JobTotals totals,
       Job.@Nullable Summary summary,
+ List<String> notes,
       long nowMillis) {
     JobRecord.Failure failure = job.failure();
     return new Job(
@@ -105,7 +109,7 @@ public final class JobViews {
             ? null
             : totals.indexUse() == JobTotals.IndexUse.USED,
         totals.plan() == null ? null : SearchPlans.describePlan(totals.plan()),
-        listNotes(job, totals));
+        Stream.concat(listNotes(job, totals).stream(), notes.stream()).toList());
   }
 
   private static List<String> listNotes(JobStatus job, JobTotals totals) {
