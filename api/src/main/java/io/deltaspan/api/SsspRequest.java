@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param targets the job also stores the distances to these vertices, so that their export sweeps
  *     nothing
  * @param direction outbound if absent
- * @param skipUnknownIds reports unknown sources and targets in a note of the job instead of an error
+ * @param skipUnknownIds reports unknown sources and targets in a note of the job instead of an
+ *     error
  */
 public record SsspRequest(
     String snapshot,
@@ -24,7 +25,7 @@ public record SsspRequest(
     @Nullable Long snapshotId,
     @Nullable List<String> targets,
     @Nullable Direction direction,
- @Nullable Boolean skipUnknownIds)
+    @Nullable Boolean skipUnknownIds)
     implements SnapshotQuery {
   /** Whether the distances lead from the sources, or to them. */
   public enum Direction {
@@ -54,19 +55,38 @@ public record SsspRequest(
 
   @Override
   public SsspRequest withSnapshotId(@Nullable Long id) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, id, targets, direction, skipUnknownIds);
+    return new SsspRequest(
+        snapshot, sources, delta, noIndex, priority, id, targets, direction, skipUnknownIds);
   }
 
   public SsspRequest withTargets(@Nullable List<String> ids) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, ids, direction, skipUnknownIds);
+    return new SsspRequest(
+        snapshot, sources, delta, noIndex, priority, snapshotId, ids, direction, skipUnknownIds);
   }
 
   public SsspRequest withDirection(@Nullable Direction newDirection) {
     return new SsspRequest(
-        snapshot, sources, delta, noIndex, priority, snapshotId, targets, newDirection, skipUnknownIds);
+        snapshot,
+        sources,
+        delta,
+        noIndex,
+        priority,
+        snapshotId,
+        targets,
+        newDirection,
+        skipUnknownIds);
   }
 
   public SsspRequest withSkipUnknownIds(boolean skips) {
-    return new SsspRequest(snapshot, sources, delta, noIndex, priority, snapshotId, targets, direction, skips ? true : null);
+    return new SsspRequest(
+        snapshot,
+        sources,
+        delta,
+        noIndex,
+        priority,
+        snapshotId,
+        targets,
+        direction,
+        skips ? true : null);
   }
 }

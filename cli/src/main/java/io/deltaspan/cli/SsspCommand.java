@@ -49,7 +49,9 @@ final class SsspCommand extends BaseCommand implements Runnable {
 
   @Mixin ListOptions lists;
 
-  @Option(names = "--skip-unknown-ids", description = "Skip unknown sources and targets, with a note.")
+  @Option(
+      names = "--skip-unknown-ids",
+      description = "Skip unknown sources and targets, with a note.")
   boolean skipUnknownIds;
 
   @Option(
@@ -78,7 +80,8 @@ final class SsspCommand extends BaseCommand implements Runnable {
     runJob(
         "sssp",
         new SsspRequest(snapshot, ids, delta, noIndex, priority.value)
-            .withTargets(targets).withSkipUnknownIds(skipUnknownIds)
+            .withTargets(targets)
+            .withSkipUnknownIds(skipUnknownIds)
             .withDirection(direction),
         submission);
   }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The output of the commands without {@code --json}. */
 final class TextFormats {
@@ -43,12 +44,16 @@ final class TextFormats {
   /** Prints the job and its result, and then how it ran. */
   static String formatJob(Job job) {
     Job.Summary summary = job.summary();
-    TextTable fields = tabulatePresent(job, job.progress(), job.error(), summary, summary == null ? null : summary.backup());
+    TextTable fields =
+        tabulatePresent(
+            job, job.progress(), job.error(), summary, summary == null ? null : summary.backup());
     if (summary != null && summary.violations() != null) {
       summary.violations().forEach(violation -> fields.addRow("violation", violation));
     }
     String sources =
-        summary == null || summary.sources() == null ? "" : formatSources(summary.sources()) + "\n\n";
+        summary == null || summary.sources() == null
+            ? ""
+            : formatSources(summary.sources()) + "\n\n";
     return fields + "\n\n" + sources + tabulatePresent(job.search(), job.metrics());
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.api.Job;
@@ -472,7 +473,7 @@ class RouteExportTest {
     List<String> rows = new ArrayList<>();
     Map<String, BigDecimal> flows = new HashMap<>();
     BigDecimal unreached = BigDecimal.ZERO;
-    for (Pair pair : Stream.concat(listPairs(), listPairs()).toList()) {
+    for (Pair pair : listPairs().flatMap(pair -> Collections.nCopies(2, pair).stream()).toList()) {
       int count = random.nextInt(1, 500);
       long demand = format.float64() ? Double.doubleToLongBits(count / 7e3) : count;
       rows.add(formatIds(pair) + "," + demandFormat.format(demand));

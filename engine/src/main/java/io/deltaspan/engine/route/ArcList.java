@@ -63,8 +63,9 @@ public final class ArcList {
     return heads.size();
   }
 
+  @SuppressWarnings("EnumOrdinal")
   void addKind(ArcKind kind) {
-    kinds.add(KINDS.indexOf(kind));
+    kinds.add(kind.ordinal());
   }
 
   ArcKind getKind(int index) {

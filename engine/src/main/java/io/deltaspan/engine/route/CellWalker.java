@@ -3,7 +3,6 @@ package io.deltaspan.engine.route;
 import io.deltaspan.engine.route.RouteCells.Query;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.CellAttributes;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
@@ -11,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +26,7 @@ public final class CellWalker {
     long getMinimum(int source);
 
     /** Returns the {@link TightArcs} of each of the ascending {@code sources}, by source. */
-    Int2ObjectMap<TightArcs> loadTightArcs(IncomingArcs arcs, int[] sources);
+    Int2ObjectMap<TightArcs> loadTightArcs(int[] sources);
   }
 
   private static final int NO_ARC = -1;
@@ -48,12 +46,15 @@ public final class CellWalker {
   private final RouteOptions.Detail detail;
   private final DistanceLayout[] sumLayouts;
   private final long[][] attributeColumns;
-  private final long[] summand;
   private final ArcList output;
   private final byte[] states;
-  private final int[] descendingArcs;
   private final IntArrayList stack = new IntArrayList();
+
+  /** Depth-first, so a passed vertex directly follows the head of its arc. */
   private final IntArrayList visitedVertices = new IntArrayList();
+
+  /** That of each visited vertex. */
+  private final IntArrayList descendingArcs = new IntArrayList();
 
   private CellWalker(
       SnapshotLayout snapshot,
@@ -67,16 +68,13 @@ public final class CellWalker {
     arcs = IncomingArcs.load(snapshot, cells, cellIndex);
     layout = arcs.layout();
     detail = options.detail();
-    List<DistanceLayout> layouts = options.listSumLayouts();
-    sumLayouts = layouts.toArray(DistanceLayout[]::new);
+    sumLayouts = options.listSumLayouts().toArray(DistanceLayout[]::new);
     attributeColumns =
         options.attributes().stream()
-            .map(attribute -> CellAttributes.loadColumn(cells, cellIndex, attribute))
+            .map(attribute -> arcs.loadAttribute(cells, attribute))
             .toArray(long[][]::new);
-    summand = new long[layouts.stream().mapToInt(DistanceLayout::getWordCount).max().orElse(0)];
     output = new ArcList(sumLayouts.length);
     states = new byte[layout.firstHub()];
-    descendingArcs = new int[layout.firstHub()];
   }
 
   /**
@@ -99,7 +97,7 @@ public final class CellWalker {
       IncomingArcs arcs = IncomingArcs.load(snapshot, cells, query.cellIndex());
       Int2ObjectMap<TightArcs> tightArcs =
           distances.loadTightArcs(
-              arcs, listDistinct(Arrays.stream(inRange).map(index -> sources[index])));
+              listDistinct(Arrays.stream(inRange).map(index -> sources[index])));
       for (int index : inRange) {
         arithmetic.copyDistance(
             tightArcs.get(sources[index]).exposedDistances(),
@@ -149,7 +147,7 @@ public final class CellWalker {
       }
     }
     Int2ObjectMap<TightArcs> tightArcs =
-        distances.loadTightArcs(arcs, listDistinct(neededSources.build()));
+        distances.loadTightArcs(listDistinct(neededSources.build()));
     for (int index = 0, hubRank = 0; index < sources.length; index++) {
       int source = sources[index];
       if (vertices[index] >= 0) {
@@ -207,7 +205,7 @@ public final class CellWalker {
                 distance,
                 0);
         if (kind != ArcKind.SLACK) {
-          addArc(source, kind, arc, false);
+          addArc(source, kind, arc);
         }
       }
     }
@@ -230,76 +228,89 @@ public final class CellWalker {
       visitedVertices.add(vertex);
       boolean isRequested = states[vertex] == REQUESTED;
       if (getAddress(vertex) == sourceAddress || (listedCount >= prefetchCount && !isRequested)) {
-        descendingArcs[vertex] = NOT_EXPANDED;
+        descendingArcs.add(NOT_EXPANDED);
         states[vertex] = LISTED;
       } else {
-        expandVertex(vertex, tight);
+        descendingArcs.add(expandVertex(vertex, tight));
         boolean isListed = detail != RouteOptions.Detail.SUMS || states[vertex] == LISTED;
         listedCount += isListed && !isRequested ? 1 : 0;
       }
     }
     for (int index = 0; index < visitedVertices.size(); index++) {
       int vertex = visitedVertices.getInt(index);
-      if (descendingArcs[vertex] != NOT_EXPANDED
+      if (descendingArcs.getInt(index) != NOT_EXPANDED
           && (detail != RouteOptions.Detail.SUMS || states[vertex] != PASSED)) {
-        addCandidates(source, vertex, tight);
+        addCandidates(source, index, tight);
       }
     }
     visitedVertices.forEach(vertex -> states[vertex] = UNVISITED);
     visitedVertices.clear();
+    descendingArcs.clear();
   }
 
-  /** Finds the descending arc of {@code vertex}, and visits the tails of its candidates. */
-  private void expandVertex(int vertex, TightArcs tight) {
+  /** Returns the descending arc of {@code vertex}, and visits the tails of its candidates. */
+  private int expandVertex(int vertex, TightArcs tight) {
     int start = arcs.starts()[vertex];
     int end = arcs.starts()[vertex + 1];
     for (int arc = start; arc < end; arc++) {
       if (arcs.tails()[arc] >= layout.firstHub()) {
         visitVertex(vertex, LISTED);
       } else if (tight.getKind(arcs, arc) == ArcKind.DESCENDING) {
-        descendingArcs[vertex] = arc;
         if (detail != RouteOptions.Detail.LAST_ARC) {
           visitVertex(arcs.tails()[arc], PASSED);
         }
-        return;
+        return arc;
       }
     }
-    descendingArcs[vertex] = NO_ARC;
     visitVertex(vertex, LISTED);
     for (int arc = start; arc < end; arc++) {
       if (arcs.tails()[arc] < layout.firstHub() && tight.getKind(arcs, arc) == ArcKind.LEVEL) {
         visitVertex(arcs.tails()[arc], LISTED);
       }
     }
+    return NO_ARC;
   }
 
-  private void addCandidates(int source, int vertex, TightArcs tight) {
-    int descendingArc = descendingArcs[vertex];
+  private void addCandidates(int source, int visitIndex, TightArcs tight) {
+    int vertex = visitedVertices.getInt(visitIndex);
+    int descendingArc = descendingArcs.getInt(visitIndex);
     int end = descendingArc == NO_ARC ? arcs.starts()[vertex + 1] : descendingArc;
     for (int arc = arcs.starts()[vertex]; arc < end && states[vertex] != PASSED; arc++) {
       if (arcs.tails()[arc] >= layout.firstHub()) {
         addUnknownArc(
             source, arc, tight.exposedDistances(), TightArcs.findDistanceIndex(arcs, vertex));
       } else if (descendingArc == NO_ARC && tight.getKind(arcs, arc) == ArcKind.LEVEL) {
-        addArc(source, ArcKind.LEVEL, arc, false);
+        addArc(source, ArcKind.LEVEL, arc);
       }
     }
     if (descendingArc != NO_ARC) {
-      addArc(source, ArcKind.DESCENDING, descendingArc, detail == RouteOptions.Detail.SUMS);
+      addArc(source, ArcKind.DESCENDING, descendingArc);
+      if (detail == RouteOptions.Detail.SUMS) {
+        extendLastArc(visitIndex + 1);
+      }
     }
+  }
+
+  /** Extends the output's last arc back over the passed vertices from {@code visitIndex} on. */
+  private void extendLastArc(int visitIndex) {
+    int outputIndex = output.getArcCount() - 1;
+    int end = visitIndex;
+    for (; end < visitedVertices.size() && states[visitedVertices.getInt(end)] == PASSED; end++) {
+      addSummands(descendingArcs.getInt(end), outputIndex);
+    }
+    output.tails.set(outputIndex, getAddress(arcs.tails()[descendingArcs.getInt(end - 1)]));
   }
 
   private void addUnknownArc(int source, int arc, long[] headDistances, int headIndex) {
     int wordCount = arithmetic.getWordCount();
     if (getWeightKey(arc) <= headDistances[headIndex * wordCount]) {
-      addArc(source, ArcKind.UNKNOWN, arc, false);
+      addArc(source, ArcKind.UNKNOWN, arc);
       output.headDistances.addElements(
           output.headDistances.size(), headDistances, headIndex * wordCount, wordCount);
     }
   }
 
-  /** With {@code mergesRun}, the arc extends back over the passed vertices before it. */
-  private void addArc(int source, ArcKind kind, int arc, boolean mergesRun) {
+  private void addArc(int source, ArcKind kind, int arc) {
     int outputIndex = output.getArcCount();
     output.sources.add(source);
     output.addKind(kind);
@@ -311,21 +322,19 @@ public final class CellWalker {
         output.sums[sum].add(0);
       }
     }
-    int firstArc = arc;
-    addSummands(firstArc, outputIndex);
-    while (mergesRun && states[arcs.tails()[firstArc]] == PASSED) {
-      firstArc = descendingArcs[arcs.tails()[firstArc]];
-      addSummands(firstArc, outputIndex);
-    }
-    output.tails.add(getAddress(arcs.tails()[firstArc]));
+    addSummands(arc, outputIndex);
+    output.tails.add(getAddress(arcs.tails()[arc]));
   }
 
   private void addSummands(int arc, int outputIndex) {
     for (int sum = 0; sum < sumLayouts.length; sum++) {
-      long value = sum < attributeColumns.length ? attributeColumns[sum][arcs.positions()[arc]] : 1;
       long[] totals = output.sums[sum].elements();
-      sumLayouts[sum].convertWeight(value, summand, 0);
-      sumLayouts[sum].addDistances(totals, outputIndex, summand, 0, totals, outputIndex);
+      if (sum < attributeColumns.length) {
+        sumLayouts[sum].addDistances(
+            totals, outputIndex, attributeColumns[sum], arc, totals, outputIndex);
+      } else {
+        totals[outputIndex]++;
+      }
     }
   }
 

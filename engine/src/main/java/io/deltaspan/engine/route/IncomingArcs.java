@@ -4,7 +4,9 @@ import io.deltaspan.engine.graph.CellArcs;
 import io.deltaspan.engine.graph.Direction;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
+import io.deltaspan.format.snapshot.CellAttributes;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.Arrays;
@@ -15,6 +17,7 @@ import java.util.BitSet;
  *
  * @param starts the first arc of each head, then the number of arcs
  * @param weightWords the weights as distances
+ * @param zeroArcs those of zero weight
  * @param positions the position of each arc's row
  * @param exposedVertices ascending; the owned vertices that are hubs, or next to a hub or a ghost
  */
@@ -25,11 +28,15 @@ public record IncomingArcs(
     int[] heads,
     long[] weights,
     long[] weightWords,
+    BitSet zeroArcs,
     long[] edgeIds,
     int[] positions,
     int[] exposedVertices) {
   private record CacheKey(boolean directed, DistanceLayout arithmetic)
       implements PartSource.DerivedKey<IncomingArcs> {}
+
+  private record AttributeKey(int cellIndex, String name)
+      implements PartSource.DerivedKey<long[]> {}
 
   /** Returns a cell's arcs, from the node's cache when they are there. */
   public static IncomingArcs load(SnapshotLayout snapshot, PartSource cells, int cellIndex) {
@@ -71,6 +78,7 @@ public record IncomingArcs(
     int[] heads = new int[tails.length];
     long[] weights = new long[tails.length];
     long[] edgeIds = new long[tails.length];
+    BitSet zeroArcs = new BitSet();
     int[] positions = new int[tails.length];
     for (int arc = 0; arc < cell.getArcCount(); arc++) {
       for (int side = 0; side < sideCount && ends[0][arc] != ends[1][arc]; side++) {
@@ -80,6 +88,9 @@ public record IncomingArcs(
           tails[index] = ends[side][arc];
           heads[index] = head;
           weights[index] = cell.weights()[arc];
+          if (weights[index] == 0) {
+            zeroArcs.set(index);
+          }
           edgeIds[index] = cell.edgeIds()[arc];
           positions[index] = cell.arcIndexes()[arc] >>> 1;
         }
@@ -92,9 +103,22 @@ public record IncomingArcs(
         heads,
         weights,
         key.arithmetic().convertWeights(weights),
+        zeroArcs,
         edgeIds,
         positions,
         exposed.get(0, layout.ownedCount()).stream().toArray());
+  }
+
+  /** Returns the words of an attribute's value for each arc, from the cache of {@code cells}. */
+  long[] loadAttribute(PartSource cells, EdgeAttribute attribute) {
+    return cells.getDerived(
+        new AttributeKey(layout.cellIndex(), attribute.name()),
+        () -> {
+          long[] rows = CellAttributes.readColumn(cells, layout.cellIndex(), attribute);
+          long[] values = Arrays.stream(positions).mapToLong(position -> rows[position]).toArray();
+          return attribute.format().toDistanceLayout().convertWeights(values);
+        },
+        words -> 8L * words.length);
   }
 
   /** Returns the local index of a hub, or -1 if the cell has none of its edges. */

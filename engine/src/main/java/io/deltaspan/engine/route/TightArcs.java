@@ -1,8 +1,7 @@
 package io.deltaspan.engine.route;
 
-import static io.deltaspan.format.DistanceLayout.WORD_BITS;
-import static io.deltaspan.format.DistanceLayout.WORD_MASK;
-
+import io.deltaspan.engine.VectorSupport;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.format.DistanceLayout;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,76 +16,55 @@ import java.util.BitSet;
  * @param exposedDistances those of {@link IncomingArcs#exposedVertices}
  */
 public record TightArcs(long[] tightBits, BitSet absorbedArcs, long[] exposedDistances) {
-  /** {@code distances} has the unrounded distances of the cell's owned vertices. */
-  public static TightArcs compute(IncomingArcs arcs, DistanceLayout arithmetic, long[] distances) {
+  /** Returns the tight arcs of each lane of {@code distances}. */
+  public static TightArcs[] compute(
+      IncomingArcs arcs, DistanceLayout arithmetic, CellDistances distances) {
     int arcCount = arcs.starts()[arcs.layout().firstHub()];
-    long[] bits = new long[Math.ceilDiv(arcCount, Long.SIZE)];
-    BitSet absorbedArcs = new BitSet(0);
-    for (int word = 0; word < bits.length; word++) {
-      int start = word * Long.SIZE;
-      int end = Math.min(arcCount, start + Long.SIZE);
-      if (arithmetic.isFixedPoint()) {
-        bits[word] = compareWords(arcs, distances, start, end);
-      } else if (arithmetic.getWordCount() == 2) {
-        bits[word] = compareWordPairs(arcs, distances, start, end);
-      } else {
-        bits[word] = classifyArcs(arcs, arithmetic, distances, start, end, absorbedArcs);
+    int[] exposed = arcs.exposedVertices();
+    TightArcs[] lanes = new TightArcs[distances.width()];
+    for (int lane = 0; lane < lanes.length; lane++) {
+      long[] words = new long[exposed.length * arithmetic.getWordCount()];
+      for (int index = 0; index < exposed.length; index++) {
+        arithmetic.copyDistance(
+            distances.words(), distances.getIndex(exposed[index], lane), words, index);
+      }
+      lanes[lane] =
+          new TightArcs(new long[Math.ceilDiv(arcCount, Long.SIZE)], new BitSet(0), words);
+    }
+    if (VectorSupport.HAS_INTRINSICS
+        && arithmetic.isAssociative()
+        && arithmetic.getWordCount() <= 2) {
+      new TightArcScanner(arcs, arithmetic.getWordCount(), distances).scanArcs(arcCount, lanes);
+    } else {
+      for (int arc = 0; arc < arcCount; arc++) {
+        classifyArc(arcs, arithmetic, distances, arc, lanes);
       }
     }
-    return new TightArcs(
-        bits, absorbedArcs, arithmetic.selectDistances(distances, arcs.exposedVertices()));
+    return lanes;
   }
 
-  /** Branch-free. A sum that overflows equals no finite distance. */
-  private static long compareWords(IncomingArcs arcs, long[] distances, int start, int end) {
-    int[] tails = arcs.tails();
-    int[] heads = arcs.heads();
-    long[] weights = arcs.weightWords();
-    int maxTail = arcs.layout().firstHub() - 1;
-    long slackBits = 0;
-    for (int arc = start; arc < end; arc++) {
-      long slack = distances[Math.min(tails[arc], maxTail)] + weights[arc] - distances[heads[arc]];
-      slackBits |= (slack | -slack) >>> 63 << arc;
-    }
-    return ~slackBits;
-  }
-
-  private static long compareWordPairs(IncomingArcs arcs, long[] distances, int start, int end) {
-    int[] tails = arcs.tails();
-    int[] heads = arcs.heads();
-    long[] weights = arcs.weightWords();
-    int maxTail = arcs.layout().firstHub() - 1;
-    long slackBits = 0;
-    for (int arc = start; arc < end; arc++) {
-      int tail = 2 * Math.min(tails[arc], maxTail);
-      int head = 2 * heads[arc];
-      long lowSum = distances[tail + 1] + weights[2 * arc + 1];
-      long highSum = distances[tail] + weights[2 * arc] + (lowSum >>> WORD_BITS);
-      long slack = (highSum ^ distances[head]) | ((lowSum & WORD_MASK) ^ distances[head + 1]);
-      slackBits |= (slack | -slack) >>> 63 << arc;
-    }
-    return ~slackBits;
-  }
-
-  private static long classifyArcs(
+  private static void classifyArc(
       IncomingArcs arcs,
       DistanceLayout arithmetic,
-      long[] distances,
-      int start,
-      int end,
-      BitSet absorbedArcs) {
-    long bits = 0;
-    for (int arc = start; arc < end; arc++) {
-      int tail = Math.min(arcs.tails()[arc], arcs.layout().firstHub() - 1);
-      long weight = arcs.weights()[arc];
+      CellDistances distances,
+      int arc,
+      TightArcs[] lanes) {
+    int tail = arcs.tails()[arc];
+    long weight = arcs.weights()[arc];
+    for (int lane = 0; lane < lanes.length && tail < arcs.layout().firstHub(); lane++) {
       ArcKind kind =
-          ArcKind.classifyArc(arithmetic, distances, tail, weight, distances, arcs.heads()[arc]);
-      bits |= kind == ArcKind.SLACK ? 0 : 1L << arc;
+          ArcKind.classifyArc(
+              arithmetic,
+              distances.words(),
+              distances.getIndex(tail, lane),
+              weight,
+              distances.words(),
+              distances.getIndex(arcs.heads()[arc], lane));
+      lanes[lane].tightBits[arc >>> 6] |= kind == ArcKind.SLACK ? 0 : 1L << arc;
       if (kind == ArcKind.LEVEL && weight != 0) {
-        absorbedArcs.set(arc);
+        lanes[lane].absorbedArcs.set(arc);
       }
     }
-    return bits;
   }
 
   /** The arc's head must be reachable, and neither end may be a hub or a ghost. */
@@ -94,7 +72,7 @@ public record TightArcs(long[] tightBits, BitSet absorbedArcs, long[] exposedDis
     if ((tightBits[arc >>> 6] & 1L << arc) == 0) {
       return ArcKind.SLACK;
     }
-    return arcs.weights()[arc] == 0 || absorbedArcs.get(arc) ? ArcKind.LEVEL : ArcKind.DESCENDING;
+    return arcs.zeroArcs().get(arc) || absorbedArcs.get(arc) ? ArcKind.LEVEL : ArcKind.DESCENDING;
   }
 
   /** Returns the index of an exposed vertex in {@link #exposedDistances}. */

@@ -18,6 +18,11 @@ public interface BatchReader {
     return Arrays.stream(sources).mapToObj(source -> readWords(cellIndex, source)).toList();
   }
 
+  /** Returns {@link #readColumns} of 1 to 64 {@code sources} as rows. */
+  default CellDistances readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
+    return CellDistances.fromColumns(arithmetic, readColumns(cellIndex, sources));
+  }
+
   /** Returns a number that is equal for the cells that {@link #readTables} reads together. */
   int findGroupIndex(int cellIndex);
 

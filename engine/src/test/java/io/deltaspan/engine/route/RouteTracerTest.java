@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.route.RouteOptions.Detail;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -27,6 +28,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,11 +111,17 @@ class RouteTracerTest {
         }
 
         @Override
-        public Int2ObjectMap<TightArcs> loadTightArcs(IncomingArcs arcs, int[] sources) {
+        public Int2ObjectMap<TightArcs> loadTightArcs(int[] sources) {
           Int2ObjectMap<TightArcs> tightArcs = new Int2ObjectOpenHashMap<>();
+          IncomingArcs arcs = IncomingArcs.load(snapshot.layout(), snapshot.parts(), cell);
           for (int source : sources) {
             decodedCells.add(cell);
-            tightArcs.put(source, TightArcs.compute(arcs, arithmetic, distances[source][cell]));
+            // The source gets any lane of rows of any width.
+            int width = 1 + (roundCount % 8 == 7 ? 63 : (7 * source + cell + roundCount) % 11);
+            List<long[]> columns = new ArrayList<>(Collections.nCopies(width, distances[0][cell]));
+            columns.set(width * 2 / 3, distances[source][cell]);
+            CellDistances rows = CellDistances.fromColumns(arithmetic, columns);
+            tightArcs.put(source, TightArcs.compute(arcs, arithmetic, rows)[width * 2 / 3]);
           }
           return tightArcs;
         }

@@ -1,8 +1,5 @@
 package io.deltaspan.jobs.sssp;
 
-import java.util.Objects;
-import java.util.function.Consumer;
-import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.SsspRequest;
@@ -20,6 +17,7 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.jobs.JobTotals;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.Repetition;
@@ -36,6 +34,8 @@ import io.deltaspan.query.result.VertexResolver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the distances from a list of sources, in one stage per batch of sources. */
@@ -77,7 +77,8 @@ public final class SsspJob implements JobType<SsspRequest> {
             : Math.max(
                 1, UserValues.parseDistance("delta", request.delta(), layout.weightFormat()));
     List<String> notes = new ArrayList<>();
-    Consumer<String> skipListener = Boolean.TRUE.equals(request.skipUnknownIds()) ? notes::add : null;
+    Consumer<String> skipListener =
+        Boolean.TRUE.equals(request.skipUnknownIds()) ? notes::add : null;
     VertexResolver.Vertices sources =
         services.resolver().resolveVertices(snapshot, "source", sourceNames, skipListener);
     long[] targetAddresses = resolveTargets(services, snapshot, request.targets(), skipListener);
@@ -102,8 +103,8 @@ public final class SsspJob implements JobType<SsspRequest> {
             plan,
             targetAddresses,
             request.direction() == SsspRequest.Direction.INBOUND,
- layout.vertexCount(),
- notes.isEmpty() ? null : notes);
+            layout.vertexCount(),
+            notes.isEmpty() ? null : notes);
     boolean interactive = sources.addresses().length <= (usesIndex ? MAX_INTERACTIVE_SOURCES : 1);
     return submission.createRequest(
         snapshot.name(),
@@ -115,7 +116,10 @@ public final class SsspJob implements JobType<SsspRequest> {
   }
 
   private static long @Nullable [] resolveTargets(
-      SubmissionServices services, SnapshotRecord snapshot, @Nullable List<String> targets, @Nullable Consumer<String> skipListener) {
+      SubmissionServices services,
+      SnapshotRecord snapshot,
+      @Nullable List<String> targets,
+      @Nullable Consumer<String> skipListener) {
     if (targets == null || targets.isEmpty()) {
       return null;
     }
@@ -126,8 +130,14 @@ public final class SsspJob implements JobType<SsspRequest> {
           "a job stores the table of at most %d targets, not %d; pass them to the export only"
               .formatted(MAX_TARGET_COUNT, targets.size()));
     }
-    long[] addresses = services.resolver().resolveKnownAddresses(snapshot, "target", names, skipListener);
-    long[] known = Arrays.stream(addresses).filter(address -> address != VertexAddress.ABSENT).sorted().distinct().toArray();
+    long[] addresses =
+        services.resolver().resolveKnownAddresses(snapshot, "target", names, skipListener);
+    long[] known =
+        Arrays.stream(addresses)
+            .filter(address -> address != VertexAddress.ABSENT)
+            .sorted()
+            .distinct()
+            .toArray();
     return known.length == 0 ? null : known;
   }
 
@@ -220,7 +230,8 @@ public final class SsspJob implements JobType<SsspRequest> {
     }
     SsspSpec.Search spec = SsspSpec.Search.decode(job);
     List<String> notes = new ArrayList<>(Objects.requireNonNullElse(spec.notes(), List.of()));
-    List<Job.SourceSummary> sources = summary == null || summary.sources() == null ? List.of() : summary.sources();
+    List<Job.SourceSummary> sources =
+        summary == null || summary.sources() == null ? List.of() : summary.sources();
     List<String> isolated =
         sources.stream()
             .filter(source -> 100 * source.reachedCount() < spec.vertexCount())
@@ -233,7 +244,8 @@ public final class SsspJob implements JobType<SsspRequest> {
                   isolated.size(),
                   sources.size(),
                   spec.inbound() ? "are reached from" : "reach",
-                  String.join(", ", isolated.subList(0, Math.min(isolated.size(), MAX_NAMED_SOURCE_COUNT))),
+                  String.join(
+                      ", ", isolated.subList(0, Math.min(isolated.size(), MAX_NAMED_SOURCE_COUNT))),
                   isolated.size() > MAX_NAMED_SOURCE_COUNT ? ", ..." : ""));
     }
     return notes;

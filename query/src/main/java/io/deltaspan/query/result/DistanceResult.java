@@ -6,6 +6,7 @@ import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,24 @@ public final class DistanceResult {
           cellIndex);
     }
     return columns;
+  }
+
+  /**
+   * Passes the cell's distances from up to 64 ascending {@code sourceIndexes} to {@code consumer},
+   * in one or more parts, each with the source of each lane.
+   */
+  public void readRows(
+      int cellIndex, int[] sourceIndexes, BiConsumer<CellDistances, int[]> consumer) {
+    waveOfFirstSource.forEach(
+        (firstSource, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+          if (sources.length > 0) {
+            decodedColumnCount.add(sources.length);
+            consumer.accept(
+                wave.readRows(cellIndex, sources),
+                Arrays.stream(sources).map(source -> firstSource + source).toArray());
+          }
+        });
   }
 
   /** See {@link StoredBatch#openSource}. */

@@ -32,8 +32,8 @@ public record SsspSpec(
     @Nullable SearchPlan plan,
     long @Nullable [] targetAddresses,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
- @Nullable List<String> notes) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
+    @Nullable List<String> notes) {
   /** What stages and lists of jobs need: everything but the names, which can take megabytes. */
   @JsonIgnoreProperties({"weight_format", "source_names", "source_ids"})
   public record Search(
@@ -44,8 +44,8 @@ public record SsspSpec(
       @Nullable SearchPlan plan,
       long @Nullable [] targetAddresses,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inbound,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
- @Nullable List<String> notes) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long vertexCount,
+      @Nullable List<String> notes) {
     public static Search decode(JobRecord job) {
       return job.request().spec().unpackStrictly(Search.class);
     }

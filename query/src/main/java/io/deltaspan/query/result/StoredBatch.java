@@ -8,6 +8,7 @@ import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -106,6 +107,10 @@ final class StoredBatch {
   /** Returns the unrounded distances of all owned vertices, for each of {@code sources}. */
   List<long[]> readWords(int cellIndex, int[] sources) {
     return reader.readColumns(cellIndex, sources);
+  }
+
+  CellDistances readRows(int cellIndex, int[] sources) {
+    return reader.readRows(layout.weightFormat().toDistanceLayout(), cellIndex, sources);
   }
 
   /**

@@ -151,17 +151,24 @@ public final class VertexResolver {
 
   /** With {@code skipListener}, omits unknown ids, as long as one is known. */
   public Vertices resolveVertices(
-      SnapshotRecord snapshot, String role, List<String> texts, @Nullable Consumer<String> skipListener) {
+      SnapshotRecord snapshot,
+      String role,
+      List<String> texts,
+      @Nullable Consumer<String> skipListener) {
     List<String> distinct = texts.stream().distinct().toList();
     long[] addresses = resolveKnownAddresses(snapshot, role, distinct, skipListener);
     int[] known =
-        IntStream.range(0, addresses.length).filter(index -> addresses[index] != VertexAddress.ABSENT).toArray();
+        IntStream.range(0, addresses.length)
+            .filter(index -> addresses[index] != VertexAddress.ABSENT)
+            .toArray();
     if (known.length == 0 && skipListener != null) {
       return resolveVertices(snapshot, role, distinct);
     }
     List<String> names = Arrays.stream(known).mapToObj(distinct::get).toList();
     return new Vertices(
-        names, computeKeys(snapshot, role, names), Arrays.stream(known).mapToLong(index -> addresses[index]).toArray());
+        names,
+        computeKeys(snapshot, role, names),
+        Arrays.stream(known).mapToLong(index -> addresses[index]).toArray());
   }
 
   /** Returns the address of each of {@code texts}; unknown ids are refused, as {@code role}. */

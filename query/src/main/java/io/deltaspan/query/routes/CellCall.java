@@ -18,6 +18,9 @@ record CellCall(Header header, RouteCells.Query query) {
     /** Returns the rounded distance of each pair; the query's value is the maximum distance. */
     READ_PAIRS,
 
+    /** Like {@link #READ_PAIRS}, for pairs whose routes are traced next. */
+    PREPARE_PAIRS,
+
     /** Returns the {@link NearestSources} of each vertex, with the same value. */
     READ_NEAREST,
 

@@ -168,8 +168,8 @@ public final class FlowQuery implements AutoCloseable {
   /** Routes all demands, and returns the notes for the user. */
   public List<String> computeFlows(ProgressListener listener) throws IOException {
     // The rows without a demand or with an unknown id get the key 0.
-    Grouping bySource =
-        Grouping.groupByKey(
+    KeyGroups bySource =
+        KeyGroups.groupByKey(
             IntStream.range(0, table.sources().length)
                 .map(
                     row ->
@@ -219,9 +219,10 @@ public final class FlowQuery implements AutoCloseable {
 
   private RoutedRows routeRows(int[] order, int start, int end) {
     int[] rows = Arrays.copyOfRange(order, start, end);
-    int[] sources = Grouping.selectInts(sourceIndexes, Grouping.selectInts(table.sources(), rows));
-    long[] targets = Grouping.selectLongs(addresses, Grouping.selectInts(table.vertices(), rows));
-    long[] distances = cells.readPairs(sources, targets, WeightFormat.OVERFLOW);
+    int[] sources =
+        KeyGroups.selectInts(sourceIndexes, KeyGroups.selectInts(table.sources(), rows));
+    long[] targets = KeyGroups.selectLongs(addresses, KeyGroups.selectInts(table.vertices(), rows));
+    long[] distances = cells.readPairs(sources, targets, WeightFormat.OVERFLOW, true);
     IntArrayList reachedPairs = new IntArrayList(rows.length);
     IntArrayList unreachedRows = new IntArrayList();
     for (int pair = 0; pair < rows.length; pair++) {
@@ -232,12 +233,12 @@ public final class FlowQuery implements AutoCloseable {
       }
     }
     int[] reached = reachedPairs.toIntArray();
-    long[] demands = Grouping.selectLongs(table.demands(), Grouping.selectInts(rows, reached));
+    long[] demands = KeyGroups.selectLongs(table.demands(), KeyGroups.selectInts(rows, reached));
     cells
         .createTracer(OPTIONS)
         .traceRoutes(
-            Grouping.selectInts(sources, reached),
-            Grouping.selectLongs(targets, reached),
+            KeyGroups.selectInts(sources, reached),
+            KeyGroups.selectLongs(targets, reached),
             (tree, first, last) -> {
               totals.addRoutes(tree, Arrays.copyOfRange(demands, first, last));
               checkMemory(tableBytes + totals.estimateMemoryBytes());

@@ -40,13 +40,17 @@ public final class ResultCells implements RouteCells {
     return result;
   }
 
-  /** Returns the distance of each pair, or {@code UNREACHABLE} if it exceeds {@code limit}. */
-  public long[] readPairs(int[] sources, long[] addresses, long limit) {
+  /**
+   * Returns the distance of each pair, or {@code UNREACHABLE} if it exceeds {@code limit}.
+   *
+   * @param preparesRoutes whether the caller traces the routes next, so that one sweep serves both
+   */
+  public long[] readPairs(int[] sources, long[] addresses, long limit, boolean preparesRoutes) {
     long[] distances =
         readColumns(
-            createHeader(Operation.READ_PAIRS, 1, null),
+            createHeader(preparesRoutes ? Operation.PREPARE_PAIRS : Operation.READ_PAIRS, 1, null),
             addresses,
-            indexes -> Grouping.selectInts(sources, indexes),
+            indexes -> KeyGroups.selectInts(sources, indexes),
             limit)[0];
     for (int pair = 0; pair < distances.length; pair++) {
       distances[pair] = distances[pair] <= limit ? distances[pair] : WeightFormat.UNREACHABLE;
@@ -91,7 +95,7 @@ public final class ResultCells implements RouteCells {
       cells[index] = VertexAddress.getCellIndex(addresses[index]);
       vertices[index] = VertexAddress.getLocalIndex(addresses[index]);
     }
-    Grouping byCell = Grouping.groupByKey(cells);
+    KeyGroups byCell = KeyGroups.groupByKey(cells);
     List<Query> queries = new ArrayList<>();
     for (int cell : byCell.listKeys()) {
       int[] indexes = byCell.listIndexes(cell);
@@ -99,7 +103,7 @@ public final class ResultCells implements RouteCells {
           new Query(
               cell,
               sourceSelector.apply(indexes),
-              Grouping.selectInts(vertices, indexes),
+              KeyGroups.selectInts(vertices, indexes),
               new long[] {limit}));
     }
     List<long[][]> responses = callCells(header, queries);
@@ -127,7 +131,7 @@ public final class ResultCells implements RouteCells {
         options.listSumLayouts().stream().mapToInt(DistanceLayout::getWordCount).sum();
     // Every node may run as many tasks as this one, so a task gets one task's share of all caches.
     long tightArcBytes =
-        1 + layout.edgeCount() / 4 + Long.BYTES * wordCount * layout.boundaryVertexCount();
+        1 + layout.edgeCount() / 4 + layout.boundaryVertexCount() * wordCount * Long.BYTES;
     return new RouteTracer(
         layout,
         this,

@@ -7,7 +7,7 @@ import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
-import io.deltaspan.query.routes.Grouping;
+import io.deltaspan.query.routes.KeyGroups;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,11 +36,14 @@ final class ListedIds {
   /** Keeps the sources if none is known, so that they are refused. */
   private ExportRequest dropUnknownSources(ExportRequest original) {
     List<String> sources = Objects.requireNonNullElse(original.sources(), List.of());
-    List<String> known = sources.stream().filter(id -> result.requireDistances().findSourceIndex(id) >= 0).toList();
+    List<String> known =
+        sources.stream().filter(id -> result.requireDistances().findSourceIndex(id) >= 0).toList();
     if (known.isEmpty() || known.size() == sources.size()) {
       return original;
     }
-    notes.add("skipped %d listed source(s) that the job does not have".formatted(sources.size() - known.size()));
+    notes.add(
+        "skipped %d listed source(s) that the job does not have"
+            .formatted(sources.size() - known.size()));
     return original.withChanges(export -> export.sources = known);
   }
 
@@ -100,6 +103,6 @@ final class ListedIds {
             .toArray();
     return new Pairs(
         Arrays.stream(selected).map(pair -> (int) sources[pair]).toArray(),
-        Grouping.selectLongs(addresses, selected));
+        KeyGroups.selectLongs(addresses, selected));
   }
 }

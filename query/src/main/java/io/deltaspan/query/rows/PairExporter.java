@@ -169,8 +169,16 @@ public record PairExporter(
   private static List<CellBlock> cutTargets(PairSelection selection, long[] targets) {
     int size = selection.nearestCount() > 0 ? MAX_BLOCK_PAIR_COUNT : MAX_BLOCK_TARGET_COUNT;
     List<CellBlock> blocks = new ArrayList<>();
-    for (int start = 0; start < targets.length; start += size) {
-      long[] addresses = Arrays.copyOfRange(targets, start, Math.min(targets.length, start + size));
+    for (int start = 0, end; start < targets.length; start = end) {
+      end = Math.min(targets.length, start + size);
+      if (end < targets.length) {
+        // Each block sweeps its cells, so it ends with a cell if it can.
+        long cellStart = VertexAddress.pack(VertexAddress.getCellIndex(targets[end]), 0);
+        int found = Arrays.binarySearch(targets, cellStart);
+        int firstOfCell = found >= 0 ? found : -found - 1;
+        end = firstOfCell > start ? firstOfCell : end;
+      }
+      long[] addresses = Arrays.copyOfRange(targets, start, end);
       blocks.add(
           new CellBlock(
               VertexAddress.getCellIndex(addresses[0]),

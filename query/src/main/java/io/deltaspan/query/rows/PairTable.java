@@ -10,7 +10,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.VertexResolver;
-import io.deltaspan.query.routes.Grouping;
+import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.NearestSources;
 import io.deltaspan.query.routes.ResultCells;
 import io.deltaspan.query.routes.RouteService;
@@ -93,7 +93,10 @@ final class PairTable {
     long limit = filters.maxDistance();
     int count = selection.nearestCount();
     if (count == 0) {
-      return new NearestSources(1, pairSources, job.readPairs(pairSources, pairAddresses, limit));
+      // With a base, most pairs get no row.
+      boolean preparesRoutes = selection.findRouteOptions() != null && selection.base() == null;
+      return new NearestSources(
+          1, pairSources, job.readPairs(pairSources, pairAddresses, limit, preparesRoutes));
     }
     NearestSources nearest = job.readNearest(filters.sourceIndexes(), pairAddresses, limit, count);
     Arrays.setAll(
@@ -108,7 +111,7 @@ final class PairTable {
     VertexLabels vertices = new VertexLabels();
     int[] keys = Arrays.stream(addresses).mapToInt(vertices::addVertex).toArray();
     long[] baseAddresses =
-        Grouping.selectLongs(
+        KeyGroups.selectLongs(
             findBaseAddresses(baseCells, resolver, vertices.listAddresses()), keys);
     int[] known =
         IntStream.range(0, keys.length)
@@ -121,13 +124,13 @@ final class PairTable {
             .toArray();
     int[] knownSources = new int[0];
     if (selection.nearestCount() == 0) {
-      knownSources = Grouping.selectInts(baseSourceOfSource, Grouping.selectInts(sources, known));
+      knownSources = KeyGroups.selectInts(baseSourceOfSource, KeyGroups.selectInts(sources, known));
       ExportSelection.requireValid(
           Arrays.stream(knownSources).allMatch(source -> source >= 0),
           "the piece is not one of the plan");
     }
     NearestSources slots =
-        readSlots(baseCells, base, knownSources, Grouping.selectLongs(baseAddresses, known));
+        readSlots(baseCells, base, knownSources, KeyGroups.selectLongs(baseAddresses, known));
     Arrays.fill(baseDistances, UNREACHABLE);
     Arrays.fill(baseSources, NO_SOURCE);
     for (int index = 0; index < known.length; index++) {
@@ -144,8 +147,8 @@ final class PairTable {
         IntStream.range(0, vertices.length)
             .filter(index -> PairSelection.hasVertex(vertexCounts, vertices[index]))
             .toArray();
-    long[] ids = cells.readIds(Grouping.selectLongs(vertices, present));
-    long[] baseIds = baseCells.readIds(Grouping.selectLongs(vertices, present));
+    long[] ids = cells.readIds(KeyGroups.selectLongs(vertices, present));
+    long[] baseIds = baseCells.readIds(KeyGroups.selectLongs(vertices, present));
     long[] baseAddresses = new long[vertices.length];
     Arrays.fill(baseAddresses, VertexAddress.ABSENT);
     for (int index = 0; index < present.length; index++) {
@@ -160,7 +163,7 @@ final class PairTable {
     long[] found =
         resolver.findAddresses(
             baseCells.getResult().snapshot(),
-            cells.readNames(Grouping.selectLongs(vertices, moved)));
+            cells.readNames(KeyGroups.selectLongs(vertices, moved)));
     for (int index = 0; index < moved.length; index++) {
       baseAddresses[moved[index]] = found[index];
     }
@@ -197,13 +200,13 @@ final class PairTable {
   void traceRoutes(RouteOptions options, BiConsumer<RouteTree, int[]> consumer) {
     int[] reached = Arrays.stream(rows).filter(this::isReached).toArray();
     int[] slots =
-        Grouping.selectInts(
-            reached, Grouping.groupByKey(Grouping.selectInts(sources, reached)).order());
+        KeyGroups.selectInts(
+            reached, KeyGroups.groupByKey(KeyGroups.selectInts(sources, reached)).order());
     cells
         .createTracer(options)
         .traceRoutes(
-            Grouping.selectInts(sources, slots),
-            Grouping.selectLongs(addresses, slots),
+            KeyGroups.selectInts(sources, slots),
+            KeyGroups.selectLongs(addresses, slots),
             (tree, start, end) -> consumer.accept(tree, Arrays.copyOfRange(slots, start, end)));
   }
 }

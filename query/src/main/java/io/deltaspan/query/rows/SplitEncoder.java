@@ -17,7 +17,7 @@ import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.CellService;
-import io.deltaspan.query.routes.Grouping;
+import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.NearestSources;
 import io.deltaspan.query.routes.VertexLabels;
 import io.deltaspan.tables.CsvIdNote;
@@ -223,14 +223,14 @@ final class SplitEncoder {
   /** Returns the ids of {@code vertices}. Those of a few targets are cached without the others. */
   private long[] loadVertexIds(int[] vertices) {
     if (!hasTargets) {
-      return Grouping.selectLongs(
+      return KeyGroups.selectLongs(
           CellService.loadVertexIds(result.cells(), split.cell()), vertices);
     }
     SnapshotReader snapshot = SnapshotReader.open(result.cells());
     return snapshot.loadView(
         split.cell(),
         new TargetIdsKey(IntList.of(vertices)),
-        () -> Grouping.selectLongs(snapshot.readVertexIds(split.cell()), vertices),
+        () -> KeyGroups.selectLongs(snapshot.readVertexIds(split.cell()), vertices),
         ids -> 128 + 12L * ids.length);
   }
 

@@ -1,6 +1,5 @@
 package io.deltaspan.server.job;
 
-import java.util.stream.Stream;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Presents catalog jobs in the API's terms. */
@@ -40,7 +40,7 @@ public final class JobViews {
         selectSnapshotId(job.status(), JobTotals.findCreatedSnapshotId(job)),
         summary != null ? JobTotals.decode(summary) : type.sumTotals(job),
         result,
- type.listNotes(job, result),
+        type.listNotes(job, result),
         nowMillis);
   }
 
@@ -87,7 +87,7 @@ public final class JobViews {
       @Nullable Long snapshotId,
       JobTotals totals,
       Job.@Nullable Summary summary,
- List<String> notes,
+      List<String> notes,
       long nowMillis) {
     JobRecord.Failure failure = job.failure();
     return new Job(

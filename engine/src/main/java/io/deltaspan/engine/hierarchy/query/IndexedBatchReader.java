@@ -6,6 +6,7 @@ import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.strategy.BatchReader;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -65,6 +66,11 @@ public final class IndexedBatchReader implements BatchReader {
     }
     int[] vertices = IntStream.range(0, snapshot.cellVertexCounts()[cellIndex]).toArray();
     return List.of(readTables(new int[] {cellIndex}, List.of(vertices), sources)[0]);
+  }
+
+  @Override
+  public CellDistances readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
+    return new TableSweep(findGroup(cellIndex), new int[] {cellIndex}, List.of(), sources).sweepRows();
   }
 
   @Override

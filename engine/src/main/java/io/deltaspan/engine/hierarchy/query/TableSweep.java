@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.query;
 
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
 import io.deltaspan.format.DistanceLayout;
@@ -81,21 +82,36 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
         // Concurrent reads start with different blocks, and so share the sweeps of upper levels.
         int blockIndex = (step + group.groupIndex()) % blocks.size();
         int[] block = blocks.get(blockIndex);
-        byte[] inputs = group.readMemberRows(cellIndexes[member], block);
-        coreRows.resize(program.inputCount(), block.length);
-        RowCodec.decodeBlocks(List.of(inputs), DistanceRows.BLOCK_WIDTH, coreRows);
-        StoredColumns stored =
-            StoredColumns.read(layout, group.batchParts(), cellIndexes[member], block);
-        targetRows.resize(targets.positions().length, block.length);
-        stored.verifyChecksums(
-            sweeper.sweepRows(
-                program, coreRows, stored.searches(), targets.positions(), targetRows));
+        sweepBlock(member, program, block, targets.positions(), sweeper, coreRows, targetRows);
         long[][] columns = targets.gatherColumns(targetRows);
         System.arraycopy(
             columns, 0, tables[member], blockIndex * DistanceRows.BLOCK_WIDTH, columns.length);
       }
     }
     return tables;
+  }
+
+  /** Returns the sweep of the only cell for one block of sources, with every vertex as a target. */
+  CellDistances sweepRows() {
+    DistanceLayout layout = group.layout();
+    SweepProgram program = loadProgram(0);
+    int[] positions = new int[program.getPositionCount()];
+    Arrays.setAll(positions, position -> position);
+    DistanceRows rows = new DistanceRows(layout);
+    rows.resize(positions.length + CellDistances.PADDING_ROW_COUNT, sources.length);
+    sweepBlock(0, program, sources, positions, new CellSweeper(layout), new DistanceRows(layout), rows);
+    return new CellDistances(rows.getArray(), sources.length, program.computePositions());
+  }
+
+  private void sweepBlock(
+      int member, SweepProgram program, int[] block, int[] positions, CellSweeper sweeper, DistanceRows coreRows, DistanceRows targetRows) {
+    byte[] inputs = group.readMemberRows(cellIndexes[member], block);
+    coreRows.resize(program.inputCount(), block.length);
+    RowCodec.decodeBlocks(List.of(inputs), DistanceRows.BLOCK_WIDTH, coreRows);
+    StoredColumns stored =
+        StoredColumns.read(group.layout(), group.batchParts(), cellIndexes[member], block);
+    targetRows.resize(positions.length, block.length);
+    stored.verifyChecksums(sweeper.sweepRows(program, coreRows, stored.searches(), positions, targetRows));
   }
 
   private SweepProgram loadProgram(int member) {

@@ -1,15 +1,15 @@
 package io.deltaspan.query.routes;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * The indexes of an array of small keys, in a stable order by key.
  *
  * @param starts the first position of each key in {@code order}, then the length of that
  */
-public record Grouping(int[] order, int[] starts) {
-  public static Grouping groupByKey(int[] keys) {
+public record KeyGroups(int[] order, int[] starts) {
+  public static KeyGroups groupByKey(int[] keys) {
     int[] starts = new int[Arrays.stream(keys).max().orElse(-1) + 2];
     for (int key : keys) {
       starts[key + 1]++;
@@ -22,14 +22,18 @@ public record Grouping(int[] order, int[] starts) {
     for (int index = 0; index < keys.length; index++) {
       order[nextPositions[keys[index]]++] = index;
     }
-    return new Grouping(order, starts);
+    return new KeyGroups(order, starts);
   }
 
   /** Returns the keys that occur, ascending. */
   public int[] listKeys() {
-    return IntStream.range(0, starts.length - 1)
-        .filter(key -> starts[key] < starts[key + 1])
-        .toArray();
+    IntArrayList keys = new IntArrayList();
+    for (int key = 0; key + 1 < starts.length; key++) {
+      if (starts[key] < starts[key + 1]) {
+        keys.add(key);
+      }
+    }
+    return keys.toIntArray();
   }
 
   public int[] listIndexes(int key) {

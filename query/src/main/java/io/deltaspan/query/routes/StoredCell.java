@@ -1,0 +1,234 @@
+package io.deltaspan.query.routes;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.engine.route.CellWalker;
+import io.deltaspan.engine.route.IncomingArcs;
+import io.deltaspan.engine.route.RouteCells.Query;
+import io.deltaspan.engine.route.TightArcs;
+import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.query.result.DistanceResult;
+import io.deltaspan.query.result.ResultCatalog;
+import io.deltaspan.storage.BlobId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+
+/** The distances of one result in a cell that this node stores. */
+final class StoredCell implements CellWalker.Distances {
+  /**
+   * What a node keeps between the calls of an export: for the rounds of its routes, and for the
+   * pieces whose pairs its plan has read. It is apart from the cache of parts, so that an export
+   * cannot evict the index of the next job.
+   */
+  record Caches(Cache<SourceKey, Swept> sweeps, Cache<NearestKey, Nearest> nearest) {
+    private static final Duration RETENTION = Duration.ofSeconds(30);
+
+    static Caches create(long capacityBytes) {
+      return new Caches(
+          createBuilder(capacityBytes * 7 / 8)
+              .weigher(
+                  (SourceKey _, Swept swept) ->
+                      toKibibytes(swept.arcs.getMemoryBytes() + 12L * swept.vertices.length))
+              .build(),
+          createBuilder(capacityBytes / 8)
+              .weigher(
+                  (NearestKey key, Nearest read) ->
+                      toKibibytes(4L * key.sources.size() + 16L * read.sources.distances().length))
+              .build());
+    }
+
+    private static Caffeine<Object, Object> createBuilder(long capacityBytes) {
+      return Caffeine.newBuilder()
+          .maximumWeight(toKibibytes(capacityBytes))
+          .expireAfterAccess(RETENTION)
+          .softValues()
+          .executor(Runnable::run);
+    }
+
+    private static int toKibibytes(long sizeBytes) {
+      return 1 + (int) (sizeBytes >> 10);
+    }
+  }
+
+  record SourceKey(BlobId cell, int source) {}
+
+  /** The sweep of one source, with the rounded distances of the vertices that it was asked for. */
+  record Swept(TightArcs arcs, int[] vertices, long[] distances) {}
+
+  record NearestKey(BlobId cell, IntList sources, long limit, int count) {}
+
+  record Nearest(int[] vertices, NearestSources sources) {}
+
+  private final ResultCatalog.Result result;
+  private final DistanceResult distances;
+  private final DistanceLayout arithmetic;
+  private final int cellIndex;
+  private final Caches caches;
+
+  StoredCell(ResultCatalog.Result result, int cellIndex, Caches caches) {
+    this.result = result;
+    this.cellIndex = cellIndex;
+    this.caches = caches;
+    distances = result.requireDistances();
+    arithmetic = result.layout().weightFormat().toDistanceLayout();
+  }
+
+  /** Returns the words of the sweeps that a call for {@code sourceCount} sources holds at once. */
+  long countBatchWords(int sourceCount) {
+    return (long) Math.min(sourceCount, getBatchLimit()) * countWords();
+  }
+
+  private int countWords() {
+    return result.layout().cellVertexCounts()[cellIndex] * arithmetic.getWordCount();
+  }
+
+  private int getBatchLimit() {
+    return Math.min(Long.SIZE, DistanceResult.getBatchLimit(countWords()));
+  }
+
+  @Override
+  public long getSourceAddress(int source) {
+    return distances.getSpec().sourceAddresses()[source];
+  }
+
+  @Override
+  public long getMinimum(int source) {
+    return distances.readMinimum(cellIndex, source);
+  }
+
+  @Override
+  public Int2ObjectMap<TightArcs> loadTightArcs(int[] sources) {
+    Int2ObjectMap<TightArcs> tightArcs = new Int2ObjectOpenHashMap<>();
+    loadSweeps(sources, _ -> new int[0])
+        .int2ObjectEntrySet()
+        .forEach(entry -> tightArcs.put(entry.getIntKey(), entry.getValue().arcs()));
+    return tightArcs;
+  }
+
+  /** Returns a sweep of each of the ascending {@code sources} that includes its vertices. */
+  private Int2ObjectMap<Swept> loadSweeps(int[] sources, IntFunction<int[]> verticesOfSource) {
+    Int2ObjectMap<Swept> sweeps = new Int2ObjectOpenHashMap<>();
+    IntArrayList missing = new IntArrayList();
+    for (int source : sources) {
+      Swept cached = caches.sweeps().getIfPresent(createKey(source));
+      if (cached != null && findRange(cached.vertices(), verticesOfSource.apply(source)) >= 0) {
+        sweeps.put(source, cached);
+      } else {
+        missing.add(source);
+      }
+    }
+    for (int start = 0; start < missing.size(); start += getBatchLimit()) {
+      IncomingArcs arcs = IncomingArcs.load(result.layout(), result.cells(), cellIndex);
+      distances.readRows(
+          cellIndex,
+          missing.subList(start, Math.min(missing.size(), start + getBatchLimit())).toIntArray(),
+          (rows, laneSources) -> {
+            TightArcs[] lanes = TightArcs.compute(arcs, arithmetic, rows);
+            for (int lane = 0; lane < lanes.length; lane++) {
+              int[] vertices = verticesOfSource.apply(laneSources[lane]);
+              Swept swept = new Swept(lanes[lane], vertices, roundDistances(rows, lane, vertices));
+              caches.sweeps().put(createKey(laneSources[lane]), swept);
+              sweeps.put(laneSources[lane], swept);
+            }
+          });
+    }
+    return sweeps;
+  }
+
+  private SourceKey createKey(int source) {
+    return new SourceKey(result.getBlobId(cellIndex), source);
+  }
+
+  private long[] roundDistances(CellDistances rows, int lane, int[] vertices) {
+    long[] rounded = new long[vertices.length];
+    for (int index = 0; index < vertices.length; index++) {
+      rounded[index] = arithmetic.roundDistance(rows.words(), rows.getIndex(vertices[index], lane));
+    }
+    return rounded;
+  }
+
+  /** Returns where {@code range} starts in {@code vertices}, or -1. A piece has such a range. */
+  private static int findRange(int[] vertices, int[] range) {
+    int start = range.length == 0 ? 0 : IntArrayList.wrap(vertices).indexOf(range[0]);
+    return start >= 0
+            && start + range.length <= vertices.length
+            && Arrays.equals(vertices, start, start + range.length, range, 0, range.length)
+        ? start
+        : -1;
+  }
+
+  /** Like {@link #readPairs}, by sweeps that also yield the tight arcs. */
+  long[] preparePairs(Query query) {
+    KeyGroups bySource = KeyGroups.groupByKey(query.sources());
+    IntFunction<int[]> verticesOfSource =
+        source -> KeyGroups.selectInts(query.vertices(), bySource.listIndexes(source));
+    int[] sources =
+        Arrays.stream(bySource.listKeys())
+            .filter(source -> getMinimum(source) <= query.values()[0])
+            .toArray();
+    Int2ObjectMap<Swept> sweeps = loadSweeps(sources, verticesOfSource);
+    long[] pairDistances = DistanceLayout.FIXED_POINT.createDistances(query.sources().length);
+    for (int source : sources) {
+      Swept swept = sweeps.get(source);
+      int index = findRange(swept.vertices(), verticesOfSource.apply(source));
+      for (int pair : bySource.listIndexes(source)) {
+        pairDistances[pair] = swept.distances()[index++];
+      }
+    }
+    return pairDistances;
+  }
+
+  /** Reads the table of the query's distinct sources and vertices, and selects its pairs. */
+  long[] readPairs(Query query) {
+    KeyGroups byVertex = KeyGroups.groupByKey(query.vertices());
+    int[] vertices = byVertex.listKeys();
+    int[] rankOfVertex = new int[byVertex.starts().length];
+    for (int rank = 0; rank < vertices.length; rank++) {
+      rankOfVertex[vertices[rank]] = rank;
+    }
+    KeyGroups bySource = KeyGroups.groupByKey(query.sources());
+    long[] pairDistances = new long[query.sources().length];
+    distances.readTable(
+        cellIndex,
+        bySource.listKeys(),
+        vertices,
+        query.values()[0],
+        (row, source) -> {
+          for (int pair : bySource.listIndexes(source)) {
+            pairDistances[pair] = row[rankOfVertex[query.vertices()[pair]]];
+          }
+        });
+    return pairDistances;
+  }
+
+  /**
+   * Returns the indexes of the {@code count} nearest sources of each vertex, and their distances.
+   */
+  long[][] readNearest(Query query, int count) {
+    long limit = query.values()[0];
+    int[] vertices = query.vertices();
+    NearestKey key =
+        new NearestKey(result.getBlobId(cellIndex), IntList.of(query.sources()), limit, count);
+    Nearest read = caches.nearest().getIfPresent(key);
+    if (read == null || findRange(read.vertices(), vertices) < 0) {
+      read =
+          new Nearest(
+              vertices,
+              NearestSources.compute(
+                  distances, cellIndex, query.sources(), vertices, limit, count));
+      caches.nearest().put(key, read);
+    }
+    int start = count * findRange(read.vertices(), vertices);
+    int end = start + count * vertices.length;
+    return new long[][] {
+      Arrays.stream(read.sources().sourceIndexes(), start, end).asLongStream().toArray(),
+      Arrays.copyOfRange(read.sources().distances(), start, end)
+    };
+  }
+}
