@@ -7,6 +7,7 @@ import os
 import signal
 import threading
 
+import pandas as pd
 import pytest
 from graphs import compute_forest, create_grid_edges, format_csv, list_rows
 from urllib3.exceptions import ProtocolError
@@ -159,3 +160,22 @@ def test_refuses_wrong_token(cluster):
     config = deltaspan.ClientConfig.read_file(cluster.config_path)
     with pytest.raises(deltaspan.UnauthorizedError):
         deltaspan.Client(config.model_copy(update={"token": "wrong"})).list_jobs()
+
+
+@pytest.mark.usefixtures("restart_nodes")
+def test_routes_survive_a_node_that_is_lost_after_their_first_piece(result, injector):
+    rows = result.select_rows(targets=range(7, 10_000, 200), routes=True)
+    expected = rows.to_arrow()
+    injector.inject_fault("/export-piece", kill_process)
+    assert rows.to_arrow() == expected
+    assert injector.count_requests("/export-piece") > 4
+
+
+@pytest.mark.usefixtures("restart_nodes")
+def test_flows_survive_the_loss_of_their_node(result, injector):
+    pairs = [(source, vertex) for source in result.sources for vertex in range(3, 10_000, 50)]
+    demands = pd.DataFrame(pairs, columns=["source", "vertex"]).assign(demand=1)
+    expected = result.get_edge_flows(demands)
+    injector.inject_fault("/flows", kill_process)
+    assert result.get_edge_flows(demands).equals(expected)
+    assert sum("/flows" in path for path in injector.requests) > 1

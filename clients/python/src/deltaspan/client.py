@@ -457,7 +457,12 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
     ) -> SsspResult:
         """Compute the distances from each of ``sources`` to every vertex, and wait for them."""
         job = self.submit_sssp(
-            snapshot, sources, targets=targets, skip_unknown_ids=skip_unknown_ids, direction=direction, priority=priority
+            snapshot,
+            sources,
+            targets=targets,
+            skip_unknown_ids=skip_unknown_ids,
+            direction=direction,
+            priority=priority,
         )
         return self.get_sssp_result(job)
 

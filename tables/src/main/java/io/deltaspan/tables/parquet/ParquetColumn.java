@@ -70,8 +70,10 @@ public record ParquetColumn(String name, Type type, int scale, boolean nullable)
   /** Returns the file's metadata by GeoParquet 1.1, whose default coordinates are WGS 84. */
   Optional<String> describeGeometry() {
     return type == Type.POINT || type == Type.LINE
-        ? Optional.of("""
-{"version":"1.1.0","primary_column":"%s","columns":{"%1$s":{"encoding":"WKB","geometry_types":["%s"]}}}""".formatted(name, type == Type.POINT ? "Point" : "LineString"))
+        ? Optional.of(
+"""
+{"version":"1.1.0","primary_column":"%s","columns":{"%1$s":{"encoding":"WKB","geometry_types":["%s"]}}}"""
+                .formatted(name, type == Type.POINT ? "Point" : "LineString"))
         : Optional.empty();
   }
 

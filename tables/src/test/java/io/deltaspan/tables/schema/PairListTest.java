@@ -1,0 +1,117 @@
+package io.deltaspan.tables.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PairListTest {
+  private static PairList readBytes(byte[] content, boolean hasDemands, String... columns)
+      throws IOException {
+    PairList.Options options = new PairList.Options(hasDemands, List.of(columns), 0, false, null);
+    return PairList.readFile("f", new ByteArrayInputStream(content), options, () -> false, _ -> {});
+  }
+
+  /** Reads {@code text}, in which a slash ends a line. */
+  private static PairList readText(String text, boolean hasDemands, String... columns)
+      throws IOException {
+    return readBytes(text.replace('/', '\n').getBytes(StandardCharsets.UTF_8), hasDemands, columns);
+  }
+
+  private static List<String> formatRows(PairList list) {
+    return IntStream.range(0, list.sources().length)
+        .mapToObj(
+            row ->
+                list.ids().get(list.sources()[row])
+                    + ">"
+                    + list.ids().get(list.vertices()[row])
+                    + (list.demands().length == 0
+                        ? ""
+                        : ":" + list.demandFormat().format(list.demands()[row])))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "source,vertex,demand/1,100000,2.5/3,1,4/",
+        "1,100000,2.5/3,1,4",
+        "1 100000 2.5/3 1 4/",
+        "\ufeffDemand;Customer;Depot\r/2,5;100000;1\r/\r/4;1;3\r/",
+        "\"\",\"from\",\"to\",\"trips\"/\"1\",1,1e+05,2.5/\"2\",3,1,4/",
+        "Orders of May//id\torigin\tdestination\tdirection\ttons/A\t1.0\t100000\tin\t2.5/B\t3\t1\tx\t4/",
+        "# orders/source,vertex,weight,demand/1,100000,9,2.5/3,1,9,4/"
+      })
+  void readsOrdinaryFilesAlike(String text) throws IOException {
+    assertThat(formatRows(readText(text, true))).containsExactly("1>100000:2.5", "3>1:4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,2/3,4/", "source,vertex,distance/1,2,/3,4,7/", "to\tfrom/2\t1/4\t3"})
+  void readsPairsWithoutDemands(String text) throws IOException {
+    assertThat(formatRows(readText(text, false))).containsExactly("1>2", "3>4");
+  }
+
+  @Test
+  void takesTheColumnsThatTheOptionNames() throws IOException {
+    assertThat(
+            formatRows(
+                readText("kg,shop,plant/5,2,1/", true, "source=plant", "vertex=shop", "demand=kg")))
+        .containsExactly("1>2:5");
+    assertThatThrownBy(() -> readText("1,2/", false, "demand=kg"))
+        .hasMessageContaining("out of source, vertex, but has 'demand=kg'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "source,vertex,demand/1,2,3//1,2,-1/  | f, line 4: demand",
+        "source,vertex,demand/1,2,3/1,2,/     | f, line 3: demand is empty",
+        "source,vertex,demand/1,2,3/1,,2/     | f, line 3: vertex is empty",
+        "source,vertex,demand/1,2,3/Total,,3/ | f, line 3",
+        "source,vertex,demand/1,2,400/1,3,1.250/ | f, line 3: the demand is ambiguous",
+        "source,vertex,kg/1,2,3/              | no column for the demand; name it with --columns",
+        "from,to,customer,tons/1,2,3,4/       | more than one column for the vertex",
+        "1,2,3,4/                             | 4 column(s) and no header",
+        "source,vertex,demand/                | f contains no pairs"
+      })
+  void namesTheCauseOfBadInput(String text, String expectedMessage) {
+    assertThatThrownBy(() -> readText(text, true)).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void usesDoublesIfTheSumOverflowsFixedPoint() throws IOException {
+    assertThat(readText("1,2,5000000000000000000/", true).demandFormat().float64()).isFalse();
+    assertThat(readText("1,2,5000000000000000000/".repeat(2), true).demandFormat().exactSums())
+        .isNotNull();
+  }
+
+  @Test
+  void locatesRowsAcrossTheChunksOfCompressedFile() throws IOException {
+    int rowCount = 400_000;
+    String text =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> "7," + row + ",1.5,\"a\nb\"" + (row % 1000 == 0 ? "\n\n" : "\n"))
+            .collect(Collectors.joining("", "source,vertex,demand,remark\n", ""));
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(compressed)) {
+      output.write(text.getBytes(StandardCharsets.UTF_8));
+    }
+    PairList list = readBytes(compressed.toByteArray(), true);
+    assertThat(formatRows(list)).hasSize(rowCount).endsWith("7>399999:1.5");
+    assertThat(list.locator().apply(rowCount - 1)).isEqualTo("f, line " + (2 * rowCount + 400));
+  }
+}
