@@ -271,8 +271,10 @@ class CommandLineTest {
             "--directed");
     Path file =
         cluster.writeFile(Stream.of(sources).map(id -> id + "\n").collect(Collectors.joining()));
-    assertThat(cluster.run("sssp", name, "--sources-file", file).listLines().getLast())
-        .isEqualTo("(2 more sources; --json lists all)");
+    assertThat(cluster.run("sssp", name, "--sources-file", file).listLines())
+        .map(line -> line.replaceAll(" +", " "))
+        .containsSubsequence(
+            "state complete", "(2 more sources; --json lists all)", "step_count 1");
   }
 
   @Test
