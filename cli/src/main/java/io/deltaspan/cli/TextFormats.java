@@ -1,7 +1,6 @@
 package io.deltaspan.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobTrace;

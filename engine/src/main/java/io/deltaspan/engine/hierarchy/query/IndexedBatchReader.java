@@ -70,7 +70,8 @@ public final class IndexedBatchReader implements BatchReader {
 
   @Override
   public CellDistances readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
-    return new TableSweep(findGroup(cellIndex), new int[] {cellIndex}, List.of(), sources).sweepRows();
+    return new TableSweep(findGroup(cellIndex), new int[] {cellIndex}, List.of(), sources)
+        .sweepRows();
   }
 
   @Override

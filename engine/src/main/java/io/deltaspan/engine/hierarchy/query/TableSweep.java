@@ -1,8 +1,8 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
+import io.deltaspan.engine.strategy.CellDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -99,19 +99,27 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
     Arrays.setAll(positions, position -> position);
     DistanceRows rows = new DistanceRows(layout);
     rows.resize(positions.length + CellDistances.PADDING_ROW_COUNT, sources.length);
-    sweepBlock(0, program, sources, positions, new CellSweeper(layout), new DistanceRows(layout), rows);
+    sweepBlock(
+        0, program, sources, positions, new CellSweeper(layout), new DistanceRows(layout), rows);
     return new CellDistances(rows.getArray(), sources.length, program.computePositions());
   }
 
   private void sweepBlock(
-      int member, SweepProgram program, int[] block, int[] positions, CellSweeper sweeper, DistanceRows coreRows, DistanceRows targetRows) {
+      int member,
+      SweepProgram program,
+      int[] block,
+      int[] positions,
+      CellSweeper sweeper,
+      DistanceRows coreRows,
+      DistanceRows targetRows) {
     byte[] inputs = group.readMemberRows(cellIndexes[member], block);
     coreRows.resize(program.inputCount(), block.length);
     RowCodec.decodeBlocks(List.of(inputs), DistanceRows.BLOCK_WIDTH, coreRows);
     StoredColumns stored =
         StoredColumns.read(group.layout(), group.batchParts(), cellIndexes[member], block);
     targetRows.resize(positions.length, block.length);
-    stored.verifyChecksums(sweeper.sweepRows(program, coreRows, stored.searches(), positions, targetRows));
+    stored.verifyChecksums(
+        sweeper.sweepRows(program, coreRows, stored.searches(), positions, targetRows));
   }
 
   private SweepProgram loadProgram(int member) {
