@@ -1,8 +1,9 @@
 package io.deltaspan.engine.route;
 
 import io.deltaspan.engine.VectorSupport;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
+import java.util.Arrays;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -16,6 +17,16 @@ final class TightArcScanner {
       VectorSpecies.of(long.class, VectorSupport.SHAPE);
   private static final long EVEN_BITS = 0x5555_5555_5555_5555L;
 
+  /** The lower half of each group of 2, 4 and up to 64 bits. */
+  private static final long[] LOW_BITS = {
+    EVEN_BITS,
+    0x3333_3333_3333_3333L,
+    0x0f0f_0f0f_0f0f_0f0fL,
+    0x00ff_00ff_00ff_00ffL,
+    0x0000_ffff_0000_ffffL,
+    0xffff_ffffL
+  };
+
   /** All ones in the second word of each distance. */
   private static final LongVector SECOND_WORDS = LongVector.zero(SPECIES).addIndex(1).and(1).neg();
 
@@ -25,19 +36,21 @@ final class TightArcScanner {
 
   private final IncomingArcs arcs;
   private final int wordCount;
-  private final CellDistances distances;
+  private final DistanceBlock distances;
   private final int rowLength;
 
   /**
-   * The tight lanes of each of 64 arcs, and after the transposition the tight arcs of each lane.
+   * The tight lanes of 64 arcs, as square bit matrices side by side, each with a row per arc. After
+   * their transposition, a word has the tight arcs of one lane. The length is a power of two.
    */
-  private final long[] masks = new long[Long.SIZE];
+  private final long[] masks;
 
-  TightArcScanner(IncomingArcs arcs, int wordCount, CellDistances distances) {
+  TightArcScanner(IncomingArcs arcs, int wordCount, DistanceBlock distances) {
     this.arcs = arcs;
     this.wordCount = wordCount;
     this.distances = distances;
     rowLength = distances.width() * wordCount;
+    masks = new long[Integer.highestOneBit(2 * distances.width() - 1)];
   }
 
   void scanArcs(int arcCount, TightArcs[] lanes) {
@@ -51,13 +64,17 @@ final class TightArcScanner {
   }
 
   private void scanBlock(int start, int count) {
-    int[] rows = distances.rowOfVertex();
+    int[] tails = arcs.tails();
+    int[] heads = arcs.heads();
     int maxTail = arcs.layout().firstHub() - 1;
+    int side = masks.length;
+    Arrays.fill(masks, 0);
     for (int index = 0; index < count; index++) {
       int arc = start + index;
-      int tail = rows[Math.min(arcs.tails()[arc], maxTail)] * rowLength;
-      int head = rows[arcs.heads()[arc]] * rowLength;
-      masks[index] = wordCount == 1 ? compareWords(arc, tail, head) : comparePairs(arc, tail, head);
+      int tail = Math.min(tails[arc], maxTail) * rowLength;
+      int head = heads[arc] * rowLength;
+      long mask = wordCount == 1 ? compareWords(arc, tail, head) : comparePairs(arc, tail, head);
+      masks[index & (side - 1)] |= (mask & (-1L >>> -side)) << (index & -side);
     }
   }
 
@@ -91,11 +108,11 @@ final class TightArcScanner {
     return mask;
   }
 
-  /** Swaps the off-diagonal blocks of the bit matrix, from 32 by 32 bits down to single ones. */
+  /** Swaps the off-diagonal blocks of each matrix, from single bits up to its quadrants. */
   private void transposeMasks() {
-    long lowBits = 0xffff_ffffL;
-    for (int size = Long.SIZE / 2; size > 0; size /= 2, lowBits ^= lowBits << size) {
-      for (int row = 0; row < Long.SIZE; row = (row + size + 1) & ~size) {
+    for (int level = 0, size = 1; size < masks.length; level++, size *= 2) {
+      long lowBits = LOW_BITS[level];
+      for (int row = 0; row < masks.length; row = (row + size + 1) & ~size) {
         long difference = ((masks[row] >>> size) ^ masks[row + size]) & lowBits;
         masks[row] ^= difference << size;
         masks[row + size] ^= difference;

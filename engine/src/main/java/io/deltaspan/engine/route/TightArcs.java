@@ -1,7 +1,7 @@
 package io.deltaspan.engine.route;
 
 import io.deltaspan.engine.VectorSupport;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,18 +18,25 @@ import java.util.BitSet;
 public record TightArcs(long[] tightBits, BitSet absorbedArcs, long[] exposedDistances) {
   /** Returns the tight arcs of each lane of {@code distances}. */
   public static TightArcs[] compute(
-      IncomingArcs arcs, DistanceLayout arithmetic, CellDistances distances) {
+      IncomingArcs arcs, DistanceLayout arithmetic, DistanceBlock distances) {
     int arcCount = arcs.starts()[arcs.layout().firstHub()];
     int[] exposed = arcs.exposedVertices();
     TightArcs[] lanes = new TightArcs[distances.width()];
     for (int lane = 0; lane < lanes.length; lane++) {
-      long[] words = new long[exposed.length * arithmetic.getWordCount()];
-      for (int index = 0; index < exposed.length; index++) {
-        arithmetic.copyDistance(
-            distances.words(), distances.getIndex(exposed[index], lane), words, index);
-      }
       lanes[lane] =
-          new TightArcs(new long[Math.ceilDiv(arcCount, Long.SIZE)], new BitSet(0), words);
+          new TightArcs(
+              new long[Math.ceilDiv(arcCount, Long.SIZE)],
+              new BitSet(0),
+              new long[exposed.length * arithmetic.getWordCount()]);
+    }
+    for (int index = 0; index < exposed.length; index++) {
+      for (int lane = 0; lane < lanes.length; lane++) {
+        arithmetic.copyDistance(
+            distances.words(),
+            distances.getIndex(exposed[index], lane),
+            lanes[lane].exposedDistances,
+            index);
+      }
     }
     if (VectorSupport.HAS_INTRINSICS
         && arithmetic.isAssociative()
@@ -46,7 +53,7 @@ public record TightArcs(long[] tightBits, BitSet absorbedArcs, long[] exposedDis
   private static void classifyArc(
       IncomingArcs arcs,
       DistanceLayout arithmetic,
-      CellDistances distances,
+      DistanceBlock distances,
       int arc,
       TightArcs[] lanes) {
     int tail = arcs.tails()[arc];

@@ -19,8 +19,8 @@ public interface BatchReader {
   }
 
   /** Returns {@link #readColumns} of 1 to 64 {@code sources} as rows. */
-  default CellDistances readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
-    return CellDistances.fromColumns(arithmetic, readColumns(cellIndex, sources));
+  default DistanceBlock readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
+    return DistanceBlock.fromColumns(arithmetic, readColumns(cellIndex, sources));
   }
 
   /** Returns a number that is equal for the cells that {@link #readTables} reads together. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.TestSnapshot;
 import io.deltaspan.engine.route.RouteOptions.Detail;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
@@ -120,7 +120,7 @@ class RouteTracerTest {
             int width = 1 + (roundCount % 8 == 7 ? 63 : (7 * source + cell + roundCount) % 11);
             List<long[]> columns = new ArrayList<>(Collections.nCopies(width, distances[0][cell]));
             columns.set(width * 2 / 3, distances[source][cell]);
-            CellDistances rows = CellDistances.fromColumns(arithmetic, columns);
+            DistanceBlock rows = DistanceBlock.fromColumns(arithmetic, columns);
             tightArcs.put(source, TightArcs.compute(arcs, arithmetic, rows)[width * 2 / 3]);
           }
           return tightArcs;

@@ -6,7 +6,7 @@ import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.engine.batch.SourceTotals;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
@@ -150,15 +150,17 @@ public final class DistanceResult {
    * in one or more parts, each with the source of each lane.
    */
   public void readRows(
-      int cellIndex, int[] sourceIndexes, BiConsumer<CellDistances, int[]> consumer) {
-    waveOfFirstSource.forEach(
-        (firstSource, wave) -> {
-          int[] sources = selectWaveSources(sourceIndexes, firstSource, wave);
+      int cellIndex, int[] sourceIndexes, BiConsumer<DistanceBlock, int[]> consumer) {
+    waveOfFirstColumn.forEach(
+        (firstColumn, wave) -> {
+          int[] sources = selectWaveSources(sourceIndexes, firstColumn, wave);
           if (sources.length > 0) {
             decodedColumnCount.add(sources.length);
             consumer.accept(
                 wave.readRows(cellIndex, sources),
-                Arrays.stream(sources).map(source -> firstSource + source).toArray());
+                Arrays.stream(sources)
+                    .map(source -> sourceOfColumn[firstColumn + source])
+                    .toArray());
           }
         });
   }

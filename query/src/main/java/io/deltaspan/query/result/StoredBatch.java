@@ -8,7 +8,7 @@ import io.deltaspan.engine.hierarchy.query.NearestSweep;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -109,7 +109,7 @@ final class StoredBatch {
     return reader.readColumns(cellIndex, sources);
   }
 
-  CellDistances readRows(int cellIndex, int[] sources) {
+  DistanceBlock readRows(int cellIndex, int[] sources) {
     return reader.readRows(layout.weightFormat().toDistanceLayout(), cellIndex, sources);
   }
 

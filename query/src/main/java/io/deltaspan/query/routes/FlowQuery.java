@@ -198,12 +198,13 @@ public final class FlowQuery implements AutoCloseable {
   }
 
   /** A task has whole sources, unless one has too many rows. */
-  private static int[] cutTasks(int[] starts) {
+  private int[] cutTasks(int[] starts) {
+    int maxSourceCount = ResultCells.countBlockSources(cells.getResult().layout());
     IntArrayList cuts = IntArrayList.of(starts[1]);
     int sourceCount = 0;
     for (int key = 1; key + 1 < starts.length; key++) {
       if (starts[key] > cuts.topInt()
-          && (sourceCount >= ResultCells.MAX_BLOCK_SOURCE_COUNT
+          && (sourceCount >= maxSourceCount
               || starts[key + 1] - cuts.topInt() > MAX_TASK_ROW_COUNT)) {
         cuts.add(starts[key]);
         sourceCount = 0;

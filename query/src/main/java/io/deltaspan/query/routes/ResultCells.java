@@ -26,6 +26,9 @@ public final class ResultCells implements RouteCells {
 
   public static final int MAX_BLOCK_SOURCE_COUNT = 64;
 
+  /** The tight arcs of a block in all cells, which must stay cached until it is traced. */
+  private static final long BLOCK_BYTES = 32 << 20;
+
   private final RouteService service;
   private final ResultCatalog.Result result;
   private final ScatterGather.Read read;
@@ -123,22 +126,31 @@ public final class ResultCells implements RouteCells {
     return columns;
   }
 
+  /**
+   * Returns how many sources are swept and traced together, whatever the cluster: a power of two.
+   */
+  public static int countBlockSources(SnapshotLayout layout) {
+    long hubNeighborCount = layout.hubCount() == 0 ? 0 : layout.vertexCount() / 8;
+    long exposedBytes =
+        (layout.boundaryVertexCount() + hubNeighborCount)
+            * layout.weightFormat().toDistanceLayout().getWordCount()
+            * Long.BYTES;
+    long sourceBytes = 1 + layout.edgeCount() / 4 + exposedBytes;
+    return Integer.highestOneBit(
+        Math.clamp(BLOCK_BYTES / sourceBytes, MIN_BLOCK_SOURCE_COUNT, MAX_BLOCK_SOURCE_COUNT));
+  }
+
   /** Returns a tracer that takes the memory of one task of the {@link RouteService}. */
   public RouteTracer createTracer(RouteOptions options) {
     SnapshotLayout layout = result.layout();
-    int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
     int sumWordCount =
         options.listSumLayouts().stream().mapToInt(DistanceLayout::getWordCount).sum();
-    // Every node may run as many tasks as this one, so a task gets one task's share of all caches.
-    long tightArcBytes =
-        1 + layout.edgeCount() / 4 + layout.boundaryVertexCount() * wordCount * Long.BYTES;
     return new RouteTracer(
         layout,
         this,
         options,
         result.requireDistances().getSpec().sourceAddresses(),
-        Math.clamp(
-            service.taskBytes / tightArcBytes, MIN_BLOCK_SOURCE_COUNT, MAX_BLOCK_SOURCE_COUNT),
+        countBlockSources(layout),
         service.taskBytes / (RouteTracer.BYTES_PER_ARC + 3L * Long.BYTES * sumWordCount));
   }
 

@@ -6,7 +6,7 @@ import io.deltaspan.engine.route.CellWalker;
 import io.deltaspan.engine.route.IncomingArcs;
 import io.deltaspan.engine.route.RouteCells.Query;
 import io.deltaspan.engine.route.TightArcs;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
@@ -145,7 +145,7 @@ final class StoredCell implements CellWalker.Distances {
     return new SourceKey(result.getBlobId(cellIndex), source);
   }
 
-  private long[] roundDistances(CellDistances rows, int lane, int[] vertices) {
+  private long[] roundDistances(DistanceBlock rows, int lane, int[] vertices) {
     long[] rounded = new long[vertices.length];
     for (int index = 0; index < vertices.length; index++) {
       rounded[index] = arithmetic.roundDistance(rows.words(), rows.getIndex(vertices[index], lane));

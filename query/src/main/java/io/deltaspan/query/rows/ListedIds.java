@@ -18,7 +18,14 @@ import java.util.stream.IntStream;
 /** Resolves the targets or the pairs of one export. Unknown ids are an error, or else a note. */
 final class ListedIds {
   /** Distinct, and ordered by source index and address. */
-  record Pairs(int[] sources, long[] addresses) {}
+  record Pairs(int[] sources, long[] addresses) {
+    /** Returns whether a pair has another source or cell than the one before it. */
+    boolean startsRun(int index) {
+      return sources[index] != sources[index - 1]
+          || VertexAddress.getCellIndex(addresses[index])
+              != VertexAddress.getCellIndex(addresses[index - 1]);
+    }
+  }
 
   private final VertexResolver resolver;
   private final ResultCatalog.Result result;

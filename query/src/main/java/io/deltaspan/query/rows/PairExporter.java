@@ -154,8 +154,18 @@ public record PairExporter(
   private static List<CellBlock> cutPairs(PairSelection selection, ListedIds.Pairs pairs) {
     int size = Math.min(MAX_BLOCK_PAIR_COUNT, selection.getMaxPairCount());
     List<CellBlock> blocks = new ArrayList<>();
-    for (int start = 0; start < pairs.sources().length; start += size) {
-      int end = Math.min(pairs.sources().length, start + size);
+    // A block has no more combinations of a source and a cell than one of a table.
+    long maxRunCount =
+        (long) countBlockSources(selection) * selection.getResult().layout().countCells();
+    for (int start = 0, end; start < pairs.sources().length; start = end) {
+      int limit = Math.min(pairs.sources().length, start + size);
+      long runCount = 1;
+      for (end = start + 1; end < limit; end++) {
+        runCount += pairs.startsRun(end) ? 1 : 0;
+        if (runCount > maxRunCount) {
+          break;
+        }
+      }
       int[] sources = Arrays.copyOfRange(pairs.sources(), start, end);
       long[] addresses = Arrays.copyOfRange(pairs.addresses(), start, end);
       blocks.add(
@@ -207,12 +217,17 @@ public record PairExporter(
     return blocks;
   }
 
+  private static int countBlockSources(PairSelection selection) {
+    return selection.findRouteOptions() == null || selection.nearestCount() > 0
+        ? ResultCells.MAX_BLOCK_SOURCE_COUNT
+        : ResultCells.countBlockSources(selection.getResult().layout());
+  }
+
   /** A piece has whole sources if it can: a power of two of them, which fills a sweep's lanes. */
   private static int countPiecePairs(PairSelection selection, int vertexCount) {
     int maxPairCount = selection.getMaxPairCount();
     int sourceCount =
-        Math.min(
-            ResultCells.MAX_BLOCK_SOURCE_COUNT, Integer.highestOneBit(maxPairCount / vertexCount));
+        Math.min(countBlockSources(selection), Integer.highestOneBit(maxPairCount / vertexCount));
     return sourceCount == 0 ? maxPairCount : sourceCount * vertexCount;
   }
 

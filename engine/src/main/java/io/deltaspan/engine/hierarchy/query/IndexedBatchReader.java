@@ -6,7 +6,7 @@ import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.strategy.BatchReader;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.engine.strategy.SourceDistances;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSource;
@@ -69,7 +69,7 @@ public final class IndexedBatchReader implements BatchReader {
   }
 
   @Override
-  public CellDistances readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
+  public DistanceBlock readRows(DistanceLayout arithmetic, int cellIndex, int[] sources) {
     return new TableSweep(findGroup(cellIndex), new int[] {cellIndex}, List.of(), sources)
         .sweepRows();
   }

@@ -2,7 +2,7 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.simd.RowCodec;
-import io.deltaspan.engine.strategy.CellDistances;
+import io.deltaspan.engine.strategy.DistanceBlock;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -92,16 +92,22 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
   }
 
   /** Returns the sweep of the only cell for one block of sources, with every vertex as a target. */
-  CellDistances sweepRows() {
+  DistanceBlock sweepRows() {
     DistanceLayout layout = group.layout();
     SweepProgram program = loadProgram(0);
     int[] positions = new int[program.getPositionCount()];
     Arrays.setAll(positions, position -> position);
     DistanceRows rows = new DistanceRows(layout);
-    rows.resize(positions.length + CellDistances.PADDING_ROW_COUNT, sources.length);
     sweepBlock(
         0, program, sources, positions, new CellSweeper(layout), new DistanceRows(layout), rows);
-    return new CellDistances(rows.getArray(), sources.length, program.computePositions());
+    // Neighbors are near each other by local index, but not by position.
+    int rowLength = sources.length * layout.getWordCount();
+    long[] words = new long[(positions.length + DistanceBlock.PADDING_ROW_COUNT) * rowLength];
+    for (int position = 0; position < positions.length; position++) {
+      int offset = program.localIndexes()[position] * rowLength;
+      System.arraycopy(rows.getArray(), position * rowLength, words, offset, rowLength);
+    }
+    return new DistanceBlock(words, sources.length);
   }
 
   private void sweepBlock(

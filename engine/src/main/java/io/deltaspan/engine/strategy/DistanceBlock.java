@@ -2,21 +2,20 @@ package io.deltaspan.engine.strategy;
 
 import io.deltaspan.format.DistanceLayout;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * The unrounded distances from up to 64 sources to a cell's owned vertices, as a sweep leaves them:
- * a row per vertex, with a lane per source.
+ * The unrounded distances from up to 64 sources to a cell's owned vertices: a row per vertex, with
+ * a lane per source.
  *
  * @param words the rows, and then at least {@link #PADDING_ROW_COUNT} undefined ones
  * @param width the number of lanes
  */
-public record CellDistances(long[] words, int width, int[] rowOfVertex) {
+public record DistanceBlock(long[] words, int width) {
   /** Lets a vector start at any word of the last row. */
   public static final int PADDING_ROW_COUNT = 8;
 
   /** Transposes {@code columns}, each with the distances of one source. */
-  public static CellDistances fromColumns(DistanceLayout arithmetic, List<long[]> columns) {
+  public static DistanceBlock fromColumns(DistanceLayout arithmetic, List<long[]> columns) {
     int width = columns.size();
     int vertexCount = columns.getFirst().length / arithmetic.getWordCount();
     long[] words = new long[(vertexCount + PADDING_ROW_COUNT) * width * arithmetic.getWordCount()];
@@ -25,11 +24,11 @@ public record CellDistances(long[] words, int width, int[] rowOfVertex) {
         arithmetic.copyDistance(columns.get(lane), vertex, words, vertex * width + lane);
       }
     }
-    return new CellDistances(words, width, IntStream.range(0, vertexCount).toArray());
+    return new DistanceBlock(words, width);
   }
 
   /** Returns the index of a distance in {@link #words}, as {@link DistanceLayout} counts it. */
   public int getIndex(int vertex, int lane) {
-    return rowOfVertex[vertex] * width + lane;
+    return vertex * width + lane;
   }
 }
