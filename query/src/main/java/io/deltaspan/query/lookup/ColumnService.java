@@ -2,9 +2,7 @@ package io.deltaspan.query.lookup;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.deltaspan.common.Futures;
 import io.deltaspan.engine.path.CellTracer;
-import io.deltaspan.engine.path.PathCells;
 import io.deltaspan.engine.path.PathCells.CellVertices;
 import io.deltaspan.engine.path.PathCells.Trace;
 import io.deltaspan.engine.strategy.SourceDistances;
@@ -18,7 +16,6 @@ import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.storage.BlobId;
 import io.deltaspan.transport.rpc.RpcMethod;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,18 +41,17 @@ final class ColumnService {
       long[] distance,
       long minHubKey) {}
 
-  /**
-   * Loads the groups above {@code cells} and, with {@code hasEdges}, what a route needs of them.
-   */
-  record Preload(Source source, List<Integer> cells, boolean hasEdges) {}
+  /** Loads what reads need of {@code cells} and of the groups above them. */
+  record Preload(Source source, List<Integer> cells) {}
 
   /** The cached size of a cell's arcs. */
   private static final int PRELOADED_BYTES_PER_EDGE = 16;
 
   /** Enough to have the code of a route compiled. */
-  private static final int PRELOADED_ARC_COUNT = 256;
+  private static final int PRELOADED_ARC_COUNT = 64;
 
-  private static final PartSource.DerivedKey<Boolean> HAS_EDGES = new PartSource.DerivedKey<>() {};
+  private static final PartSource.DerivedKey<Boolean> IS_PRELOADED =
+      new PartSource.DerivedKey<>() {};
 
   private static final RpcMethod.Codec<Trace> TRACE =
       new RpcMethod.Codec<>(Trace::encode, Trace::decode);
@@ -92,34 +88,36 @@ final class ColumnService {
                     preload.source().result(), result -> preloadCells(result, preload)));
   }
 
-  /** Takes as many cells as have room for their arcs in an eighth of the node's budget. */
+  /**
+   * Takes as many cells as have room for their arcs in an eighth of the node's budget, one at a
+   * time, so that the first reads have the other threads.
+   */
   private CompletableFuture<Boolean> preloadCells(ResultCatalog.Result result, Preload preload) {
     DistanceResult distances = result.requireDistances();
-    boolean isNewJob = preloadedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null;
-    if (!distances.openSource(preload.source().sourceIndex(), columns).isIndexed()) {
+    if (preloadedJobs.asMap().putIfAbsent(result.job().jobId(), true) != null
+        || !distances.openSource(preload.source().sourceIndex(), columns).isIndexed()) {
       return CompletableFuture.completedFuture(true);
     }
+    CompletableFuture<?> tasks = CompletableFuture.completedFuture(true);
     Set<Integer> groups = new HashSet<>();
-    List<CompletableFuture<Trace>> tasks = new ArrayList<>();
     long freeBytes = 2 * resources.requestBytes();
     for (int cell : preload.cells()) {
       freeBytes -= (long) PRELOADED_BYTES_PER_EDGE * result.layout().cellEdgeCounts()[cell];
-      if (freeBytes < 0 || result.layout().cellVertexCounts()[cell] == 0) {
-        continue;
-      }
-      boolean isTraced = preload.hasEdges() && result.cells().findComposed(cell, HAS_EDGES) == null;
-      if (isTraced) {
-        result.cells().putComposed(cell, HAS_EDGES, true, 0);
-      }
-      if ((isNewJob && groups.add(distances.findGroup(cell))) || isTraced) {
-        long[] maxKeys = {isTraced ? WeightFormat.OVERFLOW : PathCells.NOT_TRACED};
-        CellVertices vertex = new CellVertices(cell, new int[1], maxKeys);
+      if (freeBytes >= 0
+          && result.layout().cellVertexCounts()[cell] > 0
+          && (groups.add(distances.findGroup(cell))
+              || result.cells().findComposed(cell, IS_PRELOADED) == null)) {
+        result.cells().putComposed(cell, IS_PRELOADED, true, 0);
+        CellVertices vertex =
+            new CellVertices(cell, new int[1], new long[] {WeightFormat.OVERFLOW});
         TraceLookup lookup = new TraceLookup(preload.source(), vertex, 0, PRELOADED_ARC_COUNT);
-        tasks.add(resources.preloads().submitTask(0, () -> traceVertices(result, lookup)));
+        tasks =
+            tasks.thenCompose(
+                _ -> resources.preloads().submitTask(0, () -> traceVertices(result, lookup)));
       }
     }
     // A failure would only repeat the work on another node.
-    return Futures.collectResults(tasks).handle((_, _) -> true);
+    return tasks.handle((_, _) -> true);
   }
 
   private <T> CompletableFuture<T> submitLookup(

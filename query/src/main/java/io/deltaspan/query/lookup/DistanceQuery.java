@@ -45,8 +45,6 @@ public final class DistanceQuery {
   /** A node's cells are cut into ranges of at most so many, which its threads share. */
   private static final int MAX_RANGE_CELL_COUNT = 16;
 
-  private record PreloadKey(String jobId, boolean hasEdges) {}
-
   private record HubKey(String jobId, int sourceIndex, int hubIndex) {}
 
   private final ResultCatalog results;
@@ -60,7 +58,7 @@ public final class DistanceQuery {
   /** Most routes of a source pass the same few hubs, each of which costs a call to every node. */
   private final Cache<HubKey, List<PathArc>> hubArcs;
 
-  private final Cache<PreloadKey, Boolean> preloadedJobs =
+  private final Cache<String, Boolean> preloadedJobs =
       Caffeine.newBuilder().maximumSize(1000).expireAfterAccess(Duration.ofMinutes(10)).build();
   private final SingleFlight<HubKey, List<PathArc>> hubLoads = new SingleFlight<>();
 
@@ -105,7 +103,7 @@ public final class DistanceQuery {
 
   private Distance readDistance(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
-    cells.startPreloading(false);
+    cells.startPreloading();
     long address = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     CellVertices target =
         new CellVertices(
@@ -119,7 +117,7 @@ public final class DistanceQuery {
 
   private ShortestPath tracePath(ResultCatalog.Result result, String source, String vertex) {
     RemoteCells cells = new RemoteCells(result, source);
-    cells.startPreloading(true);
+    cells.startPreloading();
     long target = resolver.resolveAddresses(result.snapshot(), "vertex", List.of(vertex))[0];
     long sourceAddress = result.requireDistances().getSpec().sourceAddresses()[cells.sourceIndex];
     WeightFormat format = result.layout().weightFormat();
@@ -249,21 +247,19 @@ public final class DistanceQuery {
      * Calls every first replica node once per result, and ignores the outcome. A route meets its
      * nodes in turn, and would otherwise wait for each to connect and to decode its cells.
      */
-    void startPreloading(boolean hasEdges) {
-      PreloadKey key = new PreloadKey(result.job().jobId(), hasEdges);
-      if (preloadedJobs.asMap().putIfAbsent(key, true) == null) {
-        Thread.startVirtualThread(() -> preloadCells(hasEdges));
+    void startPreloading() {
+      if (preloadedJobs.asMap().putIfAbsent(result.job().jobId(), true) == null) {
+        Thread.startVirtualThread(this::preloadCells);
       }
     }
 
-    private void preloadCells(boolean hasEdges) {
+    private void preloadCells() {
       List<Optional<String>> nodes = listFirstReplicaNodes();
       List<Request<Preload>> requests =
           IntStream.range(0, nodes.size()).boxed().collect(groupingBy(nodes::get)).values().stream()
               .map(
                   cells ->
-                      new Request<>(
-                          result.getBlobId(cells.getFirst()), new Preload(source, cells, hasEdges)))
+                      new Request<>(result.getBlobId(cells.getFirst()), new Preload(source, cells)))
               .toList();
       var _ =
           replicaNodes.startRead(Workload.BACKGROUND).scatterRequests(columns.preloading, requests);
