@@ -47,6 +47,9 @@ final class ColumnService {
   /** The cached size of a cell's arcs. */
   private static final int PRELOADED_BYTES_PER_EDGE = 16;
 
+  /** The same with the cell's sweep. */
+  private static final long TRACED_BYTES_PER_EDGE = 40;
+
   /** Enough to have the code of a route compiled. */
   private static final int PRELOADED_ARC_COUNT = 64;
 
@@ -153,12 +156,23 @@ final class ColumnService {
   private CellTracer createTracer(
       ResultCatalog.Result result, Source source, int firstCell, long minHubKey) {
     SourceDistances distances = result.requireDistances().openSource(source.sourceIndex(), columns);
+    int maxCellCount = countTracedCells(result);
+    Set<Integer> localCells = new HashSet<>(Set.of(firstCell));
     // Without the index, a cell is decoded whole, which is better spread over the threads.
     IntPredicate isLocalCell =
         cell ->
-            distances.isIndexed()
-                && isReadTogether(result.getBlobId(firstCell), result.getBlobId(cell));
+            localCells.contains(cell)
+                || (distances.isIndexed()
+                    && localCells.size() < maxCellCount
+                    && isReadTogether(result.getBlobId(firstCell), result.getBlobId(cell))
+                    && localCells.add(cell));
     return new CellTracer(result.layout(), result.cells(), distances, isLocalCell, minHubKey);
+  }
+
+  /** Returns the most cells of one lookup, which keeps them in memory even if they are evicted. */
+  int countTracedCells(ResultCatalog.Result result) {
+    long cellBytes = TRACED_BYTES_PER_EDGE * (1 + result.layout().findMaxDecodedEdges());
+    return resources.fitWindow(cellBytes, Integer.MAX_VALUE);
   }
 
   /** A node caches the cells of which it is the first replica node, or stands in for that. */

@@ -231,7 +231,10 @@ public final class DistanceQuery {
     }
 
     private List<PathArc> callAllCells(int[] hubIndexes, long[] distance, long minHubKey) {
-      int[] starts = ScatterGather.cutRuns(listFirstReplicaNodes(), MAX_RANGE_CELL_COUNT);
+      int[] starts =
+          ScatterGather.cutRuns(
+              listFirstReplicaNodes(),
+              Math.min(MAX_RANGE_CELL_COUNT, columns.countTracedCells(result)));
       List<Request<HubLookup>> requests = new ArrayList<>();
       for (int run = 0; run + 1 < starts.length; run++) {
         HubLookup lookup =
