@@ -34,6 +34,8 @@ import picocli.CommandLine.Spec;
     subcommands = {
       NightCommand.class,
       DayCommand.class,
+      SampleCommand.class,
+      TimelineCommand.class,
       ScaleFailureCommand.class,
       NodeScalingCommand.class,
       CatalogGrowthCommand.class,
