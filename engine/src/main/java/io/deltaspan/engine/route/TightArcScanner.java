@@ -38,6 +38,7 @@ final class TightArcScanner {
   private final int wordCount;
   private final DistanceBlock distances;
   private final int rowLength;
+  private final int maxTail;
 
   /**
    * The tight lanes of 64 arcs, as square bit matrices side by side, each with a row per arc. After
@@ -50,12 +51,21 @@ final class TightArcScanner {
     this.wordCount = wordCount;
     this.distances = distances;
     rowLength = distances.width() * wordCount;
+    maxTail = arcs.layout().firstHub() - 1;
     masks = new long[Integer.highestOneBit(2 * distances.width() - 1)];
   }
 
   void scanArcs(int arcCount, TightArcs[] lanes) {
     for (int start = 0; start < arcCount; start += Long.SIZE) {
-      scanBlock(start, Math.min(Long.SIZE, arcCount - start));
+      Arrays.fill(masks, 0);
+      int end = Math.min(arcCount, start + Long.SIZE);
+      for (int offset = 0; offset < rowLength; offset += SPECIES.length()) {
+        if (wordCount == 1) {
+          compareWords(start, end, offset);
+        } else {
+          comparePairs(start, end, offset);
+        }
+      }
       transposeMasks();
       for (int lane = 0; lane < lanes.length; lane++) {
         lanes[lane].tightBits()[start / Long.SIZE] = masks[lane];
@@ -63,49 +73,43 @@ final class TightArcScanner {
     }
   }
 
-  private void scanBlock(int start, int count) {
-    int[] tails = arcs.tails();
-    int[] heads = arcs.heads();
-    int maxTail = arcs.layout().firstHub() - 1;
-    int side = masks.length;
-    Arrays.fill(masks, 0);
-    for (int index = 0; index < count; index++) {
-      int arc = start + index;
-      int tail = Math.min(tails[arc], maxTail) * rowLength;
-      int head = heads[arc] * rowLength;
-      long mask = wordCount == 1 ? compareWords(arc, tail, head) : comparePairs(arc, tail, head);
-      masks[index & (side - 1)] |= (mask & (-1L >>> -side)) << (index & -side);
+  /** Compares the vector at {@code offset} in the rows, for the arcs from {@code start} on. */
+  private void compareWords(int start, int end, int offset) {
+    long[] words = distances.words();
+    long[] weights = arcs.weightWords();
+    for (int arc = start; arc < end; arc++) {
+      LongVector sums =
+          LongVector.fromArray(SPECIES, words, findTail(arc) + offset).add(weights[arc]);
+      LongVector heads =
+          LongVector.fromArray(SPECIES, words, arcs.heads()[arc] * rowLength + offset);
+      addLanes(arc, sums.eq(heads).toLong() << offset);
     }
   }
 
-  private long compareWords(int arc, int tail, int head) {
+  private void comparePairs(int start, int end, int offset) {
     long[] words = distances.words();
-    long weight = arcs.weightWords()[arc];
-    long mask = 0;
-    for (int offset = 0; offset < rowLength; offset += SPECIES.length()) {
-      LongVector sums = LongVector.fromArray(SPECIES, words, tail + offset).add(weight);
-      mask |= sums.eq(LongVector.fromArray(SPECIES, words, head + offset)).toLong() << offset;
-    }
-    return mask;
-  }
-
-  private long comparePairs(int arc, int tail, int head) {
-    long[] words = distances.words();
-    LongVector weight =
-        LongVector.broadcast(SPECIES, arcs.weightWords()[2 * arc])
-            .bitwiseBlend(arcs.weightWords()[2 * arc + 1], SECOND_WORDS);
-    long mask = 0;
-    for (int offset = 0; offset < rowLength; offset += SPECIES.length()) {
+    long[] weights = arcs.weightWords();
+    for (int arc = start; arc < end; arc++) {
       LongVector slack =
-          LongVector.fromArray(SPECIES, words, tail + offset)
-              .add(weight)
-              .sub(LongVector.fromArray(SPECIES, words, head + offset));
+          LongVector.broadcast(SPECIES, weights[2 * arc])
+              .bitwiseBlend(weights[2 * arc + 1], SECOND_WORDS)
+              .add(LongVector.fromArray(SPECIES, words, findTail(arc) + offset))
+              .sub(LongVector.fromArray(SPECIES, words, arcs.heads()[arc] * rowLength + offset));
       long plain = slack.eq(0).toLong();
       long carried = slack.eq(CARRY_SLACK).toLong();
       long tight = (plain & (plain >>> 1)) | (carried & (carried >>> 1));
-      mask |= Long.compress(tight, EVEN_BITS) << (offset / 2);
+      addLanes(arc, Long.compress(tight, EVEN_BITS) << (offset / 2));
     }
-    return mask;
+  }
+
+  /** The bit of an arc from a hub or a ghost is never read, so any row serves. */
+  private int findTail(int arc) {
+    return Math.min(arcs.tails()[arc], maxTail) * rowLength;
+  }
+
+  private void addLanes(int arc, long lanes) {
+    int side = masks.length;
+    masks[arc & (side - 1)] |= (lanes & (-1L >>> -side)) << (arc & -side);
   }
 
   /** Swaps the off-diagonal blocks of each matrix, from single bits up to its quadrants. */

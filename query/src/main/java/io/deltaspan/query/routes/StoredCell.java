@@ -1,7 +1,5 @@
 package io.deltaspan.query.routes;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.engine.route.CellWalker;
 import io.deltaspan.engine.route.IncomingArcs;
 import io.deltaspan.engine.route.RouteCells.Query;
@@ -15,7 +13,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -26,33 +23,10 @@ final class StoredCell implements CellWalker.Distances {
    * pieces whose pairs its plan has read. It is apart from the cache of parts, so that an export
    * cannot evict the index of the next job.
    */
-  record Caches(Cache<SourceKey, Swept> sweeps, Cache<NearestKey, Nearest> nearest) {
-    private static final Duration RETENTION = Duration.ofSeconds(30);
-
+  record Caches(RecentValues<SourceKey, Swept> sweeps, RecentValues<NearestKey, Nearest> nearest) {
     static Caches create(long capacityBytes) {
       return new Caches(
-          createBuilder(capacityBytes * 7 / 8)
-              .weigher(
-                  (SourceKey _, Swept swept) ->
-                      toKibibytes(swept.arcs.getMemoryBytes() + 12L * swept.vertices.length))
-              .build(),
-          createBuilder(capacityBytes / 8)
-              .weigher(
-                  (NearestKey key, Nearest read) ->
-                      toKibibytes(4L * key.sources.size() + 16L * read.sources.distances().length))
-              .build());
-    }
-
-    private static Caffeine<Object, Object> createBuilder(long capacityBytes) {
-      return Caffeine.newBuilder()
-          .maximumWeight(toKibibytes(capacityBytes))
-          .expireAfterAccess(RETENTION)
-          .softValues()
-          .executor(Runnable::run);
-    }
-
-    private static int toKibibytes(long sizeBytes) {
-      return 1 + (int) (sizeBytes >> 10);
+          new RecentValues<>(capacityBytes * 7 / 8), new RecentValues<>(capacityBytes / 8));
     }
   }
 
@@ -116,7 +90,7 @@ final class StoredCell implements CellWalker.Distances {
     Int2ObjectMap<Swept> sweeps = new Int2ObjectOpenHashMap<>();
     IntArrayList missing = new IntArrayList();
     for (int source : sources) {
-      Swept cached = caches.sweeps().getIfPresent(createKey(source));
+      Swept cached = caches.sweeps().findValue(createKey(source));
       if (cached != null && findRange(cached.vertices(), verticesOfSource.apply(source)) >= 0) {
         sweeps.put(source, cached);
       } else {
@@ -133,7 +107,12 @@ final class StoredCell implements CellWalker.Distances {
             for (int lane = 0; lane < lanes.length; lane++) {
               int[] vertices = verticesOfSource.apply(laneSources[lane]);
               Swept swept = new Swept(lanes[lane], vertices, roundDistances(rows, lane, vertices));
-              caches.sweeps().put(createKey(laneSources[lane]), swept);
+              caches
+                  .sweeps()
+                  .putValue(
+                      createKey(laneSources[lane]),
+                      swept,
+                      lanes[lane].getMemoryBytes() + 12L * vertices.length);
               sweeps.put(laneSources[lane], swept);
             }
           });
@@ -215,14 +194,16 @@ final class StoredCell implements CellWalker.Distances {
     int[] vertices = query.vertices();
     NearestKey key =
         new NearestKey(result.getBlobId(cellIndex), IntList.of(query.sources()), limit, count);
-    Nearest read = caches.nearest().getIfPresent(key);
+    Nearest read = caches.nearest().findValue(key);
     if (read == null || findRange(read.vertices(), vertices) < 0) {
       read =
           new Nearest(
               vertices,
               NearestSources.compute(
                   distances, cellIndex, query.sources(), vertices, limit, count));
-      caches.nearest().put(key, read);
+      caches
+          .nearest()
+          .putValue(key, read, 4L * query.sources().length + 16L * count * vertices.length);
     }
     int start = count * findRange(read.vertices(), vertices);
     int end = start + count * vertices.length;
