@@ -21,6 +21,9 @@ public record SavingReference(long[] potentials, long detachedPotential, int[] s
   /** The slots whose savings have one width. */
   public static final int CHUNK_LENGTH = 256;
 
+  /** A chunk of mostly small savings codes those up to this value in unary. */
+  public static final int UNARY_LEVEL_COUNT = 3;
+
   /** Returns the preamble of the part. */
   public byte[] toByteArray() {
     return new ByteWriter()
@@ -47,18 +50,28 @@ public record SavingReference(long[] potentials, long detachedPotential, int[] s
     long[] masks = new long[CHUNK_LENGTH / Long.SIZE];
     byte[] bits = new byte[(CHUNK_LENGTH + 1) * Long.BYTES];
     for (int first = 0; input.hasRemaining(); first += CHUNK_LENGTH) {
+      int levelCount = input.getByte();
       int count = 0;
       for (int word = 0; word < masks.length; word++) {
         masks[word] = input.getLong();
+        for (int level = 1; level <= levelCount; level++) {
+          input.getBytes(bits, Math.ceilDiv(Long.bitCount(masks[word]), Byte.SIZE));
+          long largerMask = Long.expand((long) LONG.get(bits, 0), masks[word]);
+          for (long rest = masks[word] & ~largerMask; rest != 0; rest &= rest - 1) {
+            savings[first + word * Long.SIZE + Long.numberOfTrailingZeros(rest)] = level;
+          }
+          masks[word] = largerMask;
+        }
         count += Long.bitCount(masks[word]);
       }
+
       int bitCount = input.getByte();
       input.getBytes(bits, Math.ceilDiv(count * bitCount, Byte.SIZE));
       long valueMask = bitCount == Long.SIZE ? -1L : (1L << bitCount) - 1;
       for (int word = 0, bit = 0; word < masks.length; word++) {
         for (long rest = masks[word]; rest != 0; rest &= rest - 1, bit += bitCount) {
           savings[first + word * Long.SIZE + Long.numberOfTrailingZeros(rest)] =
-              1 + ((long) LONG.get(bits, bit >>> 3) >>> (bit & 7) & valueMask);
+              1 + levelCount + ((long) LONG.get(bits, bit >>> 3) >>> (bit & 7) & valueMask);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
+import static io.deltaspan.format.result.SavingReference.UNARY_LEVEL_COUNT;
 import static io.deltaspan.format.result.SavingReference.CHUNK_LENGTH;
 
 import io.deltaspan.common.ByteReader;
@@ -71,12 +72,13 @@ final class LandmarkEncoder {
     // Each row of this store has the lanes of one source in 64 slots.
     RowStore tile =
         RowStore.create(new RowFormat(format.layout(), Long.SIZE, format.laneBits()), CHUNK_LENGTH);
-    LanePacker packer = new LanePacker(format.laneBits(), ceiling);
-    cells.forEach((cellIndex, cell) -> appendCell(block, cellIndex, cell, tile, packer));
+    LanePacker[] packers = new LanePacker[UNARY_LEVEL_COUNT + 1];
+    Arrays.setAll(packers, levelCount -> new LanePacker(format.laneBits(), ceiling - levelCount));
+    cells.forEach((cellIndex, cell) -> appendCell(block, cellIndex, cell, tile, packers));
   }
 
   private void appendCell(
-      SourceBlock block, int cellIndex, CellSavings cell, RowStore tile, LanePacker packer) {
+      SourceBlock block, int cellIndex, CellSavings cell, RowStore tile, LanePacker[] packers) {
     worker.getExchange().checkAborted();
     int[] sources = block.sources;
     CellSavings.Summarizer[] summarizers = new CellSavings.Summarizer[sources.length];
@@ -92,7 +94,7 @@ final class LandmarkEncoder {
       System.arraycopy(cell.rows, first, chunkRows, 0, CHUNK_LENGTH);
       block.store.transposeRows(chunkRows, tile);
       for (int lane = 0; lane < sources.length; lane++) {
-        appendChunk(tile, packer, lane, first, summarizers[lane]);
+        appendChunk(tile, packers, lane, first, summarizers[lane]);
       }
     }
 
@@ -114,25 +116,41 @@ final class LandmarkEncoder {
 
   private void appendChunk(
       RowStore tile,
-      LanePacker packer,
+      LanePacker[] packers,
       int lane,
       int firstSlot,
       CellSavings.Summarizer summarizer) {
-    int laneBytes = tile.format.countDistanceBytes();
+    int firstRow = lane * MASK_COUNT;
+    int levelCount = chooseLevelCount(tile, firstRow);
+    ByteWriter column = columns[lane].putByte(levelCount);
     int count = 0;
     for (int word = 0; word < MASK_COUNT; word++) {
-      long mask = tile.findLanesBelow(lane * MASK_COUNT + word, ceiling);
-      tile.packLanes(lane * MASK_COUNT + word, mask, lowerLanes, count * laneBytes);
-      count += Long.bitCount(mask);
-      columns[lane].putLong(mask);
+      long mask = tile.findLanesBelow(firstRow + word, ceiling);
+      column.putLong(mask);
       summarizer.addMask(firstSlot + word * Long.SIZE, mask);
+      for (int level = 1; level <= levelCount; level++) {
+        long largerMask = tile.findLanesBelow(firstRow + word, ceiling - level);
+        column.putLowBytes(Long.compress(largerMask, mask), (Long.bitCount(mask) + 7) >>> 3);
+        mask = largerMask;
+      }
+      tile.packLanes(firstRow + word, mask, lowerLanes, count * tile.format.countDistanceBytes());
+      count += Long.bitCount(mask);
     }
-    columns[lane].putBytes(packedLanes, 0, packer.packLanes(lowerLanes, count, packedLanes));
+    column.putBytes(packedLanes, 0, packers[levelCount].packLanes(lowerLanes, count, packedLanes));
 
     if (summarizer.isValid) {
       tile.copyNarrowColumn(lane, CHUNK_LENGTH, lanes);
       summarizer.addChunk(firstSlot, lanes);
     }
+  }
+
+  /** Unary codes pay if they cover three quarters of the positive savings in the first 64 slots. */
+  private int chooseLevelCount(RowStore tile, int row) {
+    return ceiling > UNARY_LEVEL_COUNT
+            && 4 * Long.bitCount(tile.findLanesBelow(row, ceiling - UNARY_LEVEL_COUNT))
+                < Long.bitCount(tile.findLanesBelow(row, ceiling))
+        ? UNARY_LEVEL_COUNT
+        : 0;
   }
 
   private void appendColumn(

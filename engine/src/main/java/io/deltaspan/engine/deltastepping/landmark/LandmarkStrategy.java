@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
+import io.deltaspan.format.result.SavingReference;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
@@ -173,8 +174,8 @@ public final class LandmarkStrategy extends PlainStrategy {
                         cell.potentials(),
                         graph.detachedPotential())));
 
-    // A saving and its bit are narrower than the 64-bit distance that a column's length stands for.
-    int bitCount = 1 + Long.SIZE - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
+    // A saving and its flags are narrower than the 64-bit distance that a column's length stands for.
+    int bitCount = 2 + SavingReference.UNARY_LEVEL_COUNT + Long.SIZE - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
     long slotCount = cells.values().stream().mapToLong(cell -> cell.rows.length).sum();
     MultiSourceBatch batch =
         MultiSourceBatch.planBatch(
