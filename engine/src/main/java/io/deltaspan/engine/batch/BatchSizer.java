@@ -39,7 +39,7 @@ public record BatchSizer(
   public static final int MAX_WIDTH = 1024;
 
   /** A part of incompressible columns must fit one request. Most are a third of that or less. */
-  private static final long MAX_PART_BYTES = 240 << 20;
+  public static final long MAX_PART_BYTES = 240 << 20;
 
   private record Limit(long width, long neededBytes, long budgetBytes) {}
 

@@ -1,7 +1,7 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
-import static io.deltaspan.format.result.SavingReference.UNARY_LEVEL_COUNT;
 import static io.deltaspan.format.result.SavingReference.CHUNK_LENGTH;
+import static io.deltaspan.format.result.SavingReference.UNARY_LEVEL_COUNT;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.deltastepping.landmark;
 
-import io.deltaspan.format.result.SavingReference;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchOutput;
@@ -16,6 +15,7 @@ import io.deltaspan.engine.strategy.SearchMethod;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.engine.strategy.SearchProblem;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.format.result.SavingReference;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.DiscardingWorker;
@@ -49,6 +49,9 @@ public final class LandmarkStrategy extends PlainStrategy {
 
   /** A narrower batch costs as much as one of this many sources. */
   private static final int MIN_WIDTH = 16;
+
+  /** The fewest sources that restrict the graph. */
+  private static final int WARM_UP_WIDTH = RowFormat.MAX_LANE_COUNT + 1;
 
   /** A snapshot with more than one boundary vertex in this many may be a small-world graph. */
   private static final int BOUNDARY_SHARE_DIVISOR = 8;
@@ -110,10 +113,14 @@ public final class LandmarkStrategy extends PlainStrategy {
     }
     int[] vertexCounts = interleavedSnapshot.layout().cellVertexCounts();
     long[] sourceAddresses =
-        IntStream.range(0, vertexCounts.length)
-            .filter(cell -> vertexCounts[cell] > 0)
-            .limit(MIN_WIDTH)
-            .mapToLong(cell -> VertexAddress.pack(cell, 0))
+        IntStream.range(0, WARM_UP_WIDTH)
+            .boxed()
+            .flatMapToLong(
+                vertex ->
+                    IntStream.range(0, vertexCounts.length)
+                        .filter(cell -> vertexCounts[cell] > vertex)
+                        .mapToLong(cell -> VertexAddress.pack(cell, vertex)))
+            .limit(WARM_UP_WIDTH)
             .toArray();
     return searchBatch(
             new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
@@ -174,8 +181,13 @@ public final class LandmarkStrategy extends PlainStrategy {
                         cell.potentials(),
                         graph.detachedPotential())));
 
-    // A saving and its flags are narrower than the 64-bit distance that a column's length stands for.
-    int bitCount = 2 + SavingReference.UNARY_LEVEL_COUNT + Long.SIZE - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
+    // A saving and its flags are narrower than the 64-bit distance that a column's length stands
+    // for.
+    int bitCount =
+        2
+            + SavingReference.UNARY_LEVEL_COUNT
+            + Long.SIZE
+            - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
     long slotCount = cells.values().stream().mapToLong(cell -> cell.rows.length).sum();
     MultiSourceBatch batch =
         MultiSourceBatch.planBatch(

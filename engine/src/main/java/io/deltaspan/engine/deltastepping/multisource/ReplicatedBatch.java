@@ -67,7 +67,7 @@ final class ReplicatedBatch {
         layout.vertexCount()
             * (layout.weightFormat().toDistanceLayout().isFixedPoint() ? 5 : 17L * wordCount);
     long partWidth =
-        SourceBatchPart.MAX_BYTES / SourceBatchPart.getMaxColumnBytes(largestCell * wordCount);
+        BatchSizer.MAX_PART_BYTES / SourceBatchPart.getMaxColumnBytes(largestCell * wordCount);
     int remainingCount = request.sourceAddresses().length;
     int maxLaneCount =
         Math.clamp(
