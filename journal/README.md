@@ -59,6 +59,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Searching the index's core](core-search.md)
 - [More levels for the index](index-levels.md)
 - [Building the index as tasks](index-stages.md)
+- [Open groups](open-groups.md)
 - [Pruning after a small change](pruning-updates.md)
 - [One JVM in a hundred boxed its vectors](vector-boxing.md)
 - [Rows of 256 sources](wide-rows.md)
@@ -80,6 +81,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Its critical path](critical-path.md)
 - [Heartbeats, and timeouts that follow the load](heartbeats.md)
 - [Reusing a base's sweeps](sweep-reuse.md)
+- [What-ifs under load](what-if-load.md)
 - [The stored level, and the table of a run](stored-level.md)
 - [Entry arcs](entry-arcs.md)
 - [Warming up the sweeps](sweep-warm-up.md)

@@ -3,34 +3,39 @@
 **Problem.** A what-if changes a few cells, but its depot run swept all of them. A prototype found equal inputs for 90 to 99% of the pairs of source and cell, but advised against reuse,
 because the cells were 38% of a run. On a Xeon, and with less to store, they were 69% of the samples.
 
-## Options
+## First design: each cell compares its rows
+
+A node cached each cell's last rows and results with the blob of its program, and swept only the sources whose rows differed. That saved about a third: in
+[the series of the stored level](stored-level.md#measurements), what-ifs took 6.6 to 9.2 CPU seconds once compiled, and the base's warm run 11 to 12.
+
+Groups were left out, since their cost is in decoding and encoding rows. At full size that was the larger part: 8,895 of 9,315 cells were reused whole, after 125 core-seconds of groups' sweeps and 9 GB of rows had shown it.
+
+## Second design: rows as differences from a baseline
 
 | Option | Outcome |
 |---|---|
-| Digests of each source's inputs in the base's result | Not built. It stores 8 to 16 bytes per source and cell, must find a base job with the same sources, and trusts a hash |
-| Whole cells or blocks whose inputs are equal | Not built. One changed source of 64 would repeat its block |
-| **The last inputs and results in the node's cache, compared per source** | Chosen. No format, catalog entry or lifetime changes, and a lost entry costs only time |
-| The same for groups | Not built. Their cost is in decoding and encoding rows, which reuse would still need |
+| A digest of each source's rows | Not built. It needs no cached rows, but trusts a hash |
+| Differences from the base's run, which the plan names | Not built. After a lost entry, a restart or without such a run, nothing is reused until someone runs the base again |
+| Sweep the old and the new inputs side by side | Not built. It needs the base's index, and doubles the changed groups |
+| **The producer of a block keeps a baseline of each member's rows, named by the stage that computed it** | Chosen |
 
-The entry has the key of the cell's program blob, so every index that shares the program finds it. It holds the encoded rows that the run had anyway: 2.5 MB beside a program of 19 MB.
-Rows are differences, so two encodings are compared by XOR without decoding, in one pass. A cell without a changed source does not even load its program.
+A value is the baseline's name and the rows of the sources that differ from it. A name stands for exact content, so a consumer remembers only, per source, the name for which it has a result.
+If it lacks one, it asks again for the baseline itself. Producers and consumers need not agree on anything: a mismatch costs one sweep of that group or cell, which then knows the new name, and the levels below keep theirs.
+Rows are differences per column, so columns are compared and selected without decoding. Upward searches depend only on a blob and a source, and are cached too.
 
-An entry is replaced by other sources or targets, or after three runs in a row that changed most sources. A scattered what-if therefore does not displace the base's.
+A baseline is replaced after three runs in a row that changed most of its sources, so a scattered what-if does not displace it.
+**A second run on the same index reuses nothing**, since it is a check or a benchmark. A repeated run on a *derived* snapshot does reuse its base's sweeps again.
 
-**A second run on the same index reuses nothing.** It could reuse everything, but such a run is a check or a benchmark, and the warm run's figures would then measure a cache.
-A repeated run on a *derived* snapshot does reuse its base's sweeps again.
-
-## Gain
-
-[The series of the stored level](stored-level.md#measurements) has four what-ifs that each close three edges of a route.
-
-| CPU seconds of the nodes | 13cda3d7 | 5d348c8c |
+| Core-seconds per local what-if, `transport-24` | Before | After |
 |---|---|---|
-| First series | 15.0, 13.8, 16.1, 14.4 | 10.7, 8.2, 8.4, 8.9 |
-| Second series | 19.0, 17.5, 16.4, 17.1 | 13.0, 6.6, 7.1, 9.2 |
-| The base's warm run, second series | 18 to 21 | 11 to 12 |
+| Sweeps of the first level, if no other group is affected | 0.50 | 0.08 |
+| Upward searches | 0.35 | 0.1 |
 
-Reuse by itself is the step from the last row to the one above, about a third once its code is compiled; the newer runs also store a table. Of the 80 cells of the first series' last run, 67 were partly reused, in 38 ms each, and 13 were swept, in 132 ms. Most of those were stolen by a node without an entry.
-A thief keeps its entry and mostly steals the same cells, so in an earlier series the count fell from 26 to 9 and 5. The groups and the upward searches are now about half of such a run.
+Those are from job traces and samples on a busy Xeon, with five nodes. About half of the what-ifs changed the distances of a few sources in nearly every cell.
+One or two sources took the scalar sweep, 3.8 of the 14 core-seconds of eleven such runs; they now take a row of one vector.
 
-Exact sums are compared word by word. A refresh shares no program and gains nothing; it pays for the entries' memory.
+Exact sums are compared word by word. A refresh shares no program and gains nothing; it pays for the entries' memory and one more copy of its rows.
+
+## Not built
+
+Many changed sources are only shifted by a constant, as behind a closure near the depot. Their summaries could be shifted too, but the requirement is reuse of equal inputs, and the hubs' mirrors shift differently.

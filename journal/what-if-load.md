@@ -1,0 +1,44 @@
+# What-ifs under load
+
+**Problem.** One local what-if on `transport-26` took 2 to 3 s, but at 20 a minute beside 10 reads a second its p95 was 41 s ([the first working day](night-and-day-benchmarks.md)).
+
+**Method.** `bin/benchmark day` on `transport-24`, seed 9041, with five nodes of two threads on eight cores of a busy Xeon, which is the same work per core. Core-seconds are samples of async-profiler.
+
+## The profile
+
+Twelve what-ifs, one of them scattered, and the base's run.
+
+| Core-seconds | Without reads | With reads |
+|---|---|---|
+| Index of the scattered what-if | About 36 | About 41 |
+| Indexes of the local ones | About 12 | About 13 |
+| Depot runs | 29 | 34 |
+| Tables | 7 | 10 |
+| Reads | | 57, of which 38 sorted cells for routes over hubs |
+| Garbage collection | 5 | 34, with full collections |
+| Compiler, scrubber, network and the rest | 49 | 63 |
+| **p95 of the local what-ifs** | **5.4 s** | **16.1 s** |
+
+The cores offer 24 s per what-if. Without reads the mix took under half of that, yet local what-ifs beside the scattered one took three times as long as alone: stages shared the threads equally, and a task
+yielded only to one four times shorter. With reads the cores were saturated. The part cache's policy was not a cause: the full collections and the decoding of evicted programs ended with [the sorts](point-reads.md).
+
+## Changes
+
+| Change | Reason |
+|---|---|
+| A stage that has used 0.5 s per thread yields to shorter stages of its priority, also in the middle of a task | Needs no estimate of a stage's size. A credit of eight times the long stages' time bounds their delay; reads keep their share |
+| It also yields to a stage with a quarter of its time | A local change of several cells became long itself, and then shared its node with the scattered one |
+| No task is stolen from a backlog below 0.1 s | A reused cell takes 4 ms at home, and over 100 ms on a node without its program and memo |
+| [Rows as differences](sweep-reuse.md), [open groups](open-groups.md) | |
+
+Arrival order among short stages was not built. It would halve their mean time under overload, but a one-source job would wait behind a depot run.
+
+## What grows with the cells
+
+`transport-23` in 8,419 cells has the full size's part counts. A local what-if then spent about 20 core-seconds on creating 27,000 files, and as much on all other work per cell, which on 320 cores is 0.1 s together.
+The serial costs were spread thin: 0.3 s for the derivation's job, 0.1 s each for two submissions and the export's plan, and 0.15 s to confirm and commit the run. Two were removed: the survey's 12 to 24 lookups now run at once, and
+a cell no longer creates a future for each source.
+
+## Not built
+
+Repairing a cell's hierarchy, as [tried for groups](open-groups.md#options). Reading both versions, compiling and encoding would remain, an estimated 0.25 of a customization's 0.5 s.
