@@ -27,6 +27,8 @@ public final class IndexSummary {
   /** Also a feature: the parts of the {@linkplain TopGroups open groups}. */
   private static final String OPEN_GROUPS = "open_groups";
 
+  private static final String UPDATED_CELLS = "updated_cells";
+
   /**
    * What the build of a derived snapshot needs of this index.
    *
@@ -53,6 +55,9 @@ public final class IndexSummary {
 
   public final TopGroups top;
 
+  /** The cells that the build did not share with a base's index; the maximum for a full build. */
+  public final int updatedCellCount;
+
   @SuppressWarnings("EnumOrdinal")
   public IndexSummary(byte[] content) {
     Part part =
@@ -72,6 +77,10 @@ public final class IndexSummary {
                 section.getVarInt(),
                 section.getString(),
                 PartSize.readAll(section));
+    updatedCellCount =
+        part != null && part.hasSection(UPDATED_CELLS)
+            ? part.openSection(UPDATED_CELLS).getVarInt()
+            : Integer.MAX_VALUE;
     BitSet openParts = new BitSet();
     if (part != null && part.hasSection(OPEN_GROUPS)) {
       Arrays.stream(part.openSection(OPEN_GROUPS).getPackedInts()).forEach(openParts::set);
@@ -79,13 +88,25 @@ public final class IndexSummary {
     top = new TopGroups(levels, openParts, update == null ? List.of() : update.groupSizes());
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  public static byte[] encode(List<IndexLevel> levels, Update update, int... openParts) {
+  /** Encodes the summary of a full build. */
+  public static byte[] encode(List<IndexLevel> levels, Update update) {
+    return encodeSections(new Part.Writer(), levels, update);
+  }
+
+  /** Encodes the summary of a build that has kept the levels of a base's index. */
+  public static byte[] encodeUpdated(
+      List<IndexLevel> levels, Update update, int updatedCellCount, int[] openParts) {
     Part.Writer part = new Part.Writer();
+    part.openSection(UPDATED_CELLS).putVarLong(updatedCellCount);
     if (openParts.length > 0) {
       part.requireFeature(OPEN_GROUPS);
       part.openSection(OPEN_GROUPS).putPackedInts(openParts);
     }
+    return encodeSections(part, levels, update);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private static byte[] encodeSections(Part.Writer part, List<IndexLevel> levels, Update update) {
     levels.forEach(level -> level.write(part.openSection(LEVELS)));
     part.requireFeature(UPDATE);
     ByteWriter output = part.openSection(UPDATE);

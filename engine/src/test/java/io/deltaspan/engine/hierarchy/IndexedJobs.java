@@ -18,6 +18,7 @@ import io.deltaspan.engine.hierarchy.query.CoreBatch;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchTasks;
+import io.deltaspan.engine.hierarchy.query.PackedCells;
 import io.deltaspan.engine.hierarchy.query.SweepTotals;
 import io.deltaspan.engine.path.LocalCells;
 import io.deltaspan.format.DistanceLayout;
@@ -103,7 +104,8 @@ public record IndexedJobs(
         plan.blockWidths(),
         plan.workerMemoryBytes(),
         plan.batchesSearches(),
-        storedLevel);
+        storedLevel,
+        plan.packsCells());
   }
 
   public SourceBatchOutput runTasks(
@@ -169,12 +171,14 @@ public record IndexedJobs(
             .sorted()
             .toArray();
     int storedLevel = countLevels() - 1 - Math.floorMod(orderSeed / 4, countLevels());
+    boolean packsCells = !distributed && (orderSeed + workerCount) % 2 == 1;
     Supplier<SourceBatchOutput> job =
         () ->
             distributed
                 ? runCoreBatch(sourceAddresses, workerCount, orderSeed, batch)
                 : runTasks(
-                    replaceStoredLevel(planBatch(sourceAddresses, workerCount), storedLevel),
+                    replaceStoredLevel(planBatch(sourceAddresses, workerCount), storedLevel)
+                        .withPackedCells(packsCells),
                     targetAddresses,
                     workerCount,
                     orderSeed,
@@ -195,12 +199,15 @@ public record IndexedJobs(
           graph.weightFormat(), batchOutput.sources().get(source), expected[source]);
     }
 
+    int cellCount = snapshot.layout().countCells();
+    assertThat(batch.listPartIds().contains(0)).isNotEqualTo(packsCells);
+    PartSource parts = packsCells ? new PackedCells(batch, index, cellCount, storedLevel) : batch;
     IndexedBatchReader reader =
-        new IndexedBatchReader(batch, index.orientArcs(inbound), snapshot.layout());
+        new IndexedBatchReader(parts, index.orientArcs(inbound), snapshot.layout());
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       verifyCell(
           reader,
-          SourceBatchPart.readMinima(batch, cellIndex, expected.length),
+          SourceBatchPart.readMinima(parts, cellIndex, expected.length),
           cellIndex,
           addresses,
           expected);
@@ -209,7 +216,7 @@ public record IndexedJobs(
       }
     }
     BatchReadAssertions.assertPartialReads(reader, index.orientArcs(inbound), snapshot, sourceIds);
-    verifyRoutes(reader, batch, sourceIds, oracle.getVertexIds());
+    verifyRoutes(reader, parts, sourceIds, oracle.getVertexIds());
     WordScale scale = graph.weightFormat().exactSums();
     if (scale != null) {
       verifyWords(reader, scale, addresses, oracle.computeExactDistances(sourceIds[0]));

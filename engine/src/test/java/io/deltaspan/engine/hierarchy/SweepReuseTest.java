@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -79,14 +78,15 @@ class SweepReuseTest {
       return runBatch(jobs, caches, 1, 0);
     }
 
-    /** {@code planSeed} selects the stored level and the widths of the blocks. */
+    /** {@code planSeed} selects the stored level, packed cells and the widths of the blocks. */
     Run runBatch(IndexedJobs jobs, Caches caches, int nodeCount, int planSeed) {
       long[] sources = TestJobs.findAddresses(jobs.snapshot(), sourceIds);
       long[] targets = TestJobs.findAddresses(jobs.snapshot(), targetIds);
       Arrays.sort(targets);
       IndexedBatchPlan plan =
           IndexedJobs.replaceStoredLevel(
-              jobs.planBatch(sources, planSeed < 2 ? 100 : 1), planSeed % 3);
+                  jobs.planBatch(sources, planSeed < 2 ? 100 : 1), planSeed % 3)
+              .withPackedCells(planSeed == 1);
       List<IndexedBatchTasks> nodes = new ArrayList<>();
       MemoryArtifact batch = new MemoryArtifact();
       var _ =
@@ -101,7 +101,7 @@ class SweepReuseTest {
                 return nodes.getLast();
               });
       return new Run(
-          IntStream.range(0, batch.getPartCount()).mapToObj(batch::readPart).toList(),
+          batch.listPartIds().stream().sorted().map(batch::readPart).toList(),
           nodes.stream().mapToLong(IndexedBatchTasks::countWork).sum());
     }
   }

@@ -148,18 +148,23 @@ public final class SourceBatchPart {
 
   /** Returns one part with the columns of all {@code parts}, which have no reference. */
   public static byte[] concatenate(List<byte[]> parts, byte[] trailer) {
+    return concatenate(new byte[0], parts, trailer);
+  }
+
+  /** The same, with a {@linkplain #createWithPreamble preamble}. */
+  public static byte[] concatenate(byte[] preamble, List<byte[]> parts, byte[] trailer) {
     List<ColumnReference> columns = new ArrayList<>();
     for (byte[] content : parts) {
       for (int source = 0; source < readSourceCount(content); source++) {
         columns.add(new ColumnReference(content, source));
       }
     }
-    return joinColumns(columns, trailer);
+    return joinColumns(preamble, columns, trailer);
   }
 
   /** Returns one part with {@code columns}, whose parts have no reference. */
-  public static byte[] joinColumns(List<ColumnReference> columns, byte[] trailer) {
-    SourceBatchPart joined = new SourceBatchPart(columns.size());
+  public static byte[] joinColumns(byte[] preamble, List<ColumnReference> columns, byte[] trailer) {
+    SourceBatchPart joined = createWithPreamble(columns.size(), preamble);
     for (ColumnReference column : columns) {
       int start = readOffset(column.part(), column.sourceIndex());
       int end = readOffset(column.part(), column.sourceIndex() + 1);

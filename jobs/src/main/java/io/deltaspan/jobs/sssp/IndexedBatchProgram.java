@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobRecord;
+import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.StagePlan;
+import io.deltaspan.engine.hierarchy.query.IndexedBatchPlan;
 import io.deltaspan.engine.plan.TaskBatchRunner;
 import io.deltaspan.engine.strategy.SearchPlan;
 import io.deltaspan.engine.strategy.TaskStrategy;
@@ -19,6 +21,7 @@ import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the next batch of a job's sources with the index, as a task stage. */
 public final class IndexedBatchProgram implements TaskStageProgram {
@@ -58,17 +61,29 @@ public final class IndexedBatchProgram implements TaskStageProgram {
       return context.getPlan();
     }
     TaskStrategy.MemoryShares shares = runner.estimateShares();
-    return new StagePlan(
-        StagePlan.Execution.TASKS,
-        StagePlan.Output.RESULT,
-        context.getPlan().inputIds(),
-        PackedJson.pack(
-            new Parameters(
-                batch.indexArtifactId(),
-                Json.toTree(runner.batch()),
-                remaining.length,
-                runner.describePlan(batch.problem()))),
-        context.getJob().request().interactive() ? shares.peak() : shares.total());
+    StagePlan plan =
+        new StagePlan(
+            StagePlan.Execution.TASKS,
+            StagePlan.Output.RESULT,
+            context.getPlan().inputIds(),
+            PackedJson.pack(
+                new Parameters(
+                    batch.indexArtifactId(),
+                    Json.toTree(runner.batch()),
+                    remaining.length,
+                    runner.describePlan(batch.problem()))),
+            context.getJob().request().interactive() ? shares.peak() : shares.total());
+    if (findPackedLevel(runner) == null) {
+      return plan;
+    }
+    int cellCount = runner.input().layout().countCells();
+    return plan.withLayers(List.of(new LayerPlan(batch.indexArtifactId(), cellCount)));
+  }
+
+  private static @Nullable Integer findPackedLevel(TaskBatchRunner<?> runner) {
+    return runner.batch() instanceof IndexedBatchPlan batch && batch.packsCells()
+        ? batch.storedLevel()
+        : null;
   }
 
   private static TaskStrategy.Input createInput(StageContext context, long indexArtifactId) {
@@ -110,6 +125,7 @@ public final class IndexedBatchProgram implements TaskStageProgram {
         parameters.plan(),
         parameters.indexArtifactId(),
         parameters.remainingCount(),
-        false);
+        false,
+        findPackedLevel(runner));
   }
 }

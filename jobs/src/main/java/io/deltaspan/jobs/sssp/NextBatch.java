@@ -15,6 +15,7 @@ import io.deltaspan.query.result.SsspSpec;
 import io.deltaspan.query.result.StageOutput;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's committed stages leave to its next one.
@@ -68,14 +69,16 @@ record NextBatch(
       SearchPlan plan,
       long indexArtifactId,
       int remainingCount,
-      boolean sortsSources) {
+      boolean sortsSources,
+      @Nullable Integer packedLevel) {
     return new StageProgram.Outcome(
         new SsspDetail(
             output,
             plan.method().usesIndex() ? indexArtifactId : 0,
             plan.lacksIndex(),
             plan,
-            sortsSources),
+            sortsSources,
+            packedLevel),
         output.counters(),
         output.sources().size() == remainingCount);
   }

@@ -58,6 +58,7 @@ public final class SsspProgram implements StageProgram {
         result.plan(),
         batch.indexArtifactId(),
         batch.request().sourceAddresses().length,
-        batch.sortsSources());
+        batch.sortsSources(),
+        null);
   }
 }

@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param plan of the whole job, by the method that ran this batch; null in a job of release 0.1.0
  * @param sortsSources whether the job's batches take the sources by address, so that those of one
  *     batch are near each other. Equal in all of its batches, and false if any may use an index
+ * @param packedLevel the stored level of a batch with {@code PackedCells}, and otherwise null
  */
 public record SsspDetail(
     SourceBatchOutput wave,
     long indexArtifactId,
     boolean indexMissing,
     @Nullable SearchPlan plan,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sortsSources) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sortsSources,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer packedLevel) {
   /** Returns the method whose reader decodes the batch. */
   public SearchMethod findMethod() {
     return plan != null

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.engine.hierarchy.query.IndexedBatchReader;
 import io.deltaspan.engine.hierarchy.query.NearestSweep;
+import io.deltaspan.engine.hierarchy.query.PackedCells;
 import io.deltaspan.engine.hierarchy.query.SweepCache;
 import io.deltaspan.engine.plan.SearchPlanner;
 import io.deltaspan.engine.strategy.BatchReader;
@@ -75,13 +76,18 @@ final class StoredBatch {
     this.layout = layout;
     artifactIds =
         Stream.of(step.artifactId(), detail.indexArtifactId()).filter(id -> id != 0).toList();
-    parts = artifacts.openArtifact(step.artifactId());
+    PartSource indexParts = artifacts.openArtifact(detail.indexArtifactId());
+    PartSource storedParts = artifacts.openArtifact(step.artifactId());
+    parts =
+        detail.packedLevel() == null
+            ? storedParts
+            : new PackedCells(storedParts, indexParts, layout.countCells(), detail.packedLevel());
     reader =
         SearchPlanner.findStrategy(detail.findMethod())
             .openReader(
                 layout,
                 artifacts.openArtifact(snapshotArtifactId).orientArcs(inbound),
-                artifacts.openArtifact(detail.indexArtifactId()).orientArcs(inbound),
+                indexParts.orientArcs(inbound),
                 parts);
   }
 

@@ -92,7 +92,9 @@ final class GroupBlock {
     }
     if (isStored) {
       outputs.add(
-          sources.length == to - from ? part : SourceBatchPart.joinColumns(columns, new byte[0]));
+          sources.length == to - from
+              ? part
+              : SourceBatchPart.joinColumns(new byte[0], columns, new byte[0]));
     }
     List<Long> ids = listBaselineIds();
     SweepMemo<ColumnReference> updated =

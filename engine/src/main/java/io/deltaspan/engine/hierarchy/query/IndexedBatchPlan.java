@@ -24,13 +24,15 @@ import java.util.List;
  * @param batchesSearches whether the upward searches of one cell run as one task, because the
  *     caches may not keep its program from one search to the next
  * @param storedLevel see {@link StoredLevels}
+ * @param packsCells see {@link PackedCells}
  */
 public record IndexedBatchPlan(
     long[] sourceAddresses,
     int[] blockWidths,
     long workerMemoryBytes,
     boolean batchesSearches,
-    int storedLevel) {
+    int storedLevel,
+    boolean packsCells) {
   /** The lanes of the widest pass. A narrower batch leaves some idle. */
   static final int FULL_WIDTH = 512;
 
@@ -141,7 +143,13 @@ public record IndexedBatchPlan(
         blockWidths,
         workerMemoryBytes,
         batchesSearches,
-        StoredLevels.chooseLevel(summary, GraphShape.countWords(layout)));
+        StoredLevels.chooseLevel(summary, GraphShape.countWords(layout)),
+        false);
+  }
+
+  public IndexedBatchPlan withPackedCells(boolean value) {
+    return new IndexedBatchPlan(
+        sourceAddresses, blockWidths, workerMemoryBytes, batchesSearches, storedLevel, value);
   }
 
   /**

@@ -1,60 +1,43 @@
 package io.deltaspan.engine.hierarchy.query;
 
-import static io.deltaspan.engine.hierarchy.query.LevelDataflow.CELL_LEVEL;
-
 import io.deltaspan.engine.hierarchy.IndexSummary;
-import io.deltaspan.engine.hierarchy.query.BatchMemos.CellResult;
-import io.deltaspan.format.DistanceLayout;
+import io.deltaspan.engine.hierarchy.query.CellParts.PartEncoder;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.index.SweepProgram;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.StageNode;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.runtime.TaskSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /**
  * Computes and stores one batch of sources with an index, as one task stage. A task either sweeps
  * one cell for all sources, or writes one part of a group. Both pull their inputs from the {@link
- * LevelDataflow}.
+ * LevelDataflow}. With {@link PackedCells}, the cells are values of that dataflow instead of tasks.
  *
  * <p>The sweeps compute every distance, but only one level's rows, the targets' table and the
  * checksums of all distances are stored; a read repeats the sweeps that it needs.
  */
 public final class IndexedBatchTasks implements TaskSet {
+  private final StageNode node;
   private final SnapshotLayout snapshot;
-  private final BatchMemos memos;
 
   private final IndexedBatchPlan plan;
   private final LevelDataflow dataflow;
-  private final CellTargets targets;
+  private final CellParts cells;
   private final StoredLevels levels;
 
   /** The first tasks write these, and the others the cells' parts. */
   private final List<GroupPart> groupParts = new ArrayList<>();
-
-  private final LongAdder sweptArcCount = new LongAdder();
-
-  /** By cell. */
-  private final FutureCache<Integer, CellInputs> cellInputs = new FutureCache<>();
 
   /** By task: what it computes from its prepared inputs. */
   private final FutureCache<Integer, PartEncoder> encoders = new FutureCache<>();
 
   /** The columns of a group for the sources {@code from} to {@code to}, exclusive. */
   private record GroupPart(int partIndex, int level, int group, int from, int to) {}
-
-  /** {@code rows} has those of all sources that are pending in {@code memo}. */
-  private record CellInputs(InputRows rows, SweepMemo<CellResult> memo) {}
-
-  private interface PartEncoder {
-    byte[] encodePart(TaskContext context);
-  }
 
   /** The parts also store the distances to {@code targetAddresses}, which are ascending. */
   public IndexedBatchTasks(
@@ -63,13 +46,16 @@ public final class IndexedBatchTasks implements TaskSet {
       PartSource indexParts,
       IndexedBatchPlan plan,
       long[] targetAddresses) {
+    this.node = node;
     this.snapshot = snapshot;
 
     this.plan = plan;
     IndexSummary summary = IndexSummary.load(indexParts, snapshot.countCells());
-    memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
-    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos);
-    targets = new CellTargets(targetAddresses, snapshot, plan);
+    BatchMemos memos = new BatchMemos(indexParts, summary, plan, node.getStageId());
+    dataflow = new LevelDataflow(node, snapshot, indexParts, plan, memos, this::computeCellPart);
+    cells =
+        new CellParts(
+            snapshot, plan, dataflow, memos, new CellTargets(targetAddresses, snapshot, plan));
     levels = new StoredLevels(summary, plan.storedLevel());
     int sourceCount = plan.sourceAddresses().length;
     for (int level = plan.storedLevel(); level >= 0; level--) {
@@ -96,7 +82,7 @@ public final class IndexedBatchTasks implements TaskSet {
       tasks.add(new Task(homeCell, new int[] {part.partIndex()}, 1 + cost));
     }
 
-    for (int cell = 0; cell < snapshot.countCells(); cell++) {
+    for (int cell = 0; cell < snapshot.countCells() && !plan.packsCells(); cell++) {
       tasks.add(Task.forPart(cell, 1L + snapshot.cellEdgeCounts()[cell]));
     }
     return tasks;
@@ -105,29 +91,19 @@ public final class IndexedBatchTasks implements TaskSet {
   @Override
   public long estimateMemoryBytes(int taskIndex) {
     int cell = taskIndex - groupParts.size();
-    return cell < 0 ? 0 : plan.computeCellReservation(snapshot, cell) + targets.estimateBytes(cell);
+    return cell < 0 ? 0 : cells.estimateMemoryBytes(cell);
   }
 
   /** Pulls all inputs at once: a value that is requested later would wait behind a cell. */
   @Override
   public void startStage(int[] ownTasks) {
     for (int taskIndex : ownTasks) {
-      var _ =
-          taskIndex < groupParts.size()
-              ? getEncoder(taskIndex)
-              : fetchCellInputs(taskIndex - groupParts.size());
+      if (taskIndex < groupParts.size()) {
+        var _ = getEncoder(taskIndex);
+      } else {
+        cells.prefetchRows(taskIndex - groupParts.size());
+      }
     }
-  }
-
-  private CompletableFuture<CellInputs> fetchCellInputs(int cell) {
-    return cellInputs.getFuture(
-        cell,
-        _ -> {
-          SweepMemo<CellResult> memo = memos.loadCell(cell, targets.listVertices(cell));
-          return dataflow
-              .fetchRows(CELL_LEVEL, cell, 0, plan.sourceAddresses().length, memo)
-              .thenApply(rows -> new CellInputs(rows, memo));
-        });
   }
 
   @Override
@@ -137,56 +113,43 @@ public final class IndexedBatchTasks implements TaskSet {
 
   private CompletableFuture<PartEncoder> getEncoder(int taskIndex) {
     return encoders.getFuture(
-        taskIndex, taskIndex < groupParts.size() ? this::prepareGroup : this::prepareCell);
+        taskIndex,
+        _ ->
+            taskIndex < groupParts.size()
+                ? prepareGroup(groupParts.get(taskIndex))
+                : cells.preparePart(taskIndex - groupParts.size()));
   }
 
-  private CompletableFuture<PartEncoder> prepareGroup(int taskIndex) {
-    GroupPart part = groupParts.get(taskIndex);
+  private CompletableFuture<PartEncoder> prepareGroup(GroupPart part) {
+    int[] firstCells = dataflow.getGroups(0).firstMembers();
+    IntStream packedCells =
+        plan.packsCells() && part.level() == 0 && part.from() == 0
+            ? IntStream.range(firstCells[part.group()], firstCells[part.group() + 1])
+            : IntStream.empty();
     return dataflow
         .fetchColumns(part.level(), part.group(), part.from(), part.to())
-        .thenApply(
-            columns -> _ -> SourceBatchPart.concatenate(columns, new SweepTotals(0).encode()));
+        .thenCombine(
+            FutureCache.collectResults(packedCells.mapToObj(dataflow::fetchCellPart).toList()),
+            (columns, cellParts) -> _ -> encodeGroup(columns, cellParts));
   }
 
-  private CompletableFuture<PartEncoder> prepareCell(int taskIndex) {
-    int cell = taskIndex - groupParts.size();
-    CompletableFuture<CellInputs> rows = fetchCellInputs(cell);
-    CompletableFuture<List<UpwardSearch>> searches =
-        dataflow.listSearches(CELL_LEVEL, cell, 0, plan.sourceAddresses().length);
-    return CompletableFuture.allOf(rows, searches)
-        .thenApply(_ -> context -> sweepCell(cell, rows.join(), searches.join(), context));
+  private byte[] encodeGroup(List<byte[]> columns, List<byte[]> cellParts) {
+    return SourceBatchPart.concatenate(
+        PackedCells.encodePack(cellParts),
+        columns,
+        cellParts.isEmpty()
+            ? new SweepTotals(0).encode()
+            : addTotals(cellParts.stream().map(SourceBatchPart::readTrailer).toList()));
   }
 
-  /** Holds the program only while the task runs, so an index may be larger than the caches. */
-  private byte[] sweepCell(
-      int cell, CellInputs rows, List<UpwardSearch> searches, TaskContext context) {
-    long startNanos = System.nanoTime();
-    DistanceLayout layout = snapshot.weightFormat().toDistanceLayout();
-    int[] vertices = targets.listVertices(cell);
-    CellSweep sweep = CellSweep.create(rows.rows(), searches, vertices);
-    List<SweepMemo.Input> inputs = dataflow.describeInputs(CELL_LEVEL, cell, 0, rows.rows());
-    int[] pending = rows.memo().listPendingSources(inputs);
-    for (int source = 0; source < searches.size(); source++) {
-      if (Arrays.binarySearch(pending, source) < 0) {
-        sweep.setResult(source, rows.memo().getResult(source));
-      }
-    }
-    int sweptCount = pending.length;
-    if (sweptCount > 0) {
-      SweepProgram program = dataflow.loadCell(cell);
-      sweptArcCount.add((long) program.inArcs().getArcCount() * sweptCount);
-      startNanos = System.nanoTime();
-      BatchSweeper.getInstance(layout)
-          .sweepCell(program, sweep, plan.workerMemoryBytes(), context::checkCancelled);
-    }
-    SweepMemo<CellResult> updated =
-        memos.isEnabled() ? rows.memo().addResults(inputs, pending, sweep::copyResult) : null;
-    if (updated != null) {
-      memos.putCell(cell, vertices, updated);
-    }
-    byte[] part = sweep.encodePart(layout, plan.storedLevel());
-    dataflow.recordSweep(CELL_LEVEL, sweptCount, searches.size(), startNanos);
-    return part;
+  private CompletableFuture<byte[]> computeCellPart(int cell) {
+    return cells
+        .preparePart(cell)
+        .thenCompose(
+            encoder ->
+                node.submitWork(
+                    cells.estimateMemoryBytes(cell), () -> encoder.encodePart(() -> {})))
+        .whenComplete((_, _) -> cells.releaseRows(cell));
   }
 
   @Override
@@ -195,12 +158,12 @@ public final class IndexedBatchTasks implements TaskSet {
         taskIndex < groupParts.size()
             ? groupParts.get(taskIndex).partIndex()
             : taskIndex - groupParts.size();
-    context.writePart(partIndex, getEncoder(taskIndex).join().encodePart(context));
+    context.writePart(partIndex, getEncoder(taskIndex).join().encodePart(context::checkCancelled));
   }
 
   @Override
   public void releaseTask(int taskIndex) {
-    cellInputs.removeFuture(taskIndex - groupParts.size());
+    cells.releaseRows(taskIndex - groupParts.size());
     encoders.removeFuture(taskIndex);
   }
 
@@ -211,7 +174,7 @@ public final class IndexedBatchTasks implements TaskSet {
 
   @Override
   public long countWork() {
-    return sweptArcCount.sum() + dataflow.countSweptArcs() + countRelaxations();
+    return cells.countSweptArcs() + dataflow.countSweptArcs() + countRelaxations();
   }
 
   @Override
@@ -222,7 +185,7 @@ public final class IndexedBatchTasks implements TaskSet {
   @Override
   public void close() {
     dataflow.close();
-    cellInputs.close();
+    cells.close();
     encoders.close();
   }
 

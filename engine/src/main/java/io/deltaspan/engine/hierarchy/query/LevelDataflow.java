@@ -28,12 +28,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Everything of a batch above the cells, as values that nodes pull from each other
- * (journal/depot-dataflow.md). There are two kinds:
+ * (journal/depot-dataflow.md). There are these kinds:
  *
  * <ul>
  *   <li>An <em>exit</em>: one source's distances to the core of its cell or group. It needs the
@@ -41,6 +42,7 @@ import java.util.stream.IntStream;
  *   <li>A <em>block</em>: the final rows of a group's members for consecutive sources, as {@link
  *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
  *       that start in the group.
+ *   <li>The part of a cell, in a batch with {@link PackedCells}.
  * </ul>
  *
  * The cells count as level -1, and the top graph as a last level of one group, whose members are
@@ -97,6 +99,7 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final IndexSummary summary;
   private final IndexedBatchPlan plan;
   private final BatchMemos memos;
+  private final IntFunction<CompletableFuture<byte[]>> cellPartFunction;
   private final int topLevel;
 
   /** By level, from that of the cells, and by source. */
@@ -120,7 +123,9 @@ final class LevelDataflow implements ValueFetcher.Values {
       SnapshotLayout snapshot,
       PartSource indexParts,
       IndexedBatchPlan plan,
-      BatchMemos memos) {
+      BatchMemos memos,
+      IntFunction<CompletableFuture<byte[]>> cellPartFunction) {
+    this.cellPartFunction = cellPartFunction;
     this.memos = memos;
     this.node = node;
     this.snapshot = snapshot;
@@ -199,6 +204,10 @@ final class LevelDataflow implements ValueFetcher.Values {
                   return FutureCache.collectResults(completed);
                 })
             .thenApply(values -> decodeRows(values, width, to - from)));
+  }
+
+  CompletableFuture<byte[]> fetchCellPart(int cell) {
+    return fetcher.fetchValue(new Key(CELL_LEVEL, cell, 0, 0).pack());
   }
 
   private static InputRows decodeRows(List<byte[]> values, int blockWidth, int sourceCount) {
@@ -280,6 +289,9 @@ final class LevelDataflow implements ValueFetcher.Values {
       int stripe = key.source() / plan.blockWidths()[key.level()];
       return encodings.getFuture(
           key, _ -> loadPart(() -> PartStripes.readStripe(indexParts, partIndex, stripe)));
+    }
+    if (key.level() == CELL_LEVEL) {
+      return encodings.getFuture(key, _ -> cellPartFunction.apply(key.group()));
     }
     CompletableFuture<GroupBlock> block =
         blocks.getFuture(new Key(key.level(), key.group(), key.source(), 0), this::computeBlock);

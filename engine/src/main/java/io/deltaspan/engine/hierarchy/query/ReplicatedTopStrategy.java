@@ -52,8 +52,11 @@ public final class ReplicatedTopStrategy extends IndexStrategy
             IndexedBatchPlan.create(
                 layout, summary, sourceAddresses, workerCount, workerBytes, backoff))
         .filter(
+            plan -> !CoreSearchStrategy.isFasterThanReplication(layout, summary, plan, workerCount))
+        .map(
             plan ->
-                !CoreSearchStrategy.isFasterThanReplication(layout, summary, plan, workerCount));
+                plan.withPackedCells(
+                    PackedCells.isPreferred(summary, plan, input.targetAddresses().length)));
   }
 
   /** Even a batch of one source shrinks, once its top graph exceeds the halved share. */

@@ -220,14 +220,16 @@ final class SubtreeBuilder {
       var levelSizes = sizes.subMap(stage.findPart(level, 0), stage.findPart(level + 1, 0));
       levels.add(IndexLevel.fromSizes(stage.getGroups(level), List.copyOf(levelSizes.values())));
     }
-    return IndexSummary.encode(
-        levels,
+    IndexSummary.Update update =
         new IndexSummary.Update(
             stage.stripeCount(),
             stage.pruning(),
             inputs.layout().hubCount(),
             IndexSummary.describeFormat(inputs.layout()),
-            List.copyOf(sizes.tailMap(stage.cellCount()).values())),
-        stage.listOpenParts());
+            List.copyOf(sizes.tailMap(stage.cellCount()).values()));
+    return stage.keepsLevels()
+        ? IndexSummary.encodeUpdated(
+            levels, update, stage.listChanged(0).length, stage.listOpenParts())
+        : IndexSummary.encode(levels, update);
   }
 }
