@@ -30,8 +30,9 @@ The next derivation counts its base's open groups as changed. A chain therefore 
 
 ## The price
 
-A result stores the cores of these members. By the parts' sizes, that is about 660,000 vertices instead of 259,000 at full size, and so about 880 MB instead of 442. The top graph may have at most three times the stored level's vertices.
-That limit keeps all groups of `transport-24` closed: forced open, its result grew from 14 to 52 MB and its top search from 0.15 to 4.2 core-seconds, to save 0.2 s of contraction.
+A result stores the cores of these members. By the parts' sizes, that is about 660,000 vertices instead of 259,000 at full size, and so about 880 MB instead of 442. The top graph may have at most three times the stored level's vertices, or a quarter of the first level's.
+The first bound alone left `transport-29` contracting its top group, for 0.75 s, and would close most levels for a change in both halves of the full size.
+The limit keeps all groups of `transport-24` closed: forced open, its result grew from 14 to 52 MB and its top search from 0.15 to 4.2 core-seconds, to save 0.2 s of contraction.
 
 ## The top search
 

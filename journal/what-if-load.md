@@ -39,6 +39,20 @@ Arrival order among short stages was not built. It would halve their mean time u
 The serial costs were spread thin: 0.3 s for the derivation's job, 0.1 s each for two submissions and the export's plan, and 0.15 s to confirm and commit the run. Two were removed: the survey's 12 to 24 lookups now run at once, and
 a cell no longer creates a future for each source.
 
+## The cells' files
+
+That estimate of 0.1 s was wrong for the files, which wait for their disks. On 14 machines with `transport-29`, the groups were done after 0.8 s and the run after 1.7 s, for 540 tiny files per node.
+
+| Option | Outcome |
+|---|---|
+| Cheaper file writes | 10 to 30% |
+| Share the unchanged parts with the base's result | Not built. One changed source changes a part, and results would refer to each other |
+| Parts for several cells, numbered from 0 | Not built. Placement follows the part index, so they would all be on the first cells' machines |
+| **The cells' parts inside their first-level group's part** | Chosen for indexes that contracted at most a tenth of their cells again: a tenth of the files at full size |
+
+The cells are then values of the dataflow, computed on their first replica nodes, so each what-if finds the same caches. They cannot be stolen, which is why full runs keep a task per cell.
+The artifact shares the index's blobs under the cells' part ids, so the catalog, repair, backups and the routing of reads need no new case.
+
 ## Not built
 
 Repairing a cell's hierarchy, as [tried for groups](open-groups.md#options). Reading both versions, compiling and encoding would remain, an estimated 0.25 of a customization's 0.5 s.

@@ -37,10 +37,12 @@ public record PackedCells(
   private record CellKey<T>(int cell, DerivedKey<T> key) implements DerivedKey<T> {}
 
   /** Returns whether a batch of {@code plan} should pack its cells. */
-  static boolean isPreferred(IndexSummary summary, IndexedBatchPlan plan, int targetCount) {
+  static boolean isPreferred(
+      IndexSummary summary, IndexedBatchPlan plan, int targetCount, int wordCount) {
     long sourceCount = plan.sourceAddresses().length;
-    // With the first level stored, its parts may be as large as a part can be.
-    return plan.storedLevel() > 0
+    long maxPartWidth = StoredLevels.findMaxPartWidth(summary.levels.getFirst(), wordCount);
+    // The distances of the group's own core must leave half of its part to the cells.
+    return (plan.storedLevel() > 0 || 2 * sourceCount <= maxPartWidth)
         && summary.updatedCellCount
             <= Math.max(SMALL_UPDATE_CELL_COUNT, MAX_UPDATED_CELL_SHARE * summary.countCells())
         && Long.BYTES * sourceCount * targetCount <= MAX_TABLE_BYTES;

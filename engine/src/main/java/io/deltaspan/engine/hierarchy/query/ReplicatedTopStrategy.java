@@ -56,7 +56,11 @@ public final class ReplicatedTopStrategy extends IndexStrategy
         .map(
             plan ->
                 plan.withPackedCells(
-                    PackedCells.isPreferred(summary, plan, input.targetAddresses().length)));
+                    PackedCells.isPreferred(
+                        summary,
+                        plan,
+                        input.targetAddresses().length,
+                        GraphShape.countWords(layout))));
   }
 
   /** Even a batch of one source shrinks, once its top graph exceeds the halved share. */

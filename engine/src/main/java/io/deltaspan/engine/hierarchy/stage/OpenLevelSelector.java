@@ -15,6 +15,9 @@ final class OpenLevelSelector {
   /** Bounds the top graph, whose distances a result stores, by the stored level's vertices. */
   private static final int MAX_VERTEX_GROWTH = 3;
 
+  /** If that is more, it may have this fraction of the vertices that the first level leaves. */
+  private static final int FIRST_LEVEL_DIVISOR = 4;
+
   /** The top graph may take this fraction of a node's memory, so that a batch still copies it. */
   private static final int MEMORY_DIVISOR = 36;
 
@@ -30,6 +33,10 @@ final class OpenLevelSelector {
   static int selectLevel(IndexSummary base, BuildStage update, BuildPlanner planner) {
     long storedVertexCount =
         base.levels.get(StoredLevels.chooseLevel(base, 1)).remainingVertexCount();
+    long maxVertexCount =
+        Math.max(
+            MAX_VERTEX_GROWTH * storedVertexCount,
+            base.levels.getFirst().remainingVertexCount() / FIRST_LEVEL_DIVISOR);
     long nodeMemoryBytes = planner.nodeWorkerCount() * planner.memoryBudgetBytes();
     int selected = BuildStage.NO_OPEN_LEVEL;
     long maxSavedNanos = 0;
@@ -43,7 +50,7 @@ final class OpenLevelSelector {
       }
       contractionNanos += estimateContractionNanos(maxArcCount);
       PartSize top = new TopGroups(base.levels, openParts, base.getUpdate().groupSizes()).size;
-      if (top.vertexCount() > MAX_VERTEX_GROWTH * storedVertexCount
+      if (top.vertexCount() > maxVertexCount
           || top.memoryBytes() > nodeMemoryBytes / MEMORY_DIVISOR) {
         break;
       }
