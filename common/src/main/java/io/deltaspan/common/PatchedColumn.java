@@ -28,7 +28,7 @@ public final class PatchedColumn {
   private final long[] highBits;
   private final byte[] exceptionIndexes;
 
-  private PatchedColumn(int count) {
+  PatchedColumn(int count) {
     highBits = new long[Math.min(count, BLOCK_LENGTH)];
     exceptionIndexes = new byte[highBits.length];
   }
@@ -107,8 +107,9 @@ public final class PatchedColumn {
   }
 
   private static void readBlocks(ByteReader input, long[] output, int count) {
+    PatchedColumn codec = new PatchedColumn(count);
     for (int start = 0; start < count; start += BLOCK_LENGTH) {
-      readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
+      codec.readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
     }
   }
 
@@ -128,9 +129,10 @@ public final class PatchedColumn {
   public static long[] readAscendingLongs(ByteReader input) {
     long value = input.getLong();
     long[] values = new long[input.getVarInt()];
+    PatchedColumn codec = new PatchedColumn(values.length);
     for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
       int end = Math.min(start + BLOCK_LENGTH, values.length);
-      readBlock(input, values, start, end - start);
+      codec.readBlock(input, values, start, end - start);
       for (int index = start; index < end; index++) {
         value += values[index];
         values[index] = value;
@@ -161,10 +163,11 @@ public final class PatchedColumn {
   }
 
   private static void readBlocks(ByteReader input, int count, BlockSink sink) {
-    long[] block = new long[Math.min(count, BLOCK_LENGTH)];
+    PatchedColumn codec = new PatchedColumn(count);
+    long[] block = new long[codec.highBits.length];
     for (int start = 0; start < count; start += BLOCK_LENGTH) {
       int length = Math.min(BLOCK_LENGTH, count - start);
-      readBlock(input, block, 0, length);
+      codec.readBlock(input, block, 0, length);
       sink.acceptBlock(block, start, length);
     }
   }
@@ -242,20 +245,18 @@ public final class PatchedColumn {
     return count;
   }
 
-  static void readBlock(ByteReader input, long[] output, int start, int length) {
+  void readBlock(ByteReader input, long[] output, int start, int length) {
     long minimum = input.getVarLong();
     int width = input.getByte();
     int exceptionCount = input.getByte();
     input.getBits(output, start, length, minimum, width, Long.BYTES);
     if (exceptionCount > 0) {
       int highWidth = input.getByte();
-      ByteReader indexes = input.copyAt(input.getPosition());
-      input.skipBytes(exceptionCount);
-      for (int exception = 0; exception < exceptionCount; exception++) {
-        long highBits = input.peekBits(exception * highWidth, highWidth);
-        output[start + indexes.getByte()] += highBits << width;
+      input.getBytes(exceptionIndexes, exceptionCount);
+      input.getBits(highBits, 0, exceptionCount, 0, highWidth, 1);
+      for (int index = 0; index < exceptionCount; index++) {
+        output[start + (exceptionIndexes[index] & 0xff)] += highBits[index] << width;
       }
-      input.skipBytes(countPackedBytes(exceptionCount, highWidth, 1));
     }
   }
 }

@@ -6,37 +6,14 @@ import java.util.Objects;
 public final class PatchedView {
   public static final int BLOCK_LENGTH = ByteWriter.BLOCK_LENGTH;
 
-  /** Random access to an ascending column, at the cost of unpacking one block. */
-  public static final class Ascending {
-    private final PatchedView gaps;
+  /** Belongs to one thread. */
+  public final class BlockReader {
+    private final PatchedColumn codec = new PatchedColumn(BLOCK_LENGTH);
 
-    /** The value before each block. */
-    private final long[] baseValues;
-
-    public Ascending(ByteReader input) {
-      long value = input.getLong();
-      gaps = new PatchedView(input);
-      baseValues = new long[gaps.countBlocks()];
-      long[] block = new long[BLOCK_LENGTH];
-      for (int blockIndex = 0; blockIndex < baseValues.length; blockIndex++) {
-        baseValues[blockIndex] = value;
-        value += sumValues(block, gaps.unpackBlock(blockIndex, block));
-      }
-    }
-
-    public long getValue(int index) {
-      long[] block = new long[BLOCK_LENGTH];
-      int blockIndex = Objects.checkIndex(index, gaps.length) / BLOCK_LENGTH;
-      var _ = gaps.unpackBlock(blockIndex, block);
-      return baseValues[blockIndex] + sumValues(block, index % BLOCK_LENGTH + 1);
-    }
-
-    private static long sumValues(long[] values, int count) {
-      long sum = 0;
-      for (int index = 0; index < count; index++) {
-        sum += values[index];
-      }
-      return sum;
+    /** Unpacks a block of 256 values, or the shorter last one, and returns its length. */
+    public int unpackBlock(int block, long[] output) {
+      codec.readBlock(content.copyAt(blockPositions[block]), output, 0, getBlockLength(block));
+      return getBlockLength(block);
     }
   }
 
@@ -93,12 +70,5 @@ public final class PatchedView {
       }
     }
     return value;
-  }
-
-  /** Unpacks a block of 256 values, or the shorter last one, and returns its length. */
-  public int unpackBlock(int block, long[] output) {
-    int blockLength = getBlockLength(block);
-    PatchedColumn.readBlock(content.copyAt(blockPositions[block]), output, 0, blockLength);
-    return blockLength;
   }
 }

@@ -56,16 +56,12 @@ class PatchedColumnTest {
     for (int trial = 0; trial < 1000; trial++) {
       long[] values = generateValues(random);
       ByteWriter output = new ByteWriter();
-      PatchedColumn.writeAscendingLongs(output, values);
       PatchedColumn.writeLongs(output, values);
       ByteReader input = new ByteReader(output.toByteArray());
-      PatchedView.Ascending ascending = new PatchedView.Ascending(input);
       PatchedView view = new PatchedView(input);
 
       assertThat(input.hasRemaining()).isFalse();
       assertThat(IntStream.range(0, view.getLength()).mapToLong(view::getValue).toArray())
-          .isEqualTo(values);
-      assertThat(IntStream.range(0, values.length).mapToLong(ascending::getValue).toArray())
           .isEqualTo(values);
     }
   }

@@ -40,7 +40,7 @@ public record CellTopology(
   public record View(
       CellLayout layout,
       PackedColumn vertexIds,
-      PatchedView.Ascending edgeIds,
+      PackedColumn edgeIds,
       PatchedView sources,
       PatchedView targetCodes,
       UUID digest,
@@ -49,14 +49,17 @@ public record CellTopology(
       Part part = openPart(content);
       ByteReader ends = part.openSection(ENDS);
       CellLayout layout = CellLayout.read(part.openSection(LAYOUT));
+      // The stored gaps have no random access.
+      PackedColumn edgeIds =
+          PackedColumn.packValues(PatchedColumn.readAscendingLongs(part.openSection(EDGE_IDS)));
       return new View(
           layout,
           part.openSection(VERTEX_IDS).getPackedView(),
-          new PatchedView.Ascending(part.openSection(EDGE_IDS)),
+          edgeIds,
           new PatchedView(ends),
           new PatchedView(ends),
           part.openSection(Part.DIGEST).getUuid(),
-          content.length + 8L * layout.ghostAddresses().length);
+          content.length + edgeIds.getMemoryBytes() + 8L * layout.ghostAddresses().length);
     }
 
     public int getRowCount() {
@@ -73,11 +76,13 @@ public record CellTopology(
 
     /** Passes all rows to {@code consumer}, the last block first. */
     public void scanEndsBackward(EndsConsumer consumer) {
+      PatchedView.BlockReader sourceReader = sources.new BlockReader();
+      PatchedView.BlockReader targetReader = targetCodes.new BlockReader();
       long[] sourceBlock = new long[PatchedView.BLOCK_LENGTH];
       long[] targetBlock = new long[PatchedView.BLOCK_LENGTH];
       for (int block = sources.countBlocks() - 1; block >= 0; block--) {
-        int length = sources.unpackBlock(block, sourceBlock);
-        var _ = targetCodes.unpackBlock(block, targetBlock);
+        int length = sourceReader.unpackBlock(block, sourceBlock);
+        var _ = targetReader.unpackBlock(block, targetBlock);
         for (int index = 0; index < length; index++) {
           targetBlock[index] = decodeTarget((int) sourceBlock[index], (int) targetBlock[index]);
         }

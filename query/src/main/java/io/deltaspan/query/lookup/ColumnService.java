@@ -45,7 +45,7 @@ final class ColumnService {
   record Preload(Source source, List<Integer> cells) {}
 
   /** The cached size of a cell's arcs. */
-  private static final int PRELOADED_BYTES_PER_EDGE = 16;
+  private static final int PRELOADED_BYTES_PER_EDGE = 18;
 
   /** The same with the cell's sweep. */
   private static final long TRACED_BYTES_PER_EDGE = 40;
