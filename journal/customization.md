@@ -1,6 +1,6 @@
 # Customizing a cell
 
-**Problem.** A refresh contracts every cell again, although only the weights have changed. The cells are 93% of an index build.
+**Problem.** A refresh contracts every cell again, although only the weights have changed. The cells are 93% of an index build. Since [a faster contraction](region-sets.md#plans-stay-for-roads-only), only road networks get plans.
 
 **Method.** Cells of about 85,000 vertices, planned on their loaded weights and timed after a *night*: 90% of the weights times 0.9 to 6, in districts.
 Times are thread CPU in ns per vertex, medians of alternating runs in one JVM, on a 2.8 GHz Xeon whose load made them about 1.7 times those of an idle host. Compare ratios.
