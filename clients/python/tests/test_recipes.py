@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 from collections import Counter
 from itertools import pairwise
@@ -15,10 +16,13 @@ import pytest
 from graphs import create_grid_edges
 
 REPOSITORY = Path(__file__).parents[3]
+OSM_HEADING = "## From OpenStreetMap"
+CSV_RECIPES, OSM_RECIPE = (REPOSITORY / "docs/recipes.md").read_text().split(OSM_HEADING)
 SIDE_LENGTH = 12
 ISLAND = 900
 DEPOTS = [0, 77, 143]
 CUSTOMERS = [5, 60, 100, 131, ISLAND]
+SITES = [3, 70, 140]
 ORDERS = [(0, 131, 2), (0, 100, 3), (143, 5, 4), (77, ISLAND, 1)]
 
 
@@ -52,30 +56,37 @@ def write_inputs(directory):
     write_table("depots.txt", zip([*DEPOTS, 4040]))
     write_table("customers.txt", zip(CUSTOMERS))
     write_table("orders.csv", [("depot", "customer", "tons"), *ORDERS])
+    sites = [
+        (f"site {vertex}", *(axis + 0.001 for axis in locate_vertex(vertex))) for vertex in SITES
+    ]
+    write_table("sites.csv", [("name", "longitude", "latitude"), *sites])
     write_table("closures.txt", [[ROADS.edges[CLOSED_EDGE]["edge_id"]]])
 
 
-def list_blocks(language):
-    return re.findall(
-        f"```{language}\n(.*?)```", (REPOSITORY / "docs/recipes.md").read_text(), re.S
-    )
+def list_blocks(language, text):
+    return re.findall(f"```{language}\n(.*?)```", text, re.S)
 
 
-@pytest.fixture(scope="module")
-def directory(cluster, tmp_path_factory):
-    """The directory in which all recipes have run."""
-    directory = tmp_path_factory.mktemp("recipes")
-    write_inputs(directory)
+def run_recipes(cluster, directory, text):
+    """Run the shell blocks of ``text``, then its Python blocks; return the shell's stderr."""
     with pytest.MonkeyPatch.context() as patch:
         patch.chdir(directory)
         patch.setenv("DELTASPAN_CONFIG", str(cluster.config_path))
         patch.setenv("PATH", str(REPOSITORY / "bin"), os.pathsep)
-        script = "".join(list_blocks("sh")) + 'printf %s "$job" > job.txt\n'
+        script = "".join(list_blocks("sh", text)) + 'printf %s "$job" > job.txt\n'
         process = subprocess.run(["sh", "-ec", script], capture_output=True, text=True)
         assert process.returncode == 0, process.stderr
-        assert "skipped the unknown source 4040" in process.stderr
-        for block in list_blocks("python"):
+        for block in list_blocks("python", text):
             exec(block, {"job": Path("job.txt").read_text()})
+    return process.stderr
+
+
+@pytest.fixture(scope="module")
+def directory(cluster, tmp_path_factory):
+    """The directory in which all recipes before ``OSM_HEADING`` have run."""
+    directory = tmp_path_factory.mktemp("recipes")
+    write_inputs(directory)
+    assert "skipped the unknown source 4040" in run_recipes(cluster, directory, CSV_RECIPES)
     return directory
 
 
@@ -152,3 +163,47 @@ def test_closure(directory):
         if distances[0] != distances[1]:
             changes.append((new, vertex, *distances, old))
     assert read_rows(directory / "new-catchments.csv") == sorted(changes)
+
+
+def test_inbound_distances(directory):
+    expected = [
+        (depot, customer, measure_route(customer, depot)) for depot, customer in list_pairs()
+    ]
+    assert read_rows(directory / "returns.csv") == expected
+
+
+def test_backbone(directory):
+    assert list(pd.read_csv(directory / "snapped.csv").vertex) == SITES
+    undirected = nx.MultiGraph(list(ROADS.edges.data()))
+    edges = {row["edge_id"]: (u, v, row) for u, v, row in ROADS.edges.data()}
+    features = json.loads((directory / "backbone.geojson").read_text())["features"]
+    tree = nx.Graph([edges[item["properties"]["edge_id"]] for item in features])
+    assert nx.is_tree(tree)
+    assert {vertex for vertex, degree in tree.degree if degree == 1} <= set(SITES) <= set(tree)
+    distances = [
+        nx.shortest_path_length(undirected, *pair, "minutes")
+        for pair in pairwise([*SITES, SITES[0]])
+    ]
+    assert tree.size("minutes") <= sum(sorted(distances)[:2]) + 1e-9
+
+
+@pytest.mark.skipif(
+    not shutil.which("osmium") and "CI" not in os.environ, reason="needs osmium-tool"
+)
+def test_openstreetmap(cluster, tmp_path):
+    nodes = [f"n{node} x{2 + node / 100} y48" for node in range(1, 6)]
+    ways = [
+        "w1 Thighway=primary Nn1,n2,n3",
+        "w2 Thighway=residential,oneway=-1 Nn3,n4",
+        "w3 Thighway=footway Nn3,n5",
+    ]
+    (tmp_path / "extract.opl").write_text("\n".join([*nodes, *ways, ""]))
+    subprocess.run(
+        ["osmium", "cat", "extract.opl", "-o", "extract.osm.pbf"], cwd=tmp_path, check=True
+    )
+    (tmp_path / "sites.csv").write_text("name,longitude,latitude\nnear,2.011,48\nfar,3,48\n")
+    run_recipes(cluster, tmp_path, OSM_RECIPE)
+    rows = pd.read_parquet(tmp_path / "osm-catchments.parquet")
+    assert dict(zip(rows.vertex, rows.km.astype(float), strict=True)) == pytest.approx(
+        {1: 0, 2: 0.744, 3: 1.488}, abs=1e-3
+    )
