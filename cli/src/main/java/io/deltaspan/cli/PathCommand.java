@@ -26,7 +26,10 @@ final class PathCommand extends BaseCommand implements Runnable {
     ShortestPath path =
         createClient().getPath(query.jobId, query.source, query.vertex, query.sumNames);
     if (path.distance() == null) {
-      getConsole().printNote("note: " + query.vertex + " is unreachable from " + query.source);
+      getConsole()
+          .printNote(
+              "note: the job has no path between the source %s and the vertex %s"
+                  .formatted(query.source, query.vertex));
     }
     if (!getConsole().json() && !verbatimIds) {
       path.edges().stream()

@@ -9,8 +9,10 @@ import io.deltaspan.format.WeightFormat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CellPartsTest {
@@ -78,6 +80,26 @@ class CellPartsTest {
     assertThat(CellTopology.decode(topology)).usingRecursiveComparison().isEqualTo(TOPOLOGY);
     assertThat(WEIGHTS.encode(digest)).isEqualTo(weights);
     assertThat(CellWeights.decode(weights, digest)).usingRecursiveComparison().isEqualTo(WEIGHTS);
+  }
+
+  @Test
+  void keepsTheStoredBytesOfTheOptionalLayers() {
+    CellCoordinates coordinates =
+        new CellCoordinates(
+            new long[] {CellCoordinates.encodeDegrees(-0.5), CellCoordinates.UNKNOWN},
+            new long[] {CellCoordinates.encodeDegrees(44.8), CellCoordinates.UNKNOWN});
+    EdgeAttribute attribute = new EdgeAttribute("km", new WeightFormat(false, 2), 225, null);
+
+    assertThat(
+            Stream.of(
+                    CellAttributes.encode(List.of(attribute), new long[][] {{225, 0, 7}}),
+                    coordinates.encode(),
+                    new CellBoxes(CellBoxes.measureBox(coordinates, 2)).encode())
+                .map(HexFormat.of()::formatHex))
+        .containsExactly(
+            "021100000000010c6174747269627574652e6b6d000a0203000002080002e107",
+            "021b00000000020a6c6f6e67697475646573000a096c61746974756465730a0a020000011f00c186fd6a02000001200001c2fd85",
+            "020a000000000105626f786573001704c18df6d7061d0000000000000000ed006ca01d800d00");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.deltaspan.ingest.columns;
 
+import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
 import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotColumns;
@@ -10,6 +11,7 @@ import io.deltaspan.ingest.input.LoadedEdges;
 import io.deltaspan.ingest.input.ValueTable;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Worker;
+import io.deltaspan.tables.values.InvalidRowException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +25,18 @@ public record ColumnWriter(AttributeWriter attributes, CoordinateWriter coordina
       InputReader.NodeContext context,
       LoadedEdges edges) {
     Integer textSeed = edges.names() == null ? null : edges.names().getSeed();
-    return new ColumnWriter(
-        new AttributeWriter(worker, memory, null, edges.attributes(), null),
-        new CoordinateWriter(
-            worker,
-            memory,
-            null,
-            request == null
-                ? null
-                : ValueTable.readVertices(worker, request, textSeed, context, memory)));
+    AttributeWriter attributes =
+        new AttributeWriter(worker, memory, null, edges.attributes(), null);
+    ValueTable vertices =
+        request == null
+            ? null
+            : ValueTable.readVertices(worker, request, textSeed, context, memory);
+    if (request != null && vertices != null && vertices.getRowCount() == 0) {
+      throw InvalidRowException.createError(
+          request.selectChange(Change.SET_VERTICES).files().getFirst().name()
+              + ": the table of --vertices has no rows");
+    }
+    return new ColumnWriter(attributes, new CoordinateWriter(worker, memory, null, vertices));
   }
 
   /** Collective: reads the new attributes and coordinates of a derivation. */

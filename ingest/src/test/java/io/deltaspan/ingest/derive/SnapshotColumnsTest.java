@@ -275,7 +275,7 @@ class SnapshotColumnsTest {
       km,toll     | km,fee      | has no column for the attribute toll
       -0.5,44.8   | 894833,44.8 | vertices.csv, line 3: the vertex needs a longitude from -180 to 180
       -0.5,44.8   | -0.5,       | vertices.csv, line 3: the vertex needs a longitude
-      -0.5,44.8   | west,44.8   | vertices.csv, line 3: longitude 'west'
+      -0.5,44.8   | west,44.8   | vertices.csv, line 3: longitude 'west' is not a number
       3,5,-4      | 2,5,-4      | vertices.csv, line 4: an earlier row gives this vertex other coordinates
       3,5,-4      | c,5,-4      | vertices.csv, line 4: the vertex id is not an integer
       id,lon,lat  | id,a,b      | --vertex-columns vertex=NAME,longitude=NAME
@@ -286,6 +286,12 @@ class SnapshotColumnsTest {
             () ->
                 loadTexts(EDGES.replace(valid, invalid), VERTICES.replace(valid, invalid), OPTIONS))
         .hasStackTraceContaining(message);
+  }
+
+  @Test
+  void refusesALoadWhoseVertexTableHasNoRows() {
+    assertThatThrownBy(() -> loadTexts(EDGES, "id,lon,lat\n", OPTIONS))
+        .hasStackTraceContaining("vertices.csv: the table of --vertices has no rows");
   }
 
   @ParameterizedTest

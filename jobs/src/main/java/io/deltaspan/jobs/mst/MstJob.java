@@ -128,7 +128,7 @@ public final class MstJob implements JobType<MstRequest> {
         null);
   }
 
-  private static ResourceEstimate estimateTerminalResources(SnapshotLayout layout) {
+  public static ResourceEstimate estimateTerminalResources(SnapshotLayout layout) {
     WeightFormat format = layout.weightFormat();
     long wordCount =
         1L + Math.max(format.float64() ? 2 : 1, format.toDistanceLayout().getWordCount());

@@ -16,6 +16,7 @@ import io.deltaspan.jobs.Repetition;
 import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.SubmissionServices;
+import io.deltaspan.jobs.mst.MstJob;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.jobs.stage.StageProgram;
 import io.deltaspan.query.result.DistanceResult;
@@ -52,12 +53,19 @@ public final class VerifyJob implements JobType<VerifyRequest> {
           new VerifySpec(
               distances == null ? new int[0] : distances.findSourceIndexes(request.sources()),
               result.job().details().countBytes());
+      boolean hasTerminals =
+          distances == null && MstJob.Spec.decode(result.job()).terminalAddresses() != null;
       return submission.createRequest(
           snapshot.name(),
           snapshot.load().artifactId(),
           new Submission.Options(jobId, null, false, false),
           services.estimateResources(
-              snapshot, result.layout(), layout -> estimateResources(layout, distances == null)),
+              snapshot,
+              result.layout(),
+              layout ->
+                  hasTerminals
+                      ? MstJob.estimateTerminalResources(layout)
+                      : estimateResources(layout, distances == null)),
           spec);
     }
   }

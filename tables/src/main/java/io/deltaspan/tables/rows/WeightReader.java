@@ -167,7 +167,7 @@ public final class WeightReader {
       weight =
           // No coordinate has a thousands separator.
           isSigned
-              ? NumberParser.parseNumber(field.replace(',', '.'), false, true)
+              ? NumberParser.parseNumber(field.replace(',', '.'), false, false)
               : NumberParser.parseNumber(
                   field, decimalComma && !isPrintedNumber, options.decimalComma() != null);
     } catch (InvalidRowException e) {
