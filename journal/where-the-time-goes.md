@@ -50,3 +50,8 @@ The leader and one more machine were destroyed in the fifth of ten depot runs. T
 
 **What it says.** Only the cells' index is bound by computing. The derivation is bound by round trips and by its slowest machine, and everything above the cells by one chain of steps.
 A machine that loses half of its processor time for minutes is ordinary here: there was one in 40, and a different one a quarter of an hour later.
+
+## The question for 100 machines
+
+The derivation, the contraction, the what-if's index and its depot run have all been changed since. The targets are stated for 100 machines, where frames take the grid and the fixed chains of steps weigh
+two and a half times as much. Do the refresh and a working day meet them there, and what remains? How long does the plain search take? Forty machines cannot hold enough of its sources.
