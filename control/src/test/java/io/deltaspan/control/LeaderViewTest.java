@@ -114,6 +114,36 @@ class LeaderViewTest {
   }
 
   @Test
+  void showsNoNodeAsDownBeforeANewLeaderHasHeardFromMost() {
+    // No probe can time out during the test.
+    cluster = ControlCluster.start(directory, 3, 1, TIMINGS.scaleBy(10));
+    int leader = cluster.getLeaderIndex();
+    ControlPlane control = cluster.getNode((leader + 1) % 3).control().getControlPlane();
+    CompletableFuture<Void> probesReleased = new CompletableFuture<>();
+    AtomicInteger viewCount = new AtomicInteger();
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (destination.equals(getAddress(leader))) {
+            return;
+          }
+          if (PROBES.contains(method)) {
+            probesReleased.join();
+          } else if (method.equals(LeaderProtocol.GET_CLUSTER_VIEW.name())
+              && viewCount.incrementAndGet() == 3) {
+            probesReleased.complete(null);
+          }
+        });
+    cluster.killNode(leader);
+    try {
+      assertThat(control.confirmClusterView().nodes())
+          .filteredOn(node -> node.state() == NodeRecord.State.UP)
+          .isNotEmpty();
+    } finally {
+      probesReleased.complete(null);
+    }
+  }
+
+  @Test
   void refusesACopiedDirectoryBeforeANewLeaderHasProbedTheOriginal() throws IOException {
     // The probes of the original cannot time out during the test.
     cluster = ControlCluster.start(directory, 2, 0, TIMINGS.scaleBy(10));

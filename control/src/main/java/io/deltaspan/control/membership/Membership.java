@@ -1,5 +1,7 @@
 package io.deltaspan.control.membership;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.JobRecord;
@@ -137,7 +139,7 @@ public final class Membership {
   /**
    * Like {@link #getMembers}, but a node is live only if it has responded within the last {@code
    * maxAge}, whatever the timeout scale. Probes the others, and waits up to {@code timeout} for
-   * them.
+   * them. Fails with {@code UNAVAILABLE} while most nodes have neither answered nor timed out.
    */
   public Map<Integer, Member> confirmMembers(Duration maxAge, Duration timeout) {
     long sinceNanos;
@@ -152,11 +154,25 @@ public final class Membership {
       probeRequests.notifyChange();
       probeAnswers.waitUntil(() -> listUnconfirmed(sinceNanos).isEmpty(), timeout);
     }
+    checkMostlyDecided();
     Map<Integer, Member> confirmed = new LinkedHashMap<>(members);
     for (Peer peer : listUnconfirmed(sinceNanos)) {
       confirmed.computeIfPresent(peer.entry.id(), (_, member) -> member.markDown());
     }
     return confirmed;
+  }
+
+  private synchronized void checkMostlyDecided() {
+    long undecidedCount =
+        listUndrained().stream()
+            .map(member -> peers.get(member.getId()))
+            .filter(peer -> peer != null && !peer.detector.isDecided())
+            .count();
+    if (2 * undecidedCount > listUndrained().size()) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE, "the leader has yet to hear from " + undecidedCount + " nodes");
+    }
+    publishMembers();
   }
 
   /** Probes all nodes now, and returns the time for {@link #awaitProbes}. */
