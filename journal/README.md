@@ -145,6 +145,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Tables: sweeping only what the targets depend on](restricted-sweep.md)
 - [Tables and exports on one scatter-gather executor](scatter-gather.md)
 - [Distances and routes without sweeping whole cells](point-reads.md)
+- [Reads from the target's side](target-labels.md)
 - [The nearest source of every vertex](nearest-sources.md)
 - [Attributes, coordinates and snapping](attributes-and-coordinates.md)
 - [Inbound runs](inbound-runs.md)

@@ -55,3 +55,5 @@ A cold route visits its nodes one after another, so their warm-up times add up. 
 The first ten routes after a restart of ten nodes (`transport-23`, TLS, busy host) then took 7.5 and 7.9 s in all, against 9.7 and 11.7 s, alternately.
 Hedging the calls of a route after 0.5 s instead of 0.1 s was expected to save duplicate cold work, and changed nothing: 9.2 and 8.1 s against 7.4 and 9.9 s. The rest was not profiled;
 a restarted node decodes each cell's index, in code that is not yet compiled.
+
+Later, distances and sparse tables were [searched from their targets](target-labels.md), which replaced the whole sweeps of groups and the restricted sweep.

@@ -50,3 +50,5 @@ The test that flips bits found that a source whose seeds are lost altogether pas
 
 `verify` reads 16 sources in one SIMD sweep, and sorts a cell's edges by source, since in the order of their weights each missed the cache. For 64 sources of `transport-24`
 on a busy host, the nodes took 118 CPU seconds before, 94 with the first change and 83 with both, one run each.
+
+Later, distances and sparse tables were [searched from their targets](target-labels.md), which replaced the whole sweeps of groups and the restricted sweep.

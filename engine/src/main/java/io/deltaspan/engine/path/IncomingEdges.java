@@ -16,7 +16,7 @@ import java.util.function.LongPredicate;
 
 /**
  * The arcs of a cell by the vertex that they enter. A route needs few of them, so the stored
- * columns are read in place (journal/point-reads.md). An <em>arc</em> is an arc index of {@link
+ * columns are read in place (journal/target-labels.md). An <em>arc</em> is an arc index of {@link
  * CellWeights}, so arcs ascend with their edge ids. Thread-safe.
  */
 final class IncomingEdges {

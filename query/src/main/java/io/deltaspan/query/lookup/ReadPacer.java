@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 /**
  * Spaces the reads that one node receives while it runs jobs, so that on average they occupy a
  * third of its threads. It limits their rate and not their number, so a slow read delays no other
- * (journal/point-reads.md). Thread-safe.
+ * (journal/target-labels.md). Thread-safe.
  */
 final class ReadPacer {
   private static final double THREAD_SHARE = 1.0 / 3;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One source's sweep of a cell or group, evaluated on demand. A position depends only on its
  * neighbors of higher rank, so a vertex or a route needs about a hundredth of the arcs. They are
- * visited depth-first and memoized (journal/point-reads.md). An instance belongs to one request,
+ * visited depth-first and memoized (journal/target-labels.md). An instance belongs to one request,
  * and is invalid after an exception.
  */
 final class LazySweep {

@@ -25,7 +25,7 @@ record TableSweep(StoredGroup group, int[] cellIndexes, List<int[]> localIndexes
   /** No label is faster, so a denser table needs no sample. */
   private static final long MIN_TARGET_NANOS = 10_000;
 
-  /** Predicts whether labels are faster than sweeps (journal/restricted-sweep.md). */
+  /** Predicts whether labels are faster than sweeps (journal/target-labels.md). */
   boolean prefersLabels() {
     long targetCount = localIndexes.stream().mapToLong(vertices -> vertices.length).sum();
     long arcCount = (long) cellIndexes.length * loadProgram(0).inArcs().getArcCount();
