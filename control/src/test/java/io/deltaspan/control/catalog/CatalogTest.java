@@ -89,6 +89,57 @@ class CatalogTest {
   }
 
   @Test
+  void keepsTheCapturedContentsOfABackupUntilItsJobEnds() {
+    long snapshotId = loadSnapshot("roads", null).load().artifactId();
+    String jobId = submitJob(createBackupRequest(JobKind.Output.BACKUP));
+    apply(new Command.CaptureContents(jobId, List.of()));
+    apply(new Command.DeleteSnapshot("deletion", "roads"));
+    loadSnapshot("later", null);
+    apply(new Command.CaptureContents(jobId, List.of()));
+    assertThat(catalog.findCapturedContents(jobId).orElseThrow().snapshots())
+        .extracting(SnapshotRecord::name)
+        .containsExactly("roads");
+    assertThat(catalog.hasTombstone(snapshotId)).isFalse();
+
+    apply(new Command.CancelJob(jobId));
+    assertThat(catalog.hasTombstone(snapshotId)).isTrue();
+  }
+
+  @Test
+  void refusesTheLastCommitOfARestoreWhoseNameHasBeenTaken() {
+    SnapshotRecord snapshot = loadSnapshot("roads", null);
+    String jobId = submitJob(createBackupRequest(JobKind.Output.RESTORE));
+    apply(
+        new Command.AddRestoredPage(
+            jobId, 0, new CatalogContents(List.of(snapshot), List.of(), List.of())));
+    long artifactId = apply(new Command.OpenStage(jobId, StagePlan.createStep(List.of()))).asLong();
+    ArtifactCommit artifact =
+        ArtifactCommit.describeBlobs(PlacementTable.createEmpty(artifactId), PARTS, false);
+    Command commit =
+        new Command.CommitLayeredStage(
+            jobId, createStep(artifactId), true, List.of(new Command.NewLayer(0, artifact)));
+    assertFails(ErrorCode.CONFLICT, "snapshot roads already exists", () -> apply(commit));
+    assertThat(catalog.findArtifact(artifactId)).isEmpty();
+  }
+
+  private static JobRequest createBackupRequest(JobKind.Output output) {
+    return new JobRequest(
+        JobKind.of(output.name(), output, false),
+        "ana",
+        "key",
+        1,
+        "",
+        0,
+        null,
+        null,
+        false,
+        false,
+        0,
+        0,
+        PackedJson.EMPTY_OBJECT);
+  }
+
+  @Test
   void refusesADiskOfAnotherCluster() {
     Command command =
         new Command.RegisterNode(createRegistration("disk9", "machine9", "address9"), "other", 2);
