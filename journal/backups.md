@@ -15,7 +15,7 @@ No part contains an artifact id. The JSON of specifications and outputs has them
 Three things depended on ids in ways that were not planned for:
 
 - `prune --keep-latest` orders snapshots by id. Restoring table by table would have made it delete the wrong ones, so snapshots go first, in their old order.
-- Nodes cache results by job id and finish time. A job that is deleted and restored has both again, and other artifacts. The version now includes the snapshot's id.
+- Nodes cache results by job id and finish time. A job that is deleted and restored has both again, and other artifacts. The version now includes the snapshot's id. The pieces of an export do not check their job, and still failed in two test runs, so a node also drops a result whose artifacts it collects.
 - The first idea gave the placement group of an absent part the nodes of the next written one. A long layer with one written part would have put a whole snapshot on three nodes.
 
 ## The location

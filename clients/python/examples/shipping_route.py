@@ -6,7 +6,7 @@ import deltaspan
 
 with deltaspan.Client() as client:
     snapshot = client.load_snapshot("lanes", Path(__file__).with_name("lanes.csv"), directed=False)
-    result = client.run_sssp(snapshot, ["NLRTM", "SGSIN"])
+    result = client.run_sssp(client.wait_for_index(snapshot), ["NLRTM", "SGSIN"])
 
     print(result.get_distance_table(["DEHAM", "AEJEA", "CNSHA"]))
     print(result.get_nearest_sources().groupby("source").size())

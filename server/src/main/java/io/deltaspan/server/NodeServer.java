@@ -177,7 +177,13 @@ public final class NodeServer implements AutoCloseable {
     MemoryPool memory = new MemoryPool(config.memoryBytes(), "tasks and reads");
     TaskExecutor executor = closeOnShutdown(new TaskExecutor(config.threadCount(), memory));
     PartCache cache = new PartCache(config.memoryBytes() * 2 / 3);
-    store.setCollectionListener(cache::removeArtifacts);
+    store.setCollectionListener(
+        isCollected -> {
+          cache.removeArtifacts(isCollected);
+          if (jobRows.isDone()) {
+            jobRows.join().getPlanner().results().dropCollectedResults(isCollected);
+          }
+        });
 
     FileLocations locations = FileLocations.open(config.importLocations(), config.exportLocation());
     LoadInputs inputs =

@@ -225,6 +225,10 @@ public final class DecodedJobCache {
     return key.type().cast(values.get(key));
   }
 
+  <T> List<T> listValues(Class<T> type) {
+    return values.values().stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
   /** The value's memory stays reserved for its successor. */
   void invalidateValue(Key<?> key) {
     values.remove(key);

@@ -9,6 +9,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.PackedJson;
 import io.deltaspan.common.SingleFlight;
 import io.deltaspan.control.ControlPlane;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
@@ -33,6 +34,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,6 +214,18 @@ public final class ResultCatalog {
     if (cached != null && getVersion(cached) != version) {
       cache.invalidateValue(createKey(jobId));
       descriptions.invalidate(jobId);
+    }
+  }
+
+  /** Not every read checks its job, whose id a restore may give to other artifacts. */
+  public void dropCollectedResults(LongPredicate isCollected) {
+    for (Result result : cache.listValues(Result.class)) {
+      if (result.job().steps().stream()
+          .mapToLong(CommittedStage::artifactId)
+          .anyMatch(isCollected)) {
+        cache.invalidateValue(createKey(result.job().jobId()));
+        descriptions.invalidate(result.job().jobId());
+      }
     }
   }
 
