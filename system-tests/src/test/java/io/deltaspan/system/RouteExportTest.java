@@ -441,6 +441,7 @@ class RouteExportTest {
         changedRows.stream(),
         "--source=" + idPrefix + source,
         "--base=" + baseJob.jobId());
+    assertExport("source,vertex,base_distance,distance", Stream.of(), "--base=" + job.jobId());
     List<String> movedRows = new ArrayList<>();
     for (long vertex : targets) {
       for (Pair pair : sortSources(oracles, vertex).stream().limit(1).toList()) {

@@ -24,6 +24,9 @@ record CellCall(Header header, RouteCells.Query query) {
     /** Returns the {@link NearestSources} of each vertex, with the same value. */
     READ_NEAREST,
 
+    /** See {@link StoredCell#findChangedSources}. */
+    COMPARE,
+
     /** Returns the id of each vertex. */
     READ_IDS,
 
@@ -42,7 +45,8 @@ record CellCall(Header header, RouteCells.Query query) {
       ResultCatalog.Reference result,
       Operation operation,
       int count,
-      @Nullable RouteOptions options) {}
+      @Nullable RouteOptions options,
+      ResultCatalog.@Nullable Reference base) {}
 
   static final RpcMethod<CellCall, long[][]> METHOD =
       new RpcMethod<>(

@@ -9,6 +9,7 @@ import io.deltaspan.query.ReadResources;
 import io.deltaspan.query.result.ResultCatalog;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Answers each {@link CellCall} on a node that stores the cell. */
 public final class CellService {
@@ -43,11 +44,27 @@ public final class CellService {
         reference,
         result -> {
           StoredCell cell = new StoredCell(result, call.query().cellIndex(), caches);
-          return resources.submitRead(
-              resources.tables(),
-              TASK_BYTES + BYTES_PER_WORD * cell.countBatchWords(call.query().sources().length),
-              results.guardRead(reference, () -> answerCall(result, cell, call)));
+          long sizeBytes =
+              TASK_BYTES + BYTES_PER_WORD * cell.countBatchWords(call.query().sources().length);
+          ResultCatalog.Reference baseReference = call.header().base();
+          if (baseReference == null) {
+            return submitTask(reference, sizeBytes, () -> answerCall(result, cell, call));
+          }
+          return results.startRead(
+              baseReference,
+              base ->
+                  submitTask(
+                      reference,
+                      2 * sizeBytes,
+                      results.guardRead(
+                          baseReference,
+                          () -> new long[][] {cell.findChangedSources(base, call.query())})));
         });
+  }
+
+  private CompletableFuture<long[][]> submitTask(
+      ResultCatalog.Reference reference, long sizeBytes, Supplier<long[][]> task) {
+    return resources.submitRead(resources.tables(), sizeBytes, results.guardRead(reference, task));
   }
 
   private static long[][] answerCall(ResultCatalog.Result result, StoredCell cell, CellCall call) {
@@ -57,6 +74,7 @@ public final class CellService {
       case READ_PAIRS -> new long[][] {cell.readPairs(query)};
       case PREPARE_PAIRS -> new long[][] {cell.preparePairs(query)};
       case READ_NEAREST -> cell.readNearest(query, call.header().count());
+      case COMPARE -> throw new IllegalArgumentException("the header of COMPARE lacks its base");
       case READ_IDS ->
           new long[][] {
             KeyGroups.selectLongs(loadVertexIds(parts, query.cellIndex()), query.vertices())

@@ -2,6 +2,7 @@ package io.deltaspan.query.routes;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The indexes of an array of small keys, in a stable order by key.
@@ -10,19 +11,38 @@ import java.util.Arrays;
  */
 public record KeyGroups(int[] order, int[] starts) {
   public static KeyGroups groupByKey(int[] keys) {
-    int[] starts = new int[Arrays.stream(keys).max().orElse(-1) + 2];
+    int maxKey = -1;
     for (int key : keys) {
-      starts[key + 1]++;
+      maxKey = Math.max(maxKey, key);
+    }
+    // Most keys come in long runs, so each run is counted and placed at once.
+    int[] starts = new int[maxKey + 2];
+    for (int start = 0, end; start < keys.length; start = end) {
+      end = findRunEnd(keys, start);
+      starts[keys[start] + 1] += end - start;
     }
     for (int key = 1; key < starts.length; key++) {
       starts[key] += starts[key - 1];
     }
     int[] nextPositions = starts.clone();
     int[] order = new int[keys.length];
-    for (int index = 0; index < keys.length; index++) {
-      order[nextPositions[keys[index]]++] = index;
+    for (int start = 0, end; start < keys.length; start = end) {
+      end = findRunEnd(keys, start);
+      int offset = nextPositions[keys[start]] - start;
+      for (int index = start; index < end; index++) {
+        order[offset + index] = index;
+      }
+      nextPositions[keys[start]] += end - start;
     }
     return new KeyGroups(order, starts);
+  }
+
+  private static int findRunEnd(int[] keys, int start) {
+    int end = start + 1;
+    while (end < keys.length && keys[end] == keys[start]) {
+      end++;
+    }
+    return end;
   }
 
   /** Returns the keys that occur, ascending. */
@@ -38,6 +58,17 @@ public record KeyGroups(int[] order, int[] starts) {
 
   public int[] listIndexes(int key) {
     return Arrays.copyOfRange(order, starts[key], starts[key + 1]);
+  }
+
+  /** Returns the indexes below {@code count} that satisfy {@code condition}. */
+  public static int[] selectIndexes(int count, IntPredicate condition) {
+    IntArrayList indexes = new IntArrayList(count);
+    for (int index = 0; index < count; index++) {
+      if (condition.test(index)) {
+        indexes.add(index);
+      }
+    }
+    return indexes.toIntArray();
   }
 
   public static int[] selectInts(int[] values, int[] indexes) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads vertices in any cells of one result, with one round trip per method. Thread-safe. */
@@ -68,6 +69,27 @@ public final class ResultCells implements RouteCells {
             createHeader(Operation.READ_NEAREST, count, null), addresses, _ -> sources, limit);
     return new NearestSources(
         count, Arrays.stream(columns[0]).mapToInt(source -> (int) source).toArray(), columns[1]);
+  }
+
+  /**
+   * Returns for each cell those of the ascending {@code sources} whose distances up to {@code
+   * limit} may differ from those of {@code baseSources} in {@code base}.
+   */
+  public List<long[]> findChangedSources(
+      ResultCatalog.Result base, int[] sources, int[] baseSources, long limit) {
+    ResultCatalog catalog = service.results;
+    CellCall.Header header =
+        new CellCall.Header(
+            catalog.createReference(result),
+            Operation.COMPARE,
+            1,
+            null,
+            catalog.createReference(base));
+    List<Query> queries =
+        IntStream.range(0, result.layout().countCells())
+            .mapToObj(cell -> new Query(cell, sources, baseSources, new long[] {limit}))
+            .toList();
+    return callCells(header, queries).stream().map(columns -> columns[0]).toList();
   }
 
   /** Returns the integer id, or the key of the text id, of each vertex. */
@@ -170,7 +192,8 @@ public final class ResultCells implements RouteCells {
 
   private CellCall.Header createHeader(
       Operation operation, int count, @Nullable RouteOptions options) {
-    return new CellCall.Header(service.results.createReference(result), operation, count, options);
+    return new CellCall.Header(
+        service.results.createReference(result), operation, count, options, null);
   }
 
   private List<long[][]> callCells(CellCall.Header header, List<Query> queries) {

@@ -13,8 +13,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** The distances of one result in a cell that this node stores. */
 final class StoredCell implements CellWalker.Distances {
@@ -161,6 +163,53 @@ final class StoredCell implements CellWalker.Distances {
       }
     }
     return pairDistances;
+  }
+
+  /**
+   * Returns the query's ascending sources, except for those whose distances in the cell equal those
+   * in {@code base}. The query has their indexes in the base in place of vertices.
+   */
+  long[] findChangedSources(ResultCatalog.Result base, Query query) {
+    int[] vertices = IntStream.range(0, result.layout().cellVertexCounts()[cellIndex]).toArray();
+    if (!result.layout().weightFormat().hasEncodingOf(base.layout().weightFormat())
+        || cellIndex >= base.layout().countCells()
+        || vertices.length != base.layout().cellVertexCounts()[cellIndex]
+        || !Arrays.equals(
+            CellService.loadVertexIds(result.cells(), cellIndex),
+            0,
+            vertices.length,
+            CellService.loadVertexIds(base.cells(), cellIndex),
+            0,
+            vertices.length)) {
+      return Arrays.stream(query.sources()).asLongStream().toArray();
+    }
+    LongArrayList changed = new LongArrayList();
+    long limit = query.values()[0];
+    for (int start = 0; start < query.sources().length; start += getBatchLimit()) {
+      int end = Math.min(query.sources().length, start + getBatchLimit());
+      Int2ObjectMap<long[]> columns = new Int2ObjectOpenHashMap<>();
+      Int2ObjectMap<long[]> baseColumns = new Int2ObjectOpenHashMap<>();
+      distances.readTable(
+          cellIndex,
+          Arrays.copyOfRange(query.sources(), start, end),
+          vertices,
+          limit,
+          (column, source) -> columns.put(source, column));
+      base.requireDistances()
+          .readTable(
+              cellIndex,
+              Arrays.stream(query.vertices(), start, end).sorted().toArray(),
+              vertices,
+              limit,
+              (column, source) -> baseColumns.put(source, column));
+      for (int index = start; index < end; index++) {
+        if (!Arrays.equals(
+            columns.get(query.sources()[index]), baseColumns.get(query.vertices()[index]))) {
+          changed.add(query.sources()[index]);
+        }
+      }
+    }
+    return changed.toLongArray();
   }
 
   /** Reads the table of the query's distinct sources and vertices, and selects its pairs. */

@@ -12,9 +12,9 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.query.artifact.CatalogLocator;
-import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.query.result.VertexResolver;
+import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.ResultCells;
 import io.deltaspan.query.routes.RouteService;
 import io.deltaspan.tables.CsvIdNote;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public record PairExporter(
   /** The plan counts the edges of every route, without a response to its client. */
   private static final int MAX_ROUTE_COUNT = 20_000_000;
 
+  /** One block of a sweep. */
+  private static final int COMPARED_SOURCE_COUNT = 64;
+
   private static final int MAX_ADDRESS_COUNT = 16;
   private static final RouteOptions EDGE_COUNTS =
       new RouteOptions(RouteOptions.Detail.SUMS, List.of(), true);
@@ -69,6 +73,8 @@ public record PairExporter(
     checkBase(request);
     PairSelection selection =
         PairSelection.parse(results, result, request, pairs != null || targets != null);
+    List<String> notes = new ArrayList<>();
+    compareSnapshots(selection, notes);
     List<CellBlock> blocks;
     if (pairs != null) {
       requireValid(
@@ -78,8 +84,17 @@ public record PairExporter(
     } else {
       blocks = targets == null ? cutCells(selection) : cutTargets(selection, ids.resolveTargets());
     }
-    List<String> notes = new ArrayList<>(ids.getNotes());
-    compareBase(selection, blocks, notes);
+    notes.addAll(ids.getNotes());
+    ExportSelection base = selection.base();
+    if (base != null && selection.nearestCount() == 0) {
+      requireBaseSources(
+          selection,
+          base,
+          blocks.stream()
+              .map(block -> selection.listSources(block.block()))
+              .distinct()
+              .flatMapToInt(Arrays::stream));
+    }
     notes.addAll(describeIds(selection, pairs == null ? targets : pairs.vertices()));
     if (selection.hasRoutes()) {
       blocks = cutRoutes(selection, blocks);
@@ -106,8 +121,7 @@ public record PairExporter(
     }
   }
 
-  private static void compareBase(
-      PairSelection selection, List<CellBlock> blocks, List<String> notes) {
+  private static void compareSnapshots(PairSelection selection, List<String> notes) {
     ExportSelection base = selection.base();
     if (base == null) {
       return;
@@ -119,19 +133,6 @@ public record PairExporter(
     requireValid(
         result.isInbound() == base.result().isInbound(),
         "the job and its --base have different directions");
-    if (selection.nearestCount() == 0) {
-      List<String> names = PairTable.listSourceNames(selection.filters());
-      DistanceResult baseDistances = base.result().requireDistances();
-      var _ =
-          baseDistances.findSourceIndexes(
-              blocks.stream()
-                  .map(block -> selection.listSources(block.block()))
-                  .distinct()
-                  .flatMapToInt(Arrays::stream)
-                  .distinct()
-                  .mapToObj(names::get)
-                  .toList());
-    }
     if (!selection.listsVertices()
         && base.result().layout().vertexCount() > result.layout().vertexCount()) {
       notes.add("the base's snapshot has vertices that the job's lacks, and they get no rows");
@@ -177,7 +178,12 @@ public record PairExporter(
   }
 
   private static List<CellBlock> cutTargets(PairSelection selection, long[] targets) {
-    int size = selection.nearestCount() > 0 ? MAX_BLOCK_PAIR_COUNT : MAX_BLOCK_TARGET_COUNT;
+    // Routes share their work by source, and other rows the sweeps of a cell.
+    int tableSize =
+        selection.findRouteOptions() == null
+            ? Math.ceilDiv(selection.getMaxPairCount(), ResultCells.MAX_BLOCK_SOURCE_COUNT)
+            : MAX_BLOCK_TARGET_COUNT;
+    int size = selection.nearestCount() > 0 ? MAX_BLOCK_PAIR_COUNT : tableSize;
     List<CellBlock> blocks = new ArrayList<>();
     for (int start = 0, end; start < targets.length; start = end) {
       end = Math.min(targets.length, start + size);
@@ -198,13 +204,19 @@ public record PairExporter(
     return blocks;
   }
 
-  private static List<CellBlock> cutCells(PairSelection selection) {
+  private List<CellBlock> cutCells(PairSelection selection) {
     ExportSelection filters = selection.filters();
     int[] vertexCounts = filters.result().layout().cellVertexCounts();
     List<CellBlock> blocks = new ArrayList<>();
+    ExportSelection base = selection.base();
+    IntFunction<int[]> sourcesOfCell =
+        base == null
+            ? filters::selectSourcesInRange
+            : selection.nearestCount() > 0
+                ? _ -> filters.sourceIndexes()
+                : findChangedSources(selection, base);
     for (int cell = 0; cell < vertexCounts.length; cell++) {
-      int[] sources =
-          selection.base() == null ? filters.selectSourcesInRange(cell) : filters.sourceIndexes();
+      int[] sources = sourcesOfCell.apply(cell);
       if (sources.length > 0 && vertexCounts[cell] > 0) {
         boolean hasAllSources =
             selection.nearestCount() > 0 || sources.length == filters.sourceIndexes().length;
@@ -215,6 +227,38 @@ public record PairExporter(
       }
     }
     return blocks;
+  }
+
+  /** A local change leaves most sources unchanged in most cells, which their nodes find quickly. */
+  private IntFunction<int[]> findChangedSources(PairSelection selection, ExportSelection base) {
+    int[] sources = selection.filters().sourceIndexes();
+    requireBaseSources(selection, base, Arrays.stream(sources));
+    int[] baseSources = KeyGroups.selectInts(selection.mapSourcesToBase(), sources);
+    ResultCells cells = routes.openCells(selection.getResult());
+    List<List<long[]>> blocks = new ArrayList<>();
+    for (int start = 0; start < sources.length; start += COMPARED_SOURCE_COUNT) {
+      int end = Math.min(sources.length, start + COMPARED_SOURCE_COUNT);
+      blocks.add(
+          cells.findChangedSources(
+              base.result(),
+              Arrays.copyOfRange(sources, start, end),
+              Arrays.copyOfRange(baseSources, start, end),
+              selection.filters().maxDistance()));
+    }
+    return cell ->
+        blocks.stream()
+            .flatMapToLong(block -> Arrays.stream(block.get(cell)))
+            .mapToInt(source -> (int) source)
+            .toArray();
+  }
+
+  private static void requireBaseSources(
+      PairSelection selection, ExportSelection base, IntStream sources) {
+    List<String> names = PairTable.listSourceNames(selection.filters());
+    var _ =
+        base.result()
+            .requireDistances()
+            .findSourceIndexes(sources.distinct().mapToObj(names::get).toList());
   }
 
   private static int countBlockSources(PairSelection selection) {

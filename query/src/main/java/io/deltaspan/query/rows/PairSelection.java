@@ -11,6 +11,7 @@ import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.EdgeAttribute;
 import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.VertexAddress;
+import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.LoadDetail;
 import io.deltaspan.query.result.ResultCatalog;
 import io.deltaspan.tables.TableFormat;
@@ -120,6 +121,14 @@ record PairSelection(
 
   ResultCatalog.Result getResult() {
     return filters.result();
+  }
+
+  /** Returns for each source of the job its index among those of the base, or -1. */
+  int[] mapSourcesToBase() {
+    DistanceResult baseDistances = Objects.requireNonNull(base).result().requireDistances();
+    return PairTable.listSourceNames(filters).stream()
+        .mapToInt(baseDistances::findSourceIndex)
+        .toArray();
   }
 
   int[] listSources(PairBlock block) {

@@ -8,17 +8,14 @@ import io.deltaspan.engine.route.RouteOptions;
 import io.deltaspan.engine.route.RouteTree;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
-import io.deltaspan.query.result.DistanceResult;
 import io.deltaspan.query.result.VertexResolver;
 import io.deltaspan.query.routes.KeyGroups;
 import io.deltaspan.query.routes.NearestSources;
 import io.deltaspan.query.routes.ResultCells;
 import io.deltaspan.query.routes.RouteService;
-import io.deltaspan.query.routes.VertexLabels;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 
 /**
  * The distances of consecutive pairs of a {@link PairBlock}. A pair is one <em>slot</em> of the
@@ -78,14 +75,19 @@ final class PairTable {
     baseDistances = new long[base == null ? 0 : sources.length];
     baseSources = new int[baseDistances.length];
     if (base != null) {
-      readBase(service.openCells(base.result()), resolver, base);
+      readBase(
+          service.openCells(base.result()),
+          resolver,
+          base,
+          Math.min(vertexCount, addresses.length));
     }
     boolean keepsUnreached = selection.keepsUnreached();
     rows =
-        IntStream.range(0, sources.length)
-            .filter(slot -> isReached(slot) || (keepsUnreached && slot % slotsPerPair == 0))
-            .filter(slot -> base == null || differsFromBase(slot, base))
-            .toArray();
+        KeyGroups.selectIndexes(
+            sources.length,
+            slot ->
+                (isReached(slot) || (keepsUnreached && slot % slotsPerPair == 0))
+                    && (base == null || differsFromBase(slot, base)));
   }
 
   private NearestSources readSlots(
@@ -106,22 +108,22 @@ final class PairTable {
     return nearest;
   }
 
-  /** A vertex that the base's snapshot lacks is unreachable there. */
-  private void readBase(ResultCells baseCells, VertexResolver resolver, ExportSelection base) {
-    VertexLabels vertices = new VertexLabels();
-    int[] keys = Arrays.stream(addresses).mapToInt(vertices::addVertex).toArray();
-    long[] baseAddresses =
-        KeyGroups.selectLongs(
-            findBaseAddresses(baseCells, resolver, vertices.listAddresses()), keys);
+  /**
+   * A vertex that the base's snapshot lacks is unreachable there.
+   *
+   * @param period the slots after which the vertices repeat
+   */
+  private void readBase(
+      ResultCells baseCells, VertexResolver resolver, ExportSelection base, int period) {
+    long[] found = findBaseAddresses(baseCells, resolver, Arrays.copyOf(addresses, period));
+    long[] baseAddresses = new long[addresses.length];
+    for (int start = 0; start < addresses.length; start += period) {
+      System.arraycopy(found, 0, baseAddresses, start, Math.min(period, addresses.length - start));
+    }
     int[] known =
-        IntStream.range(0, keys.length)
-            .filter(slot -> baseAddresses[slot] != VertexAddress.ABSENT)
-            .toArray();
-    DistanceResult baseResult = base.result().requireDistances();
-    int[] baseSourceOfSource =
-        listSourceNames(selection.filters()).stream()
-            .mapToInt(baseResult::findSourceIndex)
-            .toArray();
+        KeyGroups.selectIndexes(
+            addresses.length, slot -> baseAddresses[slot] != VertexAddress.ABSENT);
+    int[] baseSourceOfSource = selection.mapSourcesToBase();
     int[] knownSources = new int[0];
     if (selection.nearestCount() == 0) {
       knownSources = KeyGroups.selectInts(baseSourceOfSource, KeyGroups.selectInts(sources, known));
@@ -144,9 +146,8 @@ final class PairTable {
       ResultCells baseCells, VertexResolver resolver, long[] vertices) {
     int[] vertexCounts = baseCells.getResult().layout().cellVertexCounts();
     int[] present =
-        IntStream.range(0, vertices.length)
-            .filter(index -> PairSelection.hasVertex(vertexCounts, vertices[index]))
-            .toArray();
+        KeyGroups.selectIndexes(
+            vertices.length, index -> PairSelection.hasVertex(vertexCounts, vertices[index]));
     long[] ids = cells.readIds(KeyGroups.selectLongs(vertices, present));
     long[] baseIds = baseCells.readIds(KeyGroups.selectLongs(vertices, present));
     long[] baseAddresses = new long[vertices.length];
@@ -157,9 +158,8 @@ final class PairTable {
       }
     }
     int[] moved =
-        IntStream.range(0, vertices.length)
-            .filter(index -> baseAddresses[index] == VertexAddress.ABSENT)
-            .toArray();
+        KeyGroups.selectIndexes(
+            vertices.length, index -> baseAddresses[index] == VertexAddress.ABSENT);
     long[] found =
         resolver.findAddresses(
             baseCells.getResult().snapshot(),
