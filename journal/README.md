@@ -104,6 +104,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Priorities, memory shares and the disk estimate](priorities-and-memory.md)
 - [Failure detection and routing around faults](failure-detection.md)
 - [Half-broken machines](half-broken-machines.md)
+- [Slow links on busy processors](slow-links.md)
 - [Inventories and repair](repair.md)
 - [Voters that restart with old or empty disks](voter-rejoin.md)
 - [A node's start and its first job](node-warm-up.md)
