@@ -127,7 +127,7 @@ public record SweepProgram(
         localIndexes.length,
         position -> {
           int step = localIndexes[position] - (position == 0 ? 0 : localIndexes[position - 1]);
-          return step << 1 ^ step >> 31;
+          return ((long) step << 1) ^ (step >> 31);
         });
     PatchedColumn.writeInts(output, slots);
     inArcs.write(output, true);
