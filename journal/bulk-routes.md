@@ -41,7 +41,7 @@ A repeated export finds its bits cached and takes half the time, so every measur
 
 ## What stands in the way
 
-A table with a sum should take 5 times the depot run, and takes 9 to 12 times its processor time on France. Of the samples, 34% are the sweep that stores every distance, which
+A table with a sum should take 5 times the depot run, and takes 9 to 10 times as long on France, and 13 to 16 times its processor time. Of the samples, 34% are the sweep that stores every distance, which
 the depot run never does, 13% the test of the arcs, 33% the walks, which wait for the cache, and 10% the joining. On `transport-21` the sweep and the test alone take 30 ns per distance,
 against 2 to 3 for the depot run, so large graphs miss by more. Carrying the attribute through the index's shortcuts would avoid all of it, but a shortcut does not know which of two equal routes the rule takes.
 
