@@ -1,8 +1,8 @@
 package io.deltaspan.query.lookup;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.MemoryPool;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -20,17 +20,20 @@ final class ReadPacer {
   private static final long STAGE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The unused time that a burst of reads may spend at once. */
-  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long MAX_CREDIT_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A longer read mostly waits for a late node. */
   private static final long MAX_CHARGED_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long MAX_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final int AVERAGED_READ_COUNT = 32;
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The unpaced reads before a job may have been slow, and the mean must soon recover. */
+  private static final int AVERAGED_READ_COUNT = 4;
 
   private final double threadCount;
   private final BooleanSupplier hasStage;
   private final LongSupplier nanoClock;
+  private final Semaphore firstWaiter = new Semaphore(1, true);
 
   // Guarded by this.
   private long meanReadNanos = Duration.ofMillis(5).toNanos();
@@ -45,9 +48,21 @@ final class ReadPacer {
     nextStartNanos = pacedUntilNanos - MAX_CREDIT_NANOS;
   }
 
-  /** Fails with {@code BUSY} if the read's turn is over 10 s away. */
+  /**
+   * Fails with {@code BUSY} after 10 s. Only the first waiter has a start time, since the mean
+   * duration changes while the others wait.
+   */
   void awaitTurn() {
-    LockSupport.parkNanos(reserveTurn());
+    if (!isPacing()) {
+      return;
+    }
+    MemoryPool.acquirePermits(
+        firstWaiter, 1, QUEUE_TIMEOUT, "this node runs a job, and its queue of reads is full");
+    try {
+      LockSupport.parkNanos(reserveTurn());
+    } finally {
+      firstWaiter.release();
+    }
   }
 
   <T> T measureRead(Supplier<T> read) {
@@ -59,19 +74,21 @@ final class ReadPacer {
     }
   }
 
-  /** Returns the nanoseconds until the read may start. */
-  synchronized long reserveTurn() {
+  private synchronized boolean isPacing() {
     long nowNanos = nanoClock.getAsLong();
     if (hasStage.getAsBoolean()) {
       pacedUntilNanos = nowNanos + STAGE_GAP_NANOS;
-    } else if (nowNanos - pacedUntilNanos >= 0) {
+    }
+    return nowNanos - pacedUntilNanos < 0;
+  }
+
+  /** Returns the nanoseconds until the next read may start. */
+  synchronized long reserveTurn() {
+    if (!isPacing()) {
       return 0;
     }
+    long nowNanos = nanoClock.getAsLong();
     long delayNanos = Math.max(nextStartNanos - nowNanos, -MAX_CREDIT_NANOS);
-    if (delayNanos > MAX_DELAY_NANOS) {
-      throw new DeltaspanException(
-          ErrorCode.BUSY, "this node runs a job, and its queue of reads is full; retry later");
-    }
     nextStartNanos = nowNanos + delayNanos + (long) ((double) meanReadNanos / threadCount);
     return Math.max(0, delayNanos);
   }

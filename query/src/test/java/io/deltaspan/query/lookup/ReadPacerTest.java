@@ -1,10 +1,7 @@
 package io.deltaspan.query.lookup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +21,7 @@ class ReadPacerTest {
     assertThat(reserveTurns(10_000)).isZero();
 
     hasStage = true;
-    assertThat(reserveTurns(200)).isZero();
+    assertThat(reserveTurns(80)).isZero();
     assertThat(reserveTurns(1001)).isEqualTo(2500 * MILLISECOND);
 
     hasStage = false;
@@ -35,17 +32,11 @@ class ReadPacerTest {
   }
 
   @Test
-  void chargesSlowReadsAtMostTheLimitAndRefusesALongQueue() {
+  void chargesSlowReadsAtMostTheLimit() {
     hasStage = true;
     LongStream.range(0, 1000).forEach(_ -> pacer.recordRead(60_000 * MILLISECOND));
 
     // Two threads start a read of 100 ms every 50 ms.
-    assertThat(reserveTurns(211)).isBetween(9990 * MILLISECOND, 10_000 * MILLISECOND);
-    assertThatThrownBy(pacer::reserveTurn)
-        .isInstanceOfSatisfying(
-            DeltaspanException.class,
-            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.BUSY));
-    nowNanos += 50 * MILLISECOND;
-    assertThat(pacer.reserveTurn()).isPositive();
+    assertThat(reserveTurns(25)).isBetween(999 * MILLISECOND, 1000 * MILLISECOND);
   }
 }
