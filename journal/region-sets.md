@@ -1,6 +1,6 @@
 # Contracting a region as sets of bits
 
-**Problem.** The cells are nine tenths of a refresh's index. [Two rounds](index-contraction.md) on the contraction had gained 1.6 times, and [plans](customization.md) help neither
+**Problem.** The cells are nine tenths of a refresh's index. [The last round](index-contraction.md#a-second-round) on the contraction had gained 1.3 to 1.4 times, and [plans](customization.md) help neither
 a first load, a what-if, groups nor `float`. At full size the plans cost 43,460 core-seconds, to save 4,160 a night.
 
 **Method.** Cells and groups of real builds after one night (seed 9041; `transport-22`, the other shapes at scale 20, and France). Thread CPU from the graph to the encoded sweep, as the median
@@ -26,7 +26,7 @@ No list is searched or updated until the region ends. The step also improves the
 
 | Subject | Choice | Alternatives |
 |---|---|---|
-| The two ends of an undirected edge disagree | Allowed: both keep every edge that a shortest path needs | Reconciling them at each evaluation was 5% of the time |
+| The two ends of an undirected edge disagree | Allowed: both keep every edge that a shortest path needs | Reconciling them at each evaluation took up to 5% of the time |
 | Rounded weights | A table of exact weights, and a margin measured on the pivot's own arcs | A margin from the hop count is too wide for 15 bits |
 | Infinite entries in an exact matrix | The same table | Blocking their vertices needs a retry in wider lanes |
 | Terminals | Rows and columns with bases, filled after the sweeps | |
@@ -35,7 +35,7 @@ No list is searched or updated until the region ends. The step also improves the
 
 | Step | Time | Arcs per vertex | Rows loaded per vertex |
 |---|---|---|---|
-| bd02dd2b | 1 | 6.8 | About 4 |
+| bd02dd2b | 1 | 6.8 | |
 | Sets of bits, with the old thresholds | 0.9 to 1.05 | 6.8 | 3.4 |
 | First threshold 50 instead of 20, and percentile 90 instead of 75 | 0.84 times the row above | 7.2 | 2.2 |
 | A first priority that only counts, and no symmetry | 0.78 | 7.2 | |
@@ -43,7 +43,7 @@ No list is searched or updated until the region ends. The step also improves the
 | Reading the lists of a whole ring ahead | **0.66 to 0.72** | 7.2 | 2.25 |
 
 Contracting deeper per visit used to make later visits dearer. With sets, a contraction costs its degree and not the square of it, so the higher thresholds pay.
-Aligned rows gain 5%. Integer scaling of exact weights, with their words read ahead, gains 8% on `float` and France.
+Aligned rows gain 5% there. Integer scaling of exact weights, with their words read ahead, gains 8% on `float` and France.
 
 | | `float` | France | `raster` | `flights` | `terminals` | `free_zones` | `skips` | `express` | `layers` | Groups |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -56,11 +56,13 @@ Cores have 0 to 10% more edges. That of `terminals` has 17% fewer, on 63% more v
 
 | Attempt | Result |
 |---|---|
-| Ordering by degree and level, with one evaluation per vertex | 9.1 arcs, and 1.4 to 1.9 times the time: the extra shortcuts cost more than the priorities |
+| Ordering by degree and level, with one evaluation per vertex | 9.1 arcs, and 1.3 to 1.6 times the time: the extra shortcuts cost more than the priorities |
 | One sweep in the first passes | 1.4 times the time |
 | Three sweeps there; two in later passes; regions of 256 rows throughout; rounding to 15 bits instead of exact 30; other limits for ties | Within the noise. Two later sweeps cost `raster` 30% |
 | Seeding no region in the slivers between others | Nothing: regions with under 20 inner vertices have 1% of the rows |
 | No bounds checks in vector loads | Nothing |
+| Reading ahead while the lists are built, and before the sweep is ordered | A fifth slower, and nothing. Not tried on the EPYC, whose cache is smaller |
+| On an EPYC with 32 busy threads: narrower blocks, padded or unaligned rows, vectors of 256 bits, and the variants above | 2,770 to 3,180 ns, where the unchanged code took 2,910 and 3,260. So the vector units are not its limit |
 | First threshold 80, percentile 95 | 2% less time, for 6% more arcs |
 
 Wrong guess: 2.5 times, from counting instructions. The first version was no faster than the lists.
