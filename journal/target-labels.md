@@ -38,9 +38,23 @@ So a distance needs 330 positions at a few cache misses each, about 0.15 ms, and
 Before the searches from the target and the preloading, these changes took the reads of a day at scale 24 from 130 core-s to 5, and its what-ifs' p95 from 16 s to 4.2.
 
 Whole sweeps remain for tables of more than about 100 targets per cell; four sampled labels predict the cheaper method. The restricted sweep needed whole sweeps of the groups, on every node below them.
-On the EPYC, a table of 5,000 by 10,000 took 644 core-s that way, beside a run of 388. Labels yield no checksum, so a flipped bit is now found by the blobs' CRC-32C alone, as in a stored table.
+On the EPYC, a table of 5,000 by 10,000 took 644 core-s that way, beside a run of 388. With labels, 5,000 by 2,500 on `transport-24` takes 15 core-s beside a run of 62, and 500 by 2,500 takes 1.1 to 2.2 beside 6.2, without the compilers.
+Labels yield no checksum, so a flipped bit is now found by the blobs' CRC-32C alone, as in a stored table.
 
 **What failed.** Edge ids were first summed from their stored gaps on each access, which tripled the time of a route through `free_zones`; they are now packed again when a cell is opened, and that route takes 0.44 s against 0.37 s before.
+
+## Side by side
+
+`bin/benchmark --scale 22 --seed 830 --nodes 5 --threads-per-node 1 --jobs depots,reads --oracle-sources 2`, alternately, in new JVMs; milliseconds.
+
+| | bd02dd2b | 08d1821e |
+|---|---|---|
+| `distance`, p50 | 2.5, 2.8, 2.7 | 3.5, 3.9, 4.7 |
+| p99 | 27, 27, 27 | 34, 26, 25 |
+| `path`, p50 | 7.8, 8.1, 11.3 | 10.9, 11.4, 13.5 |
+| The slowest of 100 | 517, 538, 559 | 170, 189, 323 |
+
+The medians are worse. With two sources, the old sweeps were nearly always cached, while the new reads keep only stored columns, and the preloading shares the four cores. The slowest distances are probably each node's first.
 
 ## Routes in parallel: not built
 
@@ -56,8 +70,10 @@ That grows with the square root of the nodes: a road network on 100 machines sho
 ## Reads beside jobs
 
 A limit on concurrent reads was rejected, since one slow route would hold up all distances. Instead, while a node runs a stage, it spaces its reads by their mean duration, so that they occupy a third of its threads.
-On the EPYC (`transport-24`, 8 nodes), a depot run took 1.3 to 1.6 times as long beside 40 clients, and 1.2 to 1.4 times beside 400, at 1,000 to 1,100 reads a second. Routes then waited for their turn
-while they held one of a node's eight permits, and took 5 s at p99; they now wait before they take it.
+On the EPYC (`transport-24`, 8 nodes), a depot run took 1.3 to 1.6 times as long beside 40 clients, and 1.2 to 1.4 times beside 400, at 1,000 to 1,100 reads a second. Their p99 was 5 s.
+
+The guess that routes held their permits while they queued was true, but fixing it changed nothing. Start times came from a mean that the unpaced reads before the run had inflated. Now only the first waiter has one, from about the last four reads.
+On four cores with six threads and the clients, that took the p99 from 5.0 s to 3.7, and the run takes four times as long before and after. The EPYC has not run it.
 
 ## What stands in the way
 
