@@ -91,12 +91,27 @@ At full size, the copies of the index are half of the refresh's network limit. B
 
 Differences of local indexes save 0.45 more. The sweep shrinks from 26.1 to 22.6 bytes, for 25 ns. Its weights take 10.0 bytes, and their entropy is 9.7.
 
+## Whole nights
+
+`bin/benchmark night`, one run each, with two depots of each night checked by certificate. The smaller graphs, with seed 5150, also checked two by Dijkstra.
+
+| Release 0.2.0; now | Refresh | Derivation | Index | Depot run | Speedup |
+|---|---|---|---|---|---|
+| `transport-26` on 8 nodes of a 32-core EPYC, first night, s | 55.2; 20.1 | 23.8; 5.2 | 19.1; 9.8 | 3.2; 2.3 | 2.7 |
+| Its second night | 58.5; 16.5 | 18.6; 3.7 | 20.1; 9.3 | 3.6; 1.8 | 3.6 |
+| `float-22` on one node of the busy Xeon, CPU s | 83.8; 37.1 | 29.4; 8.0 | 42.3; 16.3 | 10.8; 11.8 | 2.3 |
+| France, directed doubles | 9.9; 5.2 | 3.2; 1.5 | 4.9; 1.9 | 1.6; 1.6 | 1.9 |
+| France, two-way integers | 6.3; 2.9 | 2.0; 1.0 | 3.1; 0.9 | 1.0; 0.8 | 2.2 |
+
+**The targets of 4 and 6 times are missed.** The index of `transport-26` takes about as long as it did with plans (8.5 to 11.4 s on other days), but without their 51 s, and has 6.1 instead of 6.8 bytes per edge.
+At scale 20, a cold first night of six other shapes takes 0.59 to 0.84 of the release's CPU time. Pruning shapes are the slowest: `skips` and `express` index at 17 to 20 µs per vertex.
+
 ## What stands in the way
 
 A cell takes about 1,600 ns per vertex on a quiet core, over four times the limit. On an EPYC with all 32 threads busy, the profile is flat: bounds 19%, evaluations 15%, building and moving lists 20%,
 the sweep's order 8%, encoding 4%. Four arcs of a sweep compile to 120 instructions, of which 44 are vector operations.
 
-With doubles, the first depot run alone takes more than a sixth of release 0.2.0's whole refresh on France, and most of a quarter on `float`. No index can reach those targets.
+With doubles, the derivation and the first depot run alone exceed the target's time on France, and take 94% of it on `float`. No index reaches those targets by itself.
 
 Not built:
 
