@@ -10,6 +10,7 @@ import io.deltaspan.format.index.SweepProgram;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The sweep of a group: of the cores of consecutive members, merged and contracted again. Its part
@@ -33,10 +34,20 @@ public record GroupIndex(SweepProgram program, List<int[]> memberPositions) {
       new PartSource.DerivedKey<>() {};
 
   static GroupIndex load(PartSource indexParts, int partIndex) {
-    GroupIndex group = indexParts.getDecoded(partIndex, DECODER);
-    return indexParts.isReversed()
-        ? new GroupIndex(group.program.reverseArcs(), group.memberPositions)
-        : group;
+    return indexParts.getDecoded(partIndex, DECODER).orientArcs(indexParts.isReversed());
+  }
+
+  /** Returns the same group, and takes the part's bytes from {@code content} on a cache miss. */
+  public static GroupIndex load(PartSource indexParts, int partIndex, Supplier<byte[]> content) {
+    boolean reverses = indexParts.isReversed();
+    PartSource forwardParts = indexParts.orientArcs(reverses);
+    return forwardParts
+        .getComposed(partIndex, DECODER, () -> decode(content.get()), DECODER.sizeInBytes())
+        .orientArcs(reverses);
+  }
+
+  private GroupIndex orientArcs(boolean reverses) {
+    return reverses ? new GroupIndex(program.reverseArcs(), memberPositions) : this;
   }
 
   static StoredGraph loadRemainingGraph(PartSource indexParts, int partIndex) {

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,6 +53,18 @@ class IndexPropertyTest {
     long[] sourceIds = graph.drawVertexIds(new int[] {2, 17, 67}[random.nextInt(3)], random);
     sourceIds[0] = Arrays.stream(graph.listVertexIds()).max().orElseThrow();
     jobs.verifyBatch(sourceIds, random.nextInt(1, 20), seed, false);
+  }
+
+  /** The top group has so many blocks that the nodes exchange its part as stripes. */
+  @Test
+  void matchesDijkstraInboundOnManyWorkers() {
+    SplittableRandom random = new SplittableRandom(1);
+    TestGraph graph = createGrid(6, 300, true, random);
+    TestSnapshot snapshot = TestJobs.partitionGraph(graph, new PartitionOptions(16, 16));
+    IndexedJobs outbound = buildIndex(graph, snapshot, 32, SMALL_BUDGET_BYTES);
+    assertThat(outbound.countLevels()).isGreaterThan(1);
+    new IndexedJobs(graph.reverseArcs(), snapshot, outbound.index(), outbound.output(), true)
+        .verifyBatch(graph.drawVertexIds(3, random), 64, 0, false);
   }
 
   /** The first level leaves thousands of arcs in many groups, and every hub has mirrors. */

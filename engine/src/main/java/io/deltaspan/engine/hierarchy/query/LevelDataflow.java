@@ -371,16 +371,13 @@ final class LevelDataflow implements ValueFetcher.Values {
     if (PartStripes.COUNT * blockWidth > IndexedBatchPlan.FULL_WIDTH) {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
-    return indexParts.getComposed(
+    return GroupIndex.load(
+        indexParts,
         summary.levels.get(level).firstPart() + group,
-        GroupIndex.DECODER,
-        () -> {
-          List<byte[]> content =
-              Futures.awaitResult(
-                  fetchBlocks(level, group, Key.STRIPE, 0, PartStripes.COUNT * blockWidth));
-          return GroupIndex.DECODER.function().apply(PartStripes.joinStripes(content));
-        },
-        GroupIndex.DECODER.sizeInBytes());
+        () ->
+            PartStripes.joinStripes(
+                Futures.awaitResult(
+                    fetchBlocks(level, group, Key.STRIPE, 0, PartStripes.COUNT * blockWidth))));
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */
