@@ -10,8 +10,7 @@ package io.deltaspan.engine.deltastepping;
  *     tighten
  * @param visitShare the share of the graph's arcs that a visit may always scan
  * @param minArcLimit an upper bound on those arcs
- * @param budgetShare a {@link WorkBudget} is never below this share of the arcs that one search
- *     scans on a worker
+ * @param budgetShare what each search adds to the smallest {@link WorkBudget}, as a share of the arcs that it scans on a worker
  * @param budgetFactor the budget over the last superstep's mean work. It grows while the workers
  *     are this even
  */
@@ -31,7 +30,7 @@ public record BucketLimits(
    * For lanes. Larger buckets let a tile's repeated scans hit the cache, and make larger frames.
    */
   public static final BucketLimits LANES =
-      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 32, 1.15);
+      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 96, 1.15);
 
   /** Returns these limits with every share of the graph's arcs at least {@code share}. */
   public BucketLimits raiseShares(double share) {

@@ -12,6 +12,9 @@ public final class WorkBudget {
   /** The distances beyond the threshold, in buckets, to which an idle worker looks in turn. */
   private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
 
+  /** The largest lower bound of the limit, as a share of the arcs that one search scans on a worker. */
+  private static final double MAX_SEARCH_SHARE = 1.0 / 8;
+
   /** About 0.2 s of scanning, which keeps the progress current. */
   private static final long MAX_ARC_LIMIT = 1 << 24;
 
@@ -38,7 +41,9 @@ public final class WorkBudget {
     meanWorkFactor = limits.budgetFactor();
     // A lower minArcLimit staggers the searches, and the gain from that grows with searchCount.
     double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
-    minArcLimit = (long) Math.max(barrierArcCount, limits.budgetShare() * (double) largestArcCount);
+    // Many searches balance the workers by themselves.
+    double share = Math.min(limits.budgetShare() * searchCount, MAX_SEARCH_SHARE);
+    minArcLimit = (long) Math.max(barrierArcCount, share * (double) largestArcCount);
     largestShare = (double) largestArcCount / Math.max(1.0, (double) arcCount);
   }
 

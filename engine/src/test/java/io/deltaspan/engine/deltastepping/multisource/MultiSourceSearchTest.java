@@ -101,7 +101,32 @@ class MultiSourceSearchTest {
           verifySearch(graph, snapshot, sourceIds, 2, Long.MAX_VALUE, RowFormat.MAX_LANE_COUNT);
         }
       }
+      verifyLongRows();
       System.out.println("checked");
+    }
+
+    /** One worker filters such rows. The sums need 32 bits, saturate them, and need two words. */
+    private static void verifyLongRows() {
+      SplittableRandom random = new SplittableRandom(1);
+      for (long factor : new long[] {1, 1L << 27, 1L << 33, 0}) {
+        long[] triples = new long[3 * 1500];
+        for (int index = 0; index < triples.length; index += 3) {
+          triples[index] = index < 300 ? 0 : random.nextInt(60);
+          triples[index + 1] = index % 2 == 0 ? triples[index] + random.nextInt(1, 9) : index / 75;
+          // The doubles differ mostly in their second word.
+          triples[index + 2] =
+              factor > 0
+                  ? factor * random.nextInt(1, 15)
+                  : Double.doubleToLongBits(random.nextInt(3) + 1e-7 * random.nextInt(1, 9));
+        }
+        TestGraph graph = TestGraph.fromTriples(true, triples);
+        if (factor == 0) {
+          graph = new TestGraph(graph.edges(), true, WeightFormat.FLOAT64).withExactSums();
+          assertThat(graph.weightFormat().toDistanceLayout().getWordCount()).isEqualTo(2);
+        }
+        TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, TestSnapshots.NO_HUBS, 0);
+        verifyBatch(graph, snapshot, graph.drawVertexIds(20, random), 1, 0);
+      }
     }
   }
 
