@@ -94,5 +94,43 @@ in the commit after "Grow Δ faster while a block's bucket costs less than its b
 With 64 workers, 142 cells and 128 sources on `transport-20`, lanes have an imbalance of 1.54, 6.8 scans per arc and frames of 1,729 B. Separate
 searches have 1.43, 1.1 and 339 B. A source takes 5.2 bytes per vertex instead of 8.6. Nothing larger was run.
 
-A batch is planned to take at most 55 s. Its blocks are chosen among its own sources, so short batches take more scans. Sorting the whole job's sources
-needs a permutation in the stored result.
+A batch is planned to take at most 55 s.
+
+## Long rows
+
+The search was 70% of `raster-22`, and `relaxColumn` half of that, at 6 to 8 ns per arc. The same loop in C takes 2.1 ns. The first guess was that a store with a data-dependent
+address stalls later loads; in C that costs only 0.7 ns. The compiled Java loop has 50 instructions, with range checks and spills, and this host retires 8 per ns.
+
+Only about one arc in seven improves a lane there. `findImprovingArcs` keeps the tail in a register and stores nothing: 20 instructions, and 2.7 ns from the cache.
+
+| CPU ns per distance, alternating in one cluster | Without | With the filter | And all lines of a row's arcs prefetched |
+|---|---|---|---|
+| `raster-22` | 11.4, 11.9 | 11.4, 11.0 | 9.9, 10.9 |
+| `raster-20` with doubles, lanes forced; separate searches take 34 to 43 | 46 | | 26.5, 25.2 |
+| `terminals-22`, 64 lanes of 16 bits | 9.9, 8.9 | | 9.2, 8.9 |
+| `flights-22`, the same | 5.6, 5.4 | | 5.6, 5.7 |
+
+Lanes of 16 bits therefore have no filter, and cores of doubles now take lanes. A tenth of Δ's limits cut `raster`'s scans by a quarter, with 3.5 times the supersteps and no less time. So did 32 lanes.
+
+**`raster` misses its target of 3.** Its sweeps, their inputs and the result take a third of the job, and its search is 4.4 scans of 1.9 arcs per vertex. Only a stored
+nested dissection removes that search ([uniform-regions.md](uniform-regions.md)); computed per job it costs as much as it saves. Sweeps of the water in four fixed orders were counted and not built: a group would be
+visited about 40 times, since paths cross many groups.
+
+## A plain job of many batches
+
+Counters of 64 workers in one JVM, on `transport-21` in 644 cells, with 128 sources and three blocks in flight. That resembles a batch at full size. The critical path is the scans per arc times the imbalance.
+
+| | Scans per arc | Imbalance | Critical path | Supersteps |
+|---|---|---|---|---|
+| The next 128 of 500 depots | 6.84 | 1.28 | 8.75 | 361 |
+| 128 of them that are consecutive by address (chosen) | 4.79 | 1.41 | 6.75 | 348 |
+| And a smallest budget of 3% instead of an eighth of a block's scans (chosen) | 4.83 | 1.29 | 6.24 | 323 |
+| And a budget of 1.1 instead of 1.3 times the mean (1.15 is chosen) | 4.81 | 1.25 | 5.99 | 340 |
+| At 3%: no lookahead; one pass of it | 4.55; 4.58 | 1.74; 1.53 | 7.93; 7.00 | 513; 379 |
+| At 3%: a fifth of the tolerated repeats; four times as many | 4.16; 6.32 | 1.45; 1.17 | 6.02; 7.37 | 460; 182 |
+| At 3%: seven blocks in flight | 4.63 | 1.20 | 5.55 | 203 |
+
+The order needs no stored permutation: a flag in each batch says that the job's sources are sorted by address. It is set only with `--no-index`, so the readers of an index keep ascending sources.
+The small budget doubled the supersteps of `raster`'s core, which has 32 blocks in flight, so it now grows with their number.
+
+A stage gets half of a node's budget, which at full size holds about three blocks. A budget in time instead of arcs was not built: a machine at half speed still has its share of the cells, so it would gain about 15%.
