@@ -39,7 +39,7 @@ The preparation after a load now searches 65 sources instead of 16, so that it c
 - **A scalar encoder of only the positive savings** needed no transposition, but took 8 to 13 ns per saving, as much in all as the dense vector encoder before it.
 - **Taking all due rows of a tile at once**, one pass per visit, no lookahead, and windows of one or two blocks changed the time by less than the noise. Four times larger buckets took a fifth more scans.
 - **Four unary levels** stored 1% more than three.
-- **The first estimate of a scan, 60 ns, was wrong.** This host retires about 8 instructions per ns and thread, and a scan with its queue and message has over a thousand.
+- **The first estimate of a scan, 60 ns, was wrong.** A thread of this host retires about 8 instructions per ns, and even a scalar scan took 130 to 200 ns with its queue and message.
 
 ## What stands in the way
 

@@ -101,7 +101,7 @@ A batch is planned to take at most 55 s.
 The search was 70% of `raster-22`, and `relaxColumn` half of that, at 6 to 8 ns per arc. The same loop in C takes 2.1 ns. The first guess was that a store with a data-dependent
 address stalls later loads; in C that costs only 0.7 ns. The compiled Java loop has 50 instructions, with range checks and spills, and this host retires 8 per ns.
 
-Only about one arc in seven improves a lane there. `findImprovingArcs` keeps the tail in a register and stores nothing: 20 instructions, and 2.7 ns from the cache.
+By the profile, about one arc in seven improves a lane there. `findImprovingArcs` keeps the tail in a register and stores nothing: 20 instructions, and 2.7 ns from the cache.
 
 | CPU ns per distance, alternating in one cluster | Without | With the filter | And all lines of a row's arcs prefetched |
 |---|---|---|---|
@@ -113,8 +113,8 @@ Only about one arc in seven improves a lane there. `findImprovingArcs` keeps the
 Lanes of 16 bits therefore have no filter, and cores of doubles now take lanes. A tenth of Δ's limits cut `raster`'s scans by a quarter, with 3.5 times the supersteps and no less time. So did 32 lanes.
 
 **`raster` misses its target of 3.** Its sweeps, their inputs and the result take a third of the job, and its search is 4.4 scans of 1.9 arcs per vertex. Only a stored
-nested dissection removes that search ([uniform-regions.md](uniform-regions.md)); computed per job it costs as much as it saves. Sweeps of the water in four fixed orders were counted and not built: a group would be
-visited about 40 times, since paths cross many groups.
+nested dissection removes that search ([uniform-regions.md](uniform-regions.md)); computed per job it costs as much as it saves. Sweeps of the water in four fixed orders were not built: by estimate an arc would be
+scanned about 40 times, since paths cross many groups.
 
 ## A plain job of many batches
 

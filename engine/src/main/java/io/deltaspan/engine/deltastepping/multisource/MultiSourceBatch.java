@@ -1,5 +1,6 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchRequest;
 import io.deltaspan.format.result.SourceBatchPart;
@@ -42,7 +43,11 @@ public record MultiSourceBatch(int width, long windowBytes) {
     long columnBytes =
         Arrays.stream(columnLengths).mapToLong(SourceBatchPart::getMaxColumnBytes).sum();
     long freeBytes = (long) (MEMORY_SHARE * (double) (worker.getMemoryBudgetBytes() - fixedBytes));
-    int sourceCount = Math.min(request.sourceAddresses().length, BatchSizer.MAX_WIDTH);
+    // The columns of sources beyond a batch's time would take the memory of a block.
+    int sourceCount =
+        Math.min(
+            request.sourceAddresses().length,
+            (int) Math.clamp(BatchSizer.MAX_NANOS / (1 + nanosPerSource), RowFormat.MAX_LANE_COUNT, BatchSizer.MAX_WIDTH));
     long windowBytes =
         Math.max(
             0,
