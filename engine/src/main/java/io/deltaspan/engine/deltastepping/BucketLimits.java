@@ -10,7 +10,8 @@ package io.deltaspan.engine.deltastepping;
  *     tighten
  * @param visitShare the share of the graph's arcs that a visit may always scan
  * @param minArcLimit an upper bound on those arcs
- * @param budgetShare what each search adds to the smallest {@link WorkBudget}, as a share of the arcs that it scans on a worker
+ * @param budgetShare what each search adds to the smallest {@link WorkBudget}, as a share of the
+ *     arcs that it scans on a worker
  * @param budgetFactor the budget over the last superstep's mean work. It grows while the workers
  *     are this even
  */

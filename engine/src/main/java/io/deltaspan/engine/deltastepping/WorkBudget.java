@@ -12,7 +12,9 @@ public final class WorkBudget {
   /** The distances beyond the threshold, in buckets, to which an idle worker looks in turn. */
   private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
 
-  /** The largest lower bound of the limit, as a share of the arcs that one search scans on a worker. */
+  /**
+   * The largest lower bound of the limit, as a share of the arcs that one search scans on a worker.
+   */
   private static final double MAX_SEARCH_SHARE = 1.0 / 8;
 
   /** About 0.2 s of scanning, which keeps the progress current. */

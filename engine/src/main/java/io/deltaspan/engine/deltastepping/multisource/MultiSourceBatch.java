@@ -1,8 +1,8 @@
 package io.deltaspan.engine.deltastepping.multisource;
 
-import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.batch.BatchSizer;
 import io.deltaspan.engine.batch.SourceBatchRequest;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
@@ -47,7 +47,11 @@ public record MultiSourceBatch(int width, long windowBytes) {
     int sourceCount =
         Math.min(
             request.sourceAddresses().length,
-            (int) Math.clamp(BatchSizer.MAX_NANOS / (1 + nanosPerSource), RowFormat.MAX_LANE_COUNT, BatchSizer.MAX_WIDTH));
+            (int)
+                Math.clamp(
+                    BatchSizer.MAX_NANOS / (1 + nanosPerSource),
+                    RowFormat.MAX_LANE_COUNT,
+                    BatchSizer.MAX_WIDTH));
     long windowBytes =
         Math.max(
             0,
