@@ -28,7 +28,7 @@ final class PathCommand extends BaseCommand implements Runnable {
     if (path.distance() == null) {
       getConsole()
           .printNote(
-              "note: the job has no path between the source %s and the vertex %s"
+              "note: unreachable; the job has no path between the source %s and the vertex %s"
                   .formatted(query.source, query.vertex));
     }
     if (!getConsole().json() && !verbatimIds) {
