@@ -53,6 +53,17 @@ That estimate of 0.1 s was wrong for the files, which wait for their disks. On 1
 The cells are then values of the dataflow, computed on their first replica nodes, so each what-if finds the same caches. They cannot be stolen, which is why full runs keep a task per cell.
 The artifact shares the index's blobs under the cells' part ids, so the catalog, repair, backups and the routing of reads need no new case.
 
+## Slow machines
+
+On 100 machines, 10 to 20% were slow but answered their heartbeats. Every group needs a row of every source, so the last search of the top graph gated the run: it ended after 1.7 to 3.3 s, the median one after 0.7 to 1.0 s.
+A group now [hedges the slower half](../docs/stages.md) of its sources. The next owner has loaded the top graph for its own sources, so it adds one search. It has no baseline, so the groups sweep that source once, and their members see only differences.
+The first owner is not marked late, which would move its groups to nodes without memos. Slow nodes still delay the exits, groups and cells that they own.
+
+## Results
+
+One run each on the 32-core host: [p95 fell from 41 to 12.5 s](../docs/performance.md), which misses the 5 s. Alone, a local what-if takes 1.4 to 2.0 s, of which 0.9 s are the derivation and the index.
+While a scattered what-if builds its index, with 250 core-seconds and about 4 GB of writes, every step of a local one takes four times as long, even its upload. The disk's share of that was not measured.
+
 ## Not built
 
 Repairing a cell's hierarchy, as [tried for groups](open-groups.md#options). Reading both versions, compiling and encoding would remain, an estimated 0.25 of a customization's 0.5 s.

@@ -4,6 +4,7 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,11 @@ public final class ValueFetcher {
   /** The chunks of a value that are requested at once. Each takes two round trips. */
   private static final int WINDOW_CHUNK_COUNT = 8;
 
+  /** A group's fetch is hedged after this share of the time that half of the group has taken. */
+  private static final double HEDGE_DELAY_SHARE = 0.25;
+
+  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
+
   /** In the position of a request's offset: asks only whether the value has been computed. */
   private static final int HEARTBEAT = -1;
 
@@ -69,6 +75,10 @@ public final class ValueFetcher {
   private final StageNode node;
   private final Values values;
   private final Set<Integer> lateNodeIds = ConcurrentHashMap.newKeySet();
+
+  /** The first owners of hedged fetches. Later groups hedge their values at once. */
+  private final Set<Integer> slowNodeIds = ConcurrentHashMap.newKeySet();
+
   private final Map<Integer, Owner> owners = new ConcurrentHashMap<>();
 
   private final Set<HeldResponse> heldResponses = ConcurrentHashMap.newKeySet();
@@ -92,6 +102,45 @@ public final class ValueFetcher {
     Fetch fetch = new Fetch(key);
     fetch.requestFromNextOwner();
     return fetch.result;
+  }
+
+  /**
+   * Fetches values that take about equally long and that any owner computes cheaply. Once half of
+   * them have arrived, the others are also requested from their next owners, one per hedge delay.
+   * Their first owners do not become late, so they keep their other values.
+   */
+  public List<CompletableFuture<byte[]>> fetchHedgedValues(long[] keys) {
+    long startNanos = System.nanoTime();
+    List<Fetch> fetches = Arrays.stream(keys).mapToObj(Fetch::new).toList();
+    AtomicInteger completedCount = new AtomicInteger();
+    for (Fetch fetch : fetches) {
+      fetch.requestFromNextOwner();
+      if (slowNodeIds.contains(fetch.ownerIds[0])) {
+        fetch.hedgeRequest();
+      }
+      var _ =
+          fetch.result.thenRun(
+              () -> {
+                if (completedCount.incrementAndGet() == Math.ceilDiv(keys.length, 2)) {
+                  long delayNanos = (long) (HEDGE_DELAY_SHARE * (System.nanoTime() - startNanos));
+                  scheduleHedge(fetches, Math.max(delayNanos, scaleDuration(MIN_HEDGE_DELAY)));
+                }
+              });
+    }
+    return fetches.stream().map(fetch -> fetch.result).toList();
+  }
+
+  private void scheduleHedge(List<Fetch> fetches, long delayNanos) {
+    List<Fetch> pending = fetches.stream().filter(Fetch::canHedge).toList();
+    if (!pending.isEmpty()) {
+      CompletableFuture.delayedExecutor(
+              delayNanos, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+          .execute(
+              () -> {
+                pending.forEach(Fetch::hedgeRequest);
+                scheduleHedge(pending, delayNanos);
+              });
+    }
   }
 
   /** Answers another node's heartbeat, or its request with the value's length and one chunk. */
@@ -193,7 +242,22 @@ public final class ValueFetcher {
       ownerIds = ordered.stream().mapToInt(id -> id).toArray();
     }
 
+    boolean canHedge() {
+      return !closed && !result.isDone() && requestedCount.get() < ownerIds.length;
+    }
+
+    void hedgeRequest() {
+      if (canHedge()) {
+        slowNodeIds.add(ownerIds[0]);
+        requestFromNextOwner(true);
+      }
+    }
+
     void requestFromNextOwner() {
+      requestFromNextOwner(false);
+    }
+
+    private void requestFromNextOwner(boolean isHedge) {
       int index = requestedCount.getAndIncrement();
       if (index >= ownerIds.length) {
         return;
@@ -201,7 +265,7 @@ public final class ValueFetcher {
       if (ownerIds[index] == node.getNodeId()) {
         computeLocally();
       } else {
-        new Transfer(this, owners.computeIfAbsent(ownerIds[index], Owner::new)).start();
+        new Transfer(this, owners.computeIfAbsent(ownerIds[index], Owner::new), isHedge).start();
       }
     }
 
@@ -288,6 +352,7 @@ public final class ValueFetcher {
   private final class Transfer {
     final Fetch fetch;
     private final Owner owner;
+    private final boolean isHedge;
     private final AtomicBoolean isBypassed = new AtomicBoolean();
     private final AtomicBoolean hasFailed = new AtomicBoolean();
     private final AtomicInteger nextOffset = new AtomicInteger(CHUNK_BYTES);
@@ -300,9 +365,10 @@ public final class ValueFetcher {
     private volatile long progressNanos;
     long probedNanos = clockNanos;
 
-    Transfer(Fetch fetch, Owner owner) {
+    Transfer(Fetch fetch, Owner owner, boolean isHedge) {
       this.fetch = fetch;
       this.owner = owner;
+      this.isHedge = isHedge;
     }
 
     void start() {
@@ -317,8 +383,9 @@ public final class ValueFetcher {
 
     byte[] encodeRequest(int offset) {
       ByteWriter request = new ByteWriter(16).putLong(fetch.key).putInt(offset);
-      return (owner.id == fetch.preferredId ? request : request.putInt(fetch.preferredId))
-          .toByteArray();
+      boolean bypassesPreferred =
+          owner.id != fetch.preferredId && (!isHedge || lateNodeIds.contains(fetch.preferredId));
+      return (bypassesPreferred ? request.putInt(fetch.preferredId) : request).toByteArray();
     }
 
     private void requestChunk(int offset) {

@@ -27,6 +27,10 @@ class ValueFetcherTest {
   private final CountDownLatch remainingHeartbeats = new CountDownLatch(3);
   private final AtomicInteger valueCallCount = new AtomicInteger();
   private volatile int slowLinkId = -1;
+
+  /** By key, the number of first owners that answer heartbeats but never compute the value. */
+  private final Map<Long, Integer> stalledOwnerCounts = new ConcurrentHashMap<>();
+
   private final List<ValueFetcher> fetchers =
       IntStream.range(0, 4).mapToObj(Node::new).map(node -> new ValueFetcher(node, node)).toList();
   private CompletableFuture<Boolean> gate = CompletableFuture.completedFuture(true);
@@ -91,6 +95,9 @@ class ValueFetcherTest {
     @Override
     public CompletableFuture<byte[]> computeValue(long key) {
       computingIds.add(id);
+      if (id < stalledOwnerCounts.getOrDefault(key, 0)) {
+        return new CompletableFuture<>();
+      }
       return submitWork(0, () -> createValue((int) key));
     }
   }
@@ -125,6 +132,41 @@ class ValueFetcherTest {
       assertThat(values.get(length).join()).isEqualTo(createValue(length));
     }
     assertThat(valueCallCount).hasValue(values.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void hedgesTheSlowerHalfOfAGroupWithoutBypassingItsOwners(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long[] keys = random.longs(1, 1 << 19).distinct().limit(random.nextInt(2, 20)).toArray();
+    for (int index = 0; index < keys.length / 2; index++) {
+      stalledOwnerCounts.put(keys[index], random.nextInt(1, 3));
+    }
+
+    List<CompletableFuture<byte[]>> values = fetchers.getLast().fetchHedgedValues(keys);
+
+    for (int index = 0; index < keys.length; index++) {
+      assertThat(values.get(index).join()).isEqualTo(createValue((int) keys[index]));
+    }
+    // A group of one value has no faster half, but its owner is known to be slow.
+    stalledOwnerCounts.put(0L, 1);
+    assertThat(fetchers.getLast().fetchHedgedValues(new long[] {0}).getFirst().join()).isEmpty();
+    computingIds.clear();
+    assertThat(fetchers.get(1).fetchValue(1 << 19).join()).hasSize(1 << 19);
+    assertThat(computingIds).contains(0);
+    fetchers.forEach(ValueFetcher::close);
+  }
+
+  @Test
+  void doesNotHedgeBeforeHalfOfAGroupHasArrived() throws InterruptedException {
+    gate = new CompletableFuture<>();
+    List<CompletableFuture<byte[]>> values =
+        fetchers.getLast().fetchHedgedValues(new long[] {1, 2, 3, 4});
+    remainingHeartbeats.await();
+
+    assertThat(computingIds).containsExactly(0);
+    gate.complete(true);
+    assertThat(values.getLast().join()).isEqualTo(createValue(4));
   }
 
   @Test

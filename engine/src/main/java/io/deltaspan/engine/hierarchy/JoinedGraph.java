@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Several cells as one without ghosts and hubs, whose search needs no superstep between them. The
@@ -51,9 +52,9 @@ public record JoinedGraph(SearchGraph graph, int[] firstVertices) {
             graph.setArc(rowStarts[vertex] + link, targets.getInt(link), zero, 0);
           }
         });
-    for (int cell = 0; cell < cells.size(); cell++) {
-      copyArcs(cells.get(cell), firstVertices[cell], firstVertices, graph);
-    }
+    IntStream.range(0, cells.size())
+        .parallel()
+        .forEach(cell -> copyArcs(cells.get(cell), firstVertices[cell], firstVertices, graph));
     return new JoinedGraph(graph, firstVertices);
   }
 
@@ -91,10 +92,24 @@ public record JoinedGraph(SearchGraph graph, int[] firstVertices) {
     long[] weight = new long[cell.wordCount];
     for (int row = 0; row < firstGhost; row++) {
       int offset = output.rowStarts[firstVertex + row + 1] - cell.rowStarts[row + 1];
+      if (output.isPacked()) {
+        copyPackedArcs(
+            cell, cell.rowStarts[row], cell.rowStarts[row + 1], vertices, output, offset);
+        continue;
+      }
       for (int arc = cell.rowStarts[row]; arc < cell.rowStarts[row + 1]; arc++) {
         cell.copyWeight(arc, weight);
         output.setArc(offset + arc, vertices[cell.getTarget(arc)], weight, 0);
       }
+    }
+  }
+
+  /** A packed {@code output} has the largest key of all cells, so {@code cell} is packed too. */
+  private static void copyPackedArcs(
+      SearchGraph cell, int from, int to, int[] vertices, SearchGraph output, int offset) {
+    for (int arc = from; arc < to; arc++) {
+      long packed = cell.weights[arc];
+      output.weights[offset + arc] = packed & (-1L << Integer.SIZE) | vertices[(int) packed];
     }
   }
 }

@@ -31,6 +31,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Everything of a batch above the cells, as values that nodes pull from each other
@@ -57,6 +59,9 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   /** The state and the result of one search of the top graph. */
   static final int SEARCH_BYTES_PER_WORD = 48;
+
+  /** Wider blocks of the top graph mean that every worker searches, so none is free to hedge. */
+  private static final int MAX_HEDGED_WIDTH = 2;
 
   /**
    * Names a value.
@@ -193,17 +198,25 @@ final class LevelDataflow implements ValueFetcher.Values {
                   Arrays.stream(memo.listPendingSources(describeInputs(level, group, from, rows)))
                       .filter(rows::lacksRows)
                       .forEach(source -> lacking.set(source / width));
-                  List<CompletableFuture<byte[]>> completed = new ArrayList<>();
-                  for (int block = 0; block < values.size(); block++) {
-                    Key key = new Key(parentLevel, parent, from + block * width, member, true);
-                    completed.add(
-                        lacking.get(block)
-                            ? fetcher.fetchValue(key.pack())
-                            : CompletableFuture.completedFuture(values.get(block)));
-                  }
-                  return FutureCache.collectResults(completed);
+                  int[] lackingBlocks = lacking.stream().toArray();
+                  Stream<Key> keys =
+                      Arrays.stream(lackingBlocks)
+                          .mapToObj(
+                              block ->
+                                  new Key(parentLevel, parent, from + block * width, member, true));
+                  return fetchValues(parentLevel, keys)
+                      .thenApply(fetched -> replaceValues(values, lackingBlocks, fetched));
                 })
             .thenApply(values -> decodeRows(values, width, to - from)));
+  }
+
+  private static List<byte[]> replaceValues(
+      List<byte[]> values, int[] indexes, List<byte[]> replacements) {
+    List<byte[]> result = new ArrayList<>(values);
+    for (int index = 0; index < indexes.length; index++) {
+      result.set(indexes[index], replacements.get(index));
+    }
+    return result;
   }
 
   CompletableFuture<byte[]> fetchCellPart(int cell) {
@@ -331,10 +344,19 @@ final class LevelDataflow implements ValueFetcher.Values {
 
   private CompletableFuture<List<byte[]>> fetchBlocks(
       int level, int group, int output, int from, int to) {
-    return FutureCache.collectResults(
+    return fetchValues(
+        level,
         IntStream.iterate(from, source -> source < to, source -> source + plan.blockWidths()[level])
-            .mapToObj(source -> fetcher.fetchValue(new Key(level, group, source, output).pack()))
-            .toList());
+            .mapToObj(source -> new Key(level, group, source, output)));
+  }
+
+  /** Every group needs a value of every searcher of the top graph, so a slow one is hedged. */
+  private CompletableFuture<List<byte[]>> fetchValues(int level, Stream<Key> keys) {
+    LongStream packedKeys = keys.mapToLong(Key::pack);
+    return FutureCache.collectResults(
+        level == topLevel && plan.blockWidths()[level] <= MAX_HEDGED_WIDTH
+            ? fetcher.fetchHedgedValues(packedKeys.toArray())
+            : packedKeys.mapToObj(fetcher::fetchValue).toList());
   }
 
   private CompletableFuture<long[]> fetchExit(int level, int source) {

@@ -72,7 +72,7 @@ final class OpenLevelSelector {
   /** Returns the time that {@code arcCount} arcs of the top graph add to a depot run. */
   static long estimateSearchNanos(long arcCount, int workerCount) {
     // Loading the graph costs about as much as one search.
-    long searchCount = 1 + Math.ceilDiv(EXPECTED_SOURCE_COUNT, workerCount);
+    long searchCount = 1L + Math.ceilDiv(EXPECTED_SOURCE_COUNT, workerCount);
     return SEARCH_NANOS_PER_ARC * searchCount * arcCount;
   }
 }
