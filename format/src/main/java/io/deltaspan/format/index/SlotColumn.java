@@ -30,7 +30,7 @@ final class SlotColumn {
             int low = slot & (CACHE_LENGTH - 1);
             int isMiss = -(cache[low] ^ slot) >>> 31;
             cache[low] = slot;
-            block[index] = isMiss << LOW_BITS | low;
+            block[index] = (long) isMiss << LOW_BITS | low;
             highs[miss] = slot >>> LOW_BITS;
             miss += isMiss;
           }
