@@ -34,6 +34,18 @@ warm runs, and equal runs differed by up to a third. All summaries were equal.
 
 The preparation after a load now searches 65 sources instead of 16, so that it compiles the 16-bit lanes and the restriction.
 
+## At scale 26
+
+Eight nodes of four workers and 11 GB on 32 cores, one copy, seed 31, one cluster per commit. All summaries were equal, and one source passed its certificate.
+
+| `kronecker-26` | Seconds | CPU ns | Batches | Sent, B | Stored, B |
+|---|---|---|---|---|---|
+| bd02dd2b | 28.9, 23.5 | 53, 49 | 6 | 1.37 | 0.23 |
+| f04b9180 | 11.8, 9.1, 9.1 | 24, 19, 20 | 2 | 0.39 | 0.20 |
+
+**The target of 12 is missed there.** With three copies, a commit before the unary codes took 17.2 and 13.6 s. `attachment-26` did not finish within a timeout of 50 s, which is 48 core-ns per distance, and with three copies
+it did not fit the disk. It has no profile at that size. With the same memory per vertex and 32 workers, `attachment-22` takes 21 ns in seven batches, and sends 0.79 B. The batches are the first thing to remove.
+
 ## What failed
 
 - **A scalar encoder of only the positive savings** needed no transposition, but took 8 to 13 ns per saving, as much in all as the dense vector encoder before it.
@@ -47,8 +59,8 @@ The preparation after a load now searches 65 sources instead of 16, so that it c
   Each cell stores the mirrors that it uses. A part for the hubs would halve the result, by estimate, at a second column in every read. Cells from the landmark's tree would
   remove most mirrors, but change the load. Neither is built.
 - **Bytes sent** are a third of bd02dd2b's, and still 2.5 times those of 13cda3d7. A record has 17 bytes of mask, target and weight, and the core's rows are sent 2.5 times.
-- **Memory is planned for incompressible columns**, which are four times the real ones. Small workers therefore run two or three batches, and each repeats the restriction, at about 0.8 ns per distance of 500 sources.
-- **The disk.** Three copies of 0.2 and 0.35 bytes per distance on one host's disk take longer than the search. Differences from the parent in the landmark's tree would be sparse, but
+- **Memory is planned for incompressible columns**, which are four times the real ones. Small workers therefore run two to seven batches, and each repeats the restriction, at about 0.8 ns per distance of 500 sources.
+- **The disk.** At scale 26, one copy is 2.2 GB for `kronecker` and over 12 GB for `attachment`. Differences from the parent in the landmark's tree would be sparse, but
   most parents are in other cells, so a read would need the whole column.
 
 Grouping sources by their hubs was not tried: the restriction already removes the rows that they would share.

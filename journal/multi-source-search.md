@@ -112,7 +112,8 @@ By the profile, about one arc in seven improves a lane there. `findImprovingArcs
 
 Lanes of 16 bits therefore have no filter, and cores of doubles now take lanes. A tenth of Δ's limits cut `raster`'s scans by a quarter, with 3.5 times the supersteps and no less time. So did 32 lanes.
 
-**`raster` misses its target of 3.** Its sweeps, their inputs and the result take a third of the job, and its search is 4.4 scans of 1.9 arcs per vertex. Only a stored
+**`raster` misses its target of 3.** `raster-26` (seed 31) takes 17 ns of CPU time and 30 of the cores' time on 32 workers, with 0.8 scans per distance against 0.5 at scale 22, and 1,657 supersteps.
+That was before the budget grew with the blocks, as described below. At scale 22 its sweeps, their inputs and the result take a third of the job, and its search is 4.4 scans of 1.9 arcs per vertex. Only a stored
 nested dissection removes that search ([uniform-regions.md](uniform-regions.md)); computed per job it costs as much as it saves. Sweeps of the water in four fixed orders were not built: by estimate an arc would be
 scanned about 40 times, since paths cross many groups.
 
