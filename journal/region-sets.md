@@ -104,6 +104,10 @@ Differences of local indexes save 0.45 more. The sweep shrinks from 26.1 to 22.6
 | France, two-way integers | 6.3; 2.9 | 2.0; 1.0 | 3.1; 0.9 | 1.0; 0.8 | 2.2 |
 
 **The targets of 4 and 6 times are missed.** The index of `transport-26` takes about as long as it did with plans (8.5 to 11.4 s on other days), but without their 51 s, and has 6.1 instead of 6.8 bytes per edge.
+A later commit took 23.8 and 21.8 s, with 11.9 s for the index, on another such machine that had just run two loads; the release did not run there, and the cause is unknown.
+It uploaded over 32 instead of 16 connections (533774ea), in 2.5 to 3.0 s and with twice the nodes' CPU time, so that change was removed.
+On that machine the first load of `transport-26` from text, with its index, took 48.1 s against the release's 85.2: **1.8 times faster, where the target is 2**. Its profile is flat.
+
 At scale 20, a cold first night of six other shapes takes 0.59 to 0.84 of the release's CPU time. Pruning shapes are the slowest: `skips` and `express` index at 17 to 20 µs per vertex.
 
 ## What stands in the way

@@ -33,12 +33,7 @@ final class ChunkUploader {
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
   private static final int CHUNKS_PER_NODE = 8;
-
-  /** A node has buffers for this many. */
-  private static final int ONE_NODE_CONNECTION_COUNT = 16;
-
-  /** A connection's thread encodes for about half of its time, and waits for the rest. */
-  private static final int MAX_CONNECTION_COUNT = 32;
+  private static final int CONNECTION_COUNT = 16;
 
   /** Concurrent chunks share the link, and each has a time limit. So the first ones measure it. */
   private static final int INITIAL_WINDOW_BYTES = 32 << 20;
@@ -75,14 +70,9 @@ final class ChunkUploader {
             Math.ceilDiv(totalBytes, chunkCount) & -MIN_CHUNK_BYTES,
             MIN_CHUNK_BYTES,
             MAX_CHUNK_BYTES);
-    int maxCount =
-        Math.clamp(
-            Math.min(2L * Runtime.getRuntime().availableProcessors(), chunkCount),
-            ONE_NODE_CONNECTION_COUNT,
-            MAX_CONNECTION_COUNT);
-    int connectionBytes = estimateConnectionBytes(inputs, chunkBytes, maxCount);
-    int initialCount = Math.min(maxCount, INITIAL_WINDOW_BYTES / connectionBytes);
-    raiseConnectionCount(initialCount, maxCount);
+    int connectionBytes = estimateConnectionBytes(inputs, chunkBytes);
+    int initialCount = Math.min(CONNECTION_COUNT, INITIAL_WINDOW_BYTES / connectionBytes);
+    raiseConnectionCount(initialCount);
     updateExitHook(() -> Runtime.getRuntime().addShutdownHook(exitHook));
     try {
       List<List<Future<UploadedChunk>>> uploadsByFile = new ArrayList<>();
@@ -107,8 +97,7 @@ final class ChunkUploader {
                             * chunk.sizeBytes()
                             / (System.nanoTime() - startNanos);
                     raiseConnectionCount(
-                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / connectionBytes),
-                        maxCount);
+                        (int) (bytesPerNano * TARGET_CHUNK_TIME.toNanos() / connectionBytes));
                     return chunk;
                   }));
           start = end;
@@ -143,19 +132,18 @@ final class ChunkUploader {
   }
 
   /** Bounds the mean size of the largest chunks, of which none is larger than its file. */
-  private static int estimateConnectionBytes(
-      List<InputSource> inputs, int chunkBytes, int connectionCount) {
+  private static int estimateConnectionBytes(List<InputSource> inputs, int chunkBytes) {
     long largestBytes =
         inputs.stream()
             .mapToLong(InputSource::getSizeBytes)
             .sorted()
-            .skip(Math.max(0, inputs.size() - connectionCount))
+            .skip(Math.max(0, inputs.size() - CONNECTION_COUNT))
             .sum();
-    return Math.clamp(largestBytes / connectionCount, 1, chunkBytes);
+    return Math.clamp(largestBytes / CONNECTION_COUNT, 1, chunkBytes);
   }
 
-  private synchronized void raiseConnectionCount(int count, int maxCount) {
-    executor.setMaximumPoolSize(Math.clamp(count, executor.getCorePoolSize(), maxCount));
+  private synchronized void raiseConnectionCount(int count) {
+    executor.setMaximumPoolSize(Math.clamp(count, executor.getCorePoolSize(), CONNECTION_COUNT));
     executor.setCorePoolSize(executor.getMaximumPoolSize());
   }
 
