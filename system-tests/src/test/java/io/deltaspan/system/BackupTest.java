@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.api.BackupSummary;
 import io.deltaspan.api.ClusterStatus;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
@@ -276,8 +277,16 @@ class BackupTest {
   void restoresADeletedSnapshotIntoItsOwnCluster() {
     cluster.run("job", "delete", resultsBySnapshot.get("extended").jobId()).requireSuccess();
     cluster.run("snapshot", "delete", "extended").requireSuccess();
+    deriveSnapshot("base", "newest", "--remove-edges", "7\n");
     runBackupJob("restore", LOCATION, "--snapshot=extended", "--backup-id", firstBackup.backupId());
     assertThat(digestExports()).isEqualTo(expectedReads);
+    assertThat(
+            cluster
+                .run("prune", "--keep-latest=1", "--snapshots", "--dry-run", "--json")
+                .decodeJson(PrunePlan.class)
+                .snapshots())
+        .contains("base")
+        .doesNotContain("newest");
   }
 
   @Test

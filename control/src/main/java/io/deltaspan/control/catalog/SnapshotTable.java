@@ -129,7 +129,8 @@ final class SnapshotTable {
             index,
             jobId,
             snapshot.baseId(),
-            snapshot.conversion()));
+            snapshot.conversion(),
+            snapshot.restored()));
   }
 
   static long countBytes(@Nullable SnapshotRecord snapshot) {

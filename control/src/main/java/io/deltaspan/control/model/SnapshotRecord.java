@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseId the snapshot that this release derived it from, which may be deleted; or 0
  * @param conversion the same snapshot in the current format, if its own is a released one and a
  *     derivation has converted it
+ * @param restored whether it comes from a backup, so that neither its id nor those of its jobs tell
+ *     their age
  */
 public record SnapshotRecord(
     String name,
@@ -26,7 +28,8 @@ public record SnapshotRecord(
     @Nullable CommittedStage index,
     @Nullable String indexJobId,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long baseId,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedStage conversion) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CommittedStage conversion,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restored) {
   public SnapshotRecord(
       String name,
       String user,
@@ -35,12 +38,21 @@ public record SnapshotRecord(
       CommittedStage load,
       @Nullable CommittedStage index,
       @Nullable String indexJobId) {
-    this(name, user, createdAtMillis, clientTimeMillis, load, index, indexJobId, 0, null);
+    this(name, user, createdAtMillis, clientTimeMillis, load, index, indexJobId, 0, null, false);
   }
 
   public SnapshotRecord withClientTime(long timeMillis) {
     return new SnapshotRecord(
-        name, user, createdAtMillis, timeMillis, load, index, indexJobId, baseId, conversion);
+        name,
+        user,
+        createdAtMillis,
+        timeMillis,
+        load,
+        index,
+        indexJobId,
+        baseId,
+        conversion,
+        restored);
   }
 
   public SnapshotRecord withOrigin(long newBaseId, @Nullable CommittedStage newConversion) {
@@ -53,7 +65,8 @@ public record SnapshotRecord(
         index,
         indexJobId,
         newBaseId,
-        newConversion);
+        newConversion,
+        restored);
   }
 
   /** Returns this snapshot; fails with {@code NOT_FOUND} if {@code snapshotId} is another's. */

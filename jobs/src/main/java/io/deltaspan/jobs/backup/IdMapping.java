@@ -61,7 +61,8 @@ record IdMapping(Map<Long, Long> newIds) {
         snapshot.indexJobId(),
         // A base that was not restored with it is in another placement table.
         newIds.getOrDefault(snapshot.baseId(), 0L),
-        snapshot.conversion() == null ? null : mapStage(snapshot.conversion()));
+        snapshot.conversion() == null ? null : mapStage(snapshot.conversion()),
+        true);
   }
 
   private JobEntry mapJob(JobEntry entry) {

@@ -19,11 +19,38 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /** Selects what a prune deletes. The client then deletes each item with its own rights. */
 public final class PrunePlanner {
+  /**
+   * The items that follow a candidate in the catalog. A restore adds items out of order, so the
+   * dates must agree with that order wherever one of the two items is restored.
+   */
+  private final class LaterItems {
+    /** The latest {@link #keptCount} dates, the earliest first. */
+    private final PriorityQueue<Long> latestDates = new PriorityQueue<>();
+
+    private int unrestoredCount;
+
+    void addItem(long dateMillis, boolean isRestored) {
+      unrestoredCount += isRestored ? 0 : 1;
+      latestDates.add(dateMillis);
+      if (latestDates.size() > keptCount) {
+        latestDates.remove();
+      }
+    }
+
+    boolean evictsItem(long dateMillis, boolean isRestored) {
+      return keptCount == 0
+          || (!isRestored && unrestoredCount >= keptCount)
+          || (latestDates.size() == keptCount && latestDates.element() >= dateMillis);
+    }
+  }
+
   private final ControlPlane control;
   private final String owner;
   private final String prefix;
@@ -34,6 +61,9 @@ public final class PrunePlanner {
 
   private final Set<Long> pinnedSnapshotIds = new HashSet<>();
 
+  /** All snapshots by descending id, which the catalog allocates in increasing order. */
+  private final List<SnapshotRecord> snapshots;
+
   private PrunePlanner(ControlPlane control, String user, PruneRequest request) {
     this.control = control;
     owner = Objects.requireNonNullElse(request.user(), user);
@@ -43,6 +73,11 @@ public final class PrunePlanner {
       throw createInputError("'keep_latest' must be at least 0, not " + keptCount);
     }
     isOld = createAgeFilter(control, request);
+    snapshots =
+        control
+            .streamSnapshots("")
+            .sorted(Comparator.comparingLong(PrunePlanner::getId).reversed())
+            .toList();
   }
 
   public static PrunePlan planPrune(ControlPlane control, String user, PruneRequest request) {
@@ -73,16 +108,23 @@ public final class PrunePlanner {
               }
             });
     List<String> jobIds = new ArrayList<>();
-    Map<JobKind, Integer> laterCountOfKind = new HashMap<>();
+    Set<String> restoredNames =
+        snapshots.stream()
+            .filter(SnapshotRecord::restored)
+            .map(SnapshotRecord::name)
+            .collect(Collectors.toSet());
+    Map<JobKind, LaterItems> laterJobsByKind = new HashMap<>();
     for (JobStatus job : candidates.reversed()) {
-      if (laterCountOfKind.getOrDefault(job.kind(), 0) >= keptCount
-          && isOld.test(Math.max(job.submittedAtMillis(), job.clientTimeMillis()))) {
+      LaterItems laterJobs = laterJobsByKind.computeIfAbsent(job.kind(), _ -> new LaterItems());
+      long dateMillis = Math.max(job.submittedAtMillis(), job.clientTimeMillis());
+      boolean isRestored = restoredNames.contains(job.snapshotName());
+      if (laterJobs.evictsItem(dateMillis, isRestored) && isOld.test(dateMillis)) {
         jobIds.add(job.jobId());
       } else {
         keepJob(job);
       }
       if (job.state() == JobState.COMPLETE) {
-        laterCountOfKind.merge(job.kind(), 1, Integer::sum);
+        laterJobs.addItem(dateMillis, isRestored);
       }
     }
     return jobIds.reversed();
@@ -94,19 +136,22 @@ public final class PrunePlanner {
     }
   }
 
-  /** The catalog allocates ids in increasing order, so they order snapshots without a clock. */
   private List<SnapshotRecord> selectSnapshots() {
-    return control
-        .streamSnapshots("")
-        .filter(snapshot -> isSelected(snapshot.user(), snapshot.name()))
-        .sorted(Comparator.comparingLong(PrunePlanner::getId).reversed())
-        .skip(keptCount)
-        .filter(
-            snapshot ->
-                isOld.test(Math.max(snapshot.createdAtMillis(), snapshot.clientTimeMillis())))
-        .filter(snapshot -> !pinnedSnapshotIds.contains(getId(snapshot)))
-        .sorted(Comparator.comparing(SnapshotRecord::name))
-        .toList();
+    List<SnapshotRecord> selected = new ArrayList<>();
+    LaterItems laterSnapshots = new LaterItems();
+    for (SnapshotRecord snapshot : snapshots) {
+      if (isSelected(snapshot.user(), snapshot.name())) {
+        long dateMillis = Math.max(snapshot.createdAtMillis(), snapshot.clientTimeMillis());
+        if (laterSnapshots.evictsItem(dateMillis, snapshot.restored())
+            && isOld.test(dateMillis)
+            && !pinnedSnapshotIds.contains(getId(snapshot))) {
+          selected.add(snapshot);
+        }
+        laterSnapshots.addItem(dateMillis, snapshot.restored());
+      }
+    }
+    selected.sort(Comparator.comparing(SnapshotRecord::name));
+    return selected;
   }
 
   private static long getId(SnapshotRecord snapshot) {

@@ -94,6 +94,27 @@ class PrunePlannerTest {
         .isEqualTo(new PrunePlan(List.of("job-1"), List.of("roads-b", "roads-d"), List.of(3L, 1L)));
   }
 
+  @Test
+  void evictsNoNewerItemForARestoredOne() {
+    addSnapshot("roads-earlier", 1, 8000, 0);
+    addSnapshot("roads-today", 2, 9000, 0);
+    addRestoredSnapshot("roads-first", 3, 1000);
+    addRestoredSnapshot("roads", 4, 2000);
+    addJob(JobKind.SSSP, JobState.COMPLETE, 4, 9000, 0);
+    addJob(JobKind.SSSP, JobState.COMPLETE, 4, 2000, 0);
+    addJob(JobKind.SSSP, JobState.COMPLETE, 4, 3000, 0);
+    assertThat(planPrune(null, null, 1))
+        .isEqualTo(
+            new PrunePlan(
+                List.of("job-2"), List.of("roads-earlier", "roads-first"), List.of(1L, 3L)));
+    assertThat(planPrune(null, null, 2)).isEqualTo(new PrunePlan(List.of(), List.of(), List.of()));
+  }
+
+  private void addRestoredSnapshot(String name, long snapshotId, long dateMillis) {
+    CommittedStage load = new CommittedStage(snapshotId, 1, PackedJson.EMPTY_OBJECT);
+    snapshots.add(new SnapshotRecord(name, "ada", dateMillis, 0, load, null, null, 0, null, true));
+  }
+
   private PrunePlan planPrune(
       @Nullable Long ageMillis, @Nullable Long clientMillis, @Nullable Integer keptCount) {
     return planPrune(
