@@ -55,3 +55,44 @@ A machine that loses half of its processor time for minutes is ordinary here: th
 
 The derivation, the contraction, the what-if's index and its depot run have all been changed since. The targets are stated for 100 machines, where frames take the grid and the fixed chains of steps weigh
 two and a half times as much. Do the refresh and a working day meet them there, and what remains? How long does the plain search take? Forty machines cannot hold enough of its sources.
+
+## The second table: 5f314b87 on 100 machines
+
+The same method with seed 7717, from `bin/benchmark sample` and `timeline`. The limits scale with the machines; the network's speed was not measured again.
+
+**These machines were much less even.** While they sent, a tenth got at most half of the processor time that they asked for, and a fifth at most 0.63; the median got 0.85. The slow ones stayed so from one phase
+to the next, with a correlation of 0.6 to 0.9, and 0.3 to 0.5 over five minutes. So the two tables do not show how the code scales.
+
+| Phase | Seconds | Half; 90%; last | Computing | Kernel | Stolen | Disk | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| **Refresh**, second night (limit 5) | **59.4**; the first 55.5 | | | | | | | |
+| Before the parsing | 4 | One machine | | | | | 96% | It spent 4 s on four cores in the kernel, probably in page faults of a growing heap |
+| Parse | 7.6 | 2.5; 3; 7 | 26% | 25% | 8% | 5% | 34% | Four slow machines, whose files no other can read |
+| Route the rows | 11.7 | 4.5; 7; 11.3 | 18% | 27% | 14% | 0% | 42% | Two machines with 53 and 28% stolen sent alone for 4 s. One of them had parsed at full speed |
+| Write the weights | 5.9 | 3.2; 4.9; 5.6 | 21% | 17% | 9% | 1% | 52% | That same machine. The 24 that had parsed slowly had fewer cells |
+| Index the cells | 15.5 | 12.4; 13.7; 14.8 | 58% | 20% | 9% | 0% | 12% | Busy, without plans: 3 µs per vertex. 105 GB were sent |
+| Index the upper levels | 6.0 | 5.4; 5.6; 5.9 | 5% | 3% | 4% | 0% | 88% | Still one stage per level |
+| First depot run | 7.8 | 6.3; 6.8; 7.2 | 24% | 11% | 12% | 1% | 53% | The top graph's first load, 1.6 s on the median machine and 2.8 s on the last; a machine was excluded for a stalled disk |
+| **Warm depot run** (limit 0.6) | **4.6**, 5.1, 6.5 | About 3.5; 4; 4.6 | 32% | 12% | 11% | 1% | 44% | Slow machines' groups. Their takeover repeats the searches above them, some as late as 5 s |
+| **Local what-if** (limit 1), alone | **5.7** to 6.3 | | | | | | | Derivation 0.4, index 0.7, depot run 3.0, table about 1, and 0.5 to submit the run |
+| Its depot run | 3.0 | 2.3; 2.5; 2.8 | 17% | 8% | 10% | 0% | 65% | The last of 500 top searches ended at 1.7 s, and the median machine's at 0.7 s |
+| **20 a minute, with reads** | p50 **9.8**, p95 **14.0** | | 16% | 8% | 10% | 0% | 66% | 27 local ones, none refused. Three scattered ones took 20 to 27 s |
+| `distance`; `path`, beside them | p50 0.04; 0.25 | p99 0.33; 1.5 | | | | | | |
+| **First load and index** | **311** | | 9% | 7% | 6% | 0% | 78% | The load's 272 s are barriers behind the slowest machine. For 25 s no machine did anything, and no log says why |
+| **500 depots without the index** | 22% after 233 | | 18% | 8% | 10% | 0% | 64% | One machine's shares. Barriers; no batch had ended, so a fault would have repeated all of it. Cancelled; about 1,000 s in all |
+
+The finishing times and shares of the parsing, the routing and the warm run are read from the time series, since the idle nodes' own 1 to 2% delay the 98% in phases that mostly wait.
+
+After a restart with a23ecc44, which [hedges the top searches](what-if-load.md#slow-machines), all rows of the highest level arrived by 1.4 to 1.8 s instead of 1.7 to 3.3 s. The tail moved to the lower levels and to the copies:
+p50 was 10.9 s and p95 16.0 s, on colder nodes and with other changes. Warm depot runs took 5.7 to 9.5 s.
+
+## What stands in the way
+
+Apart from the cells' index, machines wait for the slowest of 100, half to nine tenths of the time. The median machine's own phases of a refresh add up to about 31 s, of which 12 are the cells.
+
+| Next | Expected gain |
+|---|---|
+| Let the leader keep each node's stolen share. Give slow nodes fewer workers in collective stages, and make them the last owners of values | The load, the plain search and the depot run's tail; the sending of a slow machine's own file remains |
+| Build the upper levels as one dataflow, or leave them open as a what-if does | 4 s of each refresh |
+| Touch the heap when a node of its own machine starts | 12 to 25% of the cores were in the kernel while the heap grew from 16 to 21 GB; it would delay each restart |
+| Store only the cells' cores, and build a sweep when it is first needed | The copies of 51 GB are a fifth of the cells' phase |

@@ -109,7 +109,7 @@ public record JoinedGraph(SearchGraph graph, int[] firstVertices) {
       SearchGraph cell, int from, int to, int[] vertices, SearchGraph output, int offset) {
     for (int arc = from; arc < to; arc++) {
       long packed = cell.weights[arc];
-      output.weights[offset + arc] = packed & (-1L << Integer.SIZE) | vertices[(int) packed];
+      output.weights[offset + arc] = (packed & (-1L << Integer.SIZE)) | vertices[(int) packed];
     }
   }
 }
