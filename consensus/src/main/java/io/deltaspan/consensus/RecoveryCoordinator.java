@@ -146,10 +146,18 @@ final class RecoveryCoordinator {
   /** Abandons the node's history, unless that has a leader or gets one without an operator. */
   boolean handleAdopt(Adoption adoption) throws IOException {
     VoterReport local = host.createReport();
-    if (!Objects.requireNonNull(adoption.version()).conflictsWithAny(local.listVersions())) {
+    CatalogVersion target = Objects.requireNonNull(adoption.version());
+    if (!target.conflictsWithAny(local.listVersions())) {
       return true;
     }
-    Decision decision = RecoveryRules.proposeRecovery(surveyCluster(local).reports, "");
+    // A new member of the target history has a leader before it has a commit that conflicts.
+    List<VoterReport> reports =
+        surveyCluster(local).reports.stream()
+            .filter(
+                report ->
+                    report.server() == null || !report.server().history().equals(target.history()))
+            .toList();
+    Decision decision = RecoveryRules.proposeRecovery(reports, "");
     if (decision instanceof FollowLeader
         || (decision instanceof Recover recovery && !recovery.needsConfirmation())) {
       throw new DeltaspanException(

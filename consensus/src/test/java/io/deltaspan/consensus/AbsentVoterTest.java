@@ -141,6 +141,35 @@ final class AbsentVoterTest extends FormedClusterTest {
   }
 
   @Test
+  void adoptsANodeWhileAnAdoptedMemberHasNoEntry() throws IOException {
+    confirmLowerGenerationAfterHigher();
+    List<Long> expected = cluster.awaitLeader().state().getCommandIds();
+    String address = RaftCluster.getAddress(0);
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (destination.equals(address) && method.equals(VoterMethods.RAFT.name())) {
+            throw new IllegalStateException("the Raft message is dropped");
+          }
+        });
+    cluster.startNodes(0, 1);
+    cluster.awaitRefusal(1, "another history");
+
+    ReplicatedLog leader = cluster.awaitLeader().log();
+    leader.adoptNode(address, RaftCluster.CATALOG_ID).join();
+    JoinRequest join =
+        new JoinRequest(leader.getLeaderVersion().history(), Long.MAX_VALUE, null, null);
+    cluster
+        .getNode(0)
+        .endpoint()
+        .call(address, VoterMethods.JOIN, join, RaftCluster.TIMEOUT)
+        .join();
+    leader.adoptNode(RaftCluster.getAddress(1), RaftCluster.CATALOG_ID).join();
+    cluster.network.setDeliveryHook((_, _) -> {});
+    cluster.awaitVoters(VOTERS);
+    assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
+  }
+
+  @Test
   void logsOfAnotherConfirmationDoNotCompleteARecovery() throws IOException {
     confirmLowerGenerationAfterHigher();
     cluster.commitCommands(20);
