@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,12 +75,13 @@ class GroupMoveTest {
     JobRecord job = cluster.runJob(createQuery("ana", snapshot, 2));
     int leader = cluster.getLeaderIndex();
     int drained = (leader + 1) % 5;
-    holdCopies();
+    // The next leader may request its copies before killNode or startNode returns.
+    ControlCluster.Node leaderNode = cluster.getNode(leader);
+    holdCopiesWhile(() -> leaderNode.equals(cluster.getNode(leader)));
     cluster.getControlPlane().drainNode(getNodeId(drained));
     waitUntil("a move has started", () -> heldCount.get() > 0);
     cluster.killNode(leader);
     cluster.startNode(leader);
-    cluster.network.setDeliveryHook((_, _) -> {});
     waitUntil(
         "the node is drained",
         () ->
@@ -189,9 +191,14 @@ class GroupMoveTest {
   }
 
   private void holdCopies() {
+    holdCopiesWhile(() -> true);
+  }
+
+  /** A request that arrives while {@code condition} is true waits for {@code release}. */
+  private void holdCopiesWhile(BooleanSupplier condition) {
     cluster.network.setDeliveryHook(
         (_, method) -> {
-          if (method.equals(NodeProtocol.MAKE_COPIES.name())) {
+          if (method.equals(NodeProtocol.MAKE_COPIES.name()) && condition.getAsBoolean()) {
             heldCount.incrementAndGet();
             release.join();
           }

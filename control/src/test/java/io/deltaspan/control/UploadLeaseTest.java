@@ -29,13 +29,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UploadLeaseTest {
   private static final int SIZE_BYTES = 10;
 
+  /** A job keeps its chunks only until it fails, and the blocked one must outlast seven hours. */
+  private static final Duration JOB_TIMEOUT = Duration.ofDays(1);
+
   private ControlCluster cluster;
   private volatile List<Upload> uploads = List.of();
   private volatile boolean isBlocked = true;
 
   @BeforeEach
   void startCluster(@TempDir Path directory) {
-    cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
+    ControlTimings timings =
+        new ControlTimings(
+            TIMINGS.probeInterval(),
+            TIMINGS.probeTimeout(),
+            TIMINGS.replacementDelay(),
+            TIMINGS.callTimeout(),
+            JOB_TIMEOUT,
+            JOB_TIMEOUT,
+            TIMINGS.maxRetryDelay(),
+            TIMINGS.exclusionDuration(),
+            TIMINGS.inventoryInterval(),
+            TIMINGS.clock());
+    cluster = ControlCluster.start(directory, 3, 1, timings);
     cluster.setHook(
         new FakeStageDriver.Hook() {
           @Override
