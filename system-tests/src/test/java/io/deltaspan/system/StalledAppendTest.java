@@ -20,6 +20,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -57,8 +58,21 @@ class StalledAppendTest {
                   List.of(leader.getHttpAddress()), cluster.getClientConfig().token(), null));
 
       CompletableFuture<Job> submission;
-      try (NodeDebugger shared = new NodeDebugger(followers.get(1));
+      try (NodeDebugger leaderDebugger = new NodeDebugger(leader);
+          NodeDebugger shared = new NodeDebugger(followers.get(1));
           NodeDebugger candidate = new NodeDebugger(candidates.getFirst())) {
+        // The shared voter refuses a candidate that has missed a background commit.
+        waitUntil(
+            "the details of the load and the index build are committed",
+            () -> readUnmovedJobCount(leaderDebugger) == 0);
+        waitUntil(
+            "the logs are equal",
+            () ->
+                Stream.of(shared, candidate, leaderDebugger)
+                        .map(StalledAppendTest::readFlushIndex)
+                        .distinct()
+                        .count()
+                    == 1);
         long term = readTerm(shared);
         blockLinks(leaderSide, candidates);
         blockLinks(candidates, leaderSide);
@@ -70,6 +84,9 @@ class StalledAppendTest {
         submission =
             CompletableFuture.supplyAsync(() -> client.submitMst(new MstRequest(snapshot)));
         shared.awaitBreakpoint();
+        assertThat(readFlushIndex(candidate))
+            .as("the candidate's last index")
+            .isEqualTo(readFlushIndex(shared));
 
         waitUntil(
             "an election is won or repeated",
@@ -101,6 +118,18 @@ class StalledAppendTest {
 
   private static long readTerm(NodeDebugger debugger) {
     return debugger.readMaximum("org.apache.ratis.server.impl.ServerState", "currentTerm", "value");
+  }
+
+  private static long readFlushIndex(NodeDebugger debugger) {
+    return debugger.readMaximum(
+        "org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogWorker",
+        "flushIndex",
+        "index",
+        "value");
+  }
+
+  private static long readUnmovedJobCount(NodeDebugger debugger) {
+    return debugger.readMaximum("io.deltaspan.control.catalog.JobIndex", "unmovedJobs", "size");
   }
 
   private void blockLinks(List<LocalNode> sources, List<LocalNode> targets) throws IOException {
