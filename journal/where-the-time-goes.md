@@ -68,12 +68,12 @@ to the next, with a correlation of 0.6 to 0.9, and 0.3 to 0.5 over five minutes.
 | **Refresh**, second night (limit 5) | **59.4**; the first 55.5 | | | | | | | |
 | Before the parsing | 4 | One machine | | | | | 96% | It spent 4 s on four cores in the kernel, probably in page faults of a growing heap |
 | Parse | 7.6 | 2.5; 3; 7 | 26% | 25% | 8% | 5% | 34% | Four slow machines, whose files no other can read |
-| Route the rows | 11.7 | 4.5; 7; 11.3 | 18% | 27% | 14% | 0% | 42% | Two machines with 53 and 28% stolen sent alone for 4 s. One of them had parsed at full speed |
+| Route the rows | 11.7 | 4.5; 7; 11.3 | 18% | 27% | 14% | 0% | 42% | Two machines with 53 and 28% stolen sent alone for 4 s. The first had not parsed slowly |
 | Write the weights | 5.9 | 3.2; 4.9; 5.6 | 21% | 17% | 9% | 1% | 52% | That same machine. The 24 that had parsed slowly had fewer cells |
 | Index the cells | 15.5 | 12.4; 13.7; 14.8 | 58% | 20% | 9% | 0% | 12% | Busy, without plans: 3 µs per vertex. 105 GB were sent |
 | Index the upper levels | 6.0 | 5.4; 5.6; 5.9 | 5% | 3% | 4% | 0% | 88% | Still one stage per level |
 | First depot run | 7.8 | 6.3; 6.8; 7.2 | 24% | 11% | 12% | 1% | 53% | The top graph's first load, 1.6 s on the median machine and 2.8 s on the last; a machine was excluded for a stalled disk |
-| **Warm depot run** (limit 0.6) | **4.6**, 5.1, 6.5 | About 3.5; 4; 4.6 | 32% | 12% | 11% | 1% | 44% | Slow machines' groups. Their takeover repeats the searches above them, some as late as 5 s |
+| **Warm depot run** (limit 0.6) | **4.6**, 5.1, 6.5 | About 3.5; 4; 4.6 | 31% | 10% | 11% | 1% | 47% | Slow machines' groups. Their takeover repeats the searches above them, some as late as 5 s |
 | **Local what-if** (limit 1), alone | **5.7** to 6.3 | | | | | | | Derivation 0.4, index 0.7, depot run 3.0, table about 1, and 0.5 to submit the run |
 | Its depot run | 3.0 | 2.3; 2.5; 2.8 | 17% | 8% | 10% | 0% | 65% | The last of 500 top searches ended at 1.7 s, and the median machine's at 0.7 s |
 | **20 a minute, with reads** | p50 **9.8**, p95 **14.0** | | 16% | 8% | 10% | 0% | 66% | 27 local ones, none refused. Three scattered ones took 20 to 27 s |
@@ -88,7 +88,7 @@ p50 was 10.9 s and p95 16.0 s, on colder nodes and with other changes. Warm depo
 
 ## What stands in the way
 
-Apart from the cells' index, machines wait for the slowest of 100, half to nine tenths of the time. The median machine's own phases of a refresh add up to about 31 s, of which 12 are the cells.
+Apart from the cells' index, machines wait for the slowest of 100, half to nine tenths of the time. The median machine's own phases of a refresh add up to about 34 s, of which 12 are the cells.
 
 | Next | Expected gain |
 |---|---|
