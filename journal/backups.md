@@ -15,6 +15,8 @@ No part contains an artifact id. The JSON of specifications and outputs has them
 Three things depended on ids in ways that were not planned for:
 
 - `prune --keep-latest` orders snapshots by id. Restoring table by table would have made it delete the wrong ones, so snapshots go first, in their old order.
+  That was not enough: after a restore beside newer data, `--keep-latest 1` selected that data and kept the backup's. Ordering by date would let a wrong clock delete again, and requiring both orders everywhere would
+  let one date in the future keep its item. So a snapshot records that it was restored, and only where it or its jobs are involved must the dates agree with the ids.
 - Nodes cache results by job id and finish time. A job that is deleted and restored has both again, and other artifacts. The version now includes the snapshot's id. The pieces of an export do not check their job, and still failed in two test runs, so a node also drops a result whose artifacts it collects.
 - The first idea gave the placement group of an absent part the nodes of the next written one. A long layer with one written part would have put a whole snapshot on three nodes.
 
