@@ -59,10 +59,23 @@ On 100 machines, 10 to 20% were slow but answered their heartbeats. Every group 
 A group now [hedges the slower half](../docs/stages.md) of its sources. The next owner has loaded the top graph for its own sources, so it adds one search. It has no baseline, so the groups sweep that source once, and their members see only differences.
 The first owner is not marked late, which would move its groups to nodes without memos. Slow nodes still delay the exits, groups and cells that they own.
 
+On those machines the top's rows then arrived by 1.4 to 1.8 s, for 170 to 200 core-seconds of searches instead of 105 to 150. **The day was no faster**, with a p50 of 10.9 against 9.8 s on colder nodes, because the lower levels and the copies have
+the same tail. The hedge stays, since it removes one of these gates.
+
 ## Results
 
 One run each on the 32-core host: [p95 fell from 41 to 12.5 s](../docs/performance.md), which misses the 5 s. Alone, a local what-if takes 1.4 to 2.0 s, of which 0.9 s are the derivation and the index.
 While a scattered what-if builds its index, with 250 core-seconds and about 4 GB of writes, every step of a local one takes four times as long, even its upload. The disk's share of that was not measured.
+
+Yielding frees only the executor's threads. An update with over 32 tasks therefore also pauses for three quarters of the time while short stages run on its node. One run each, the first without the pauses:
+
+| | Local p50, p95 | Scattered p50 | `distance` p95 | The host's core-seconds |
+|---|---|---|---|---|
+| Without | 6.5, 9.9 s | 22.2 s | 253 ms | 4,190 |
+| With | 2.4, 3.4 s | 16.7 s | 52 ms | 3,131 |
+
+The same work took a quarter fewer core-seconds and the scattered what-ifs were faster too, so the host's noise explains a part of the gain. It needs repeated runs, and runs with a killed node.
+After that measurement, short stages that ran before the update began were excluded, so that a night's refresh does not pause for its own derivation.
 
 ## Not built
 

@@ -46,6 +46,11 @@ public final class TaskExecutor implements AutoCloseable {
   /** Short stages go first for at most this multiple of the time that the long ones get. */
   private static final int SHORT_STAGE_FACTOR = 8;
 
+  /** For so long after a short stage ran, a background task pauses this multiple of each slice. */
+  private static final long BACKGROUND_PERIOD_NANOS = 1_500_000_000;
+
+  private static final int BACKGROUND_PAUSE_FACTOR = 3;
+
   private static final long FULL_HEAP_DELAY_NANOS = 10_000_000;
   private static final int MAX_REPORT_ATTEMPT_COUNT = 500;
 
@@ -75,6 +80,9 @@ public final class TaskExecutor implements AutoCloseable {
   /** The time for which short stages may still go before long ones. */
   private long shortStageCreditNanos;
 
+  /** Until then, the tasks of background stages pause. */
+  private long backgroundResumeNanos;
+
   private int startedCount;
   private boolean closed;
 
@@ -86,6 +94,7 @@ public final class TaskExecutor implements AutoCloseable {
     this.threadCount = threadCount;
     this.memory = memory;
     this.nanoClock = nanoClock;
+    backgroundResumeNanos = nanoClock.getAsLong();
   }
 
   public MemoryPool getMemory() {
@@ -126,14 +135,30 @@ public final class TaskExecutor implements AutoCloseable {
     private long estimateNanos = INITIAL_ESTIMATE_NANOS;
 
     private long usedNanos;
+    private boolean isBackground;
+
+    /** Earlier short stages, such as those of its own job, do not pause a background stage. */
+    private long initialResumeNanos;
 
     private Queue(int weight, boolean isStage) {
       this.weight = weight;
       this.isStage = isStage;
     }
 
+    /**
+     * Makes this stage long from its start, and pauses its tasks for most of the time while short
+     * stages of a normal priority or more run. Those also need processors, memory and disks outside
+     * the executor.
+     */
+    public void moveToBackground() {
+      synchronized (TaskExecutor.this) {
+        isBackground = weight <= Priority.NORMAL.getWeight();
+        initialResumeNanos = backgroundResumeNanos;
+      }
+    }
+
     private boolean isLongStage() {
-      return isStage && usedNanos > LONG_STAGE_NANOS * threadCount;
+      return isBackground || (isStage && usedNanos > LONG_STAGE_NANOS * threadCount);
     }
 
     private boolean yieldsTo(Queue other) {
@@ -144,12 +169,16 @@ public final class TaskExecutor implements AutoCloseable {
       return isLongStage()
           && other.isStage
           && other.weight >= weight
-          && (!other.isLongStage() || SHORTER_FACTOR * other.usedNanos < usedNanos);
+          && !other.isBackground
+          && (isBackground || !other.isLongStage() || SHORTER_FACTOR * other.usedNanos < usedNanos);
     }
 
     private void recordUse(long nanos) {
       boolean wasLong = isLongStage();
       usedNanos += nanos;
+      if (isStage && !isLongStage() && weight >= Priority.NORMAL.getWeight()) {
+        backgroundResumeNanos = nanoClock.getAsLong() + BACKGROUND_PERIOD_NANOS;
+      }
       long maxCreditNanos = SHORT_STAGE_FACTOR * LONG_STAGE_NANOS * threadCount;
       if (isLongStage() && backloggedQueues.stream().noneMatch(other -> other.isLongerThan(this))) {
         long earnedNanos = SHORT_STAGE_FACTOR * (wasLong ? nanos : usedNanos);
@@ -242,14 +271,39 @@ public final class TaskExecutor implements AutoCloseable {
         && thread.run != null
         && nanoClock.getAsLong() - thread.run.resumedNanos >= SLICE_NANOS) {
       Run<?> suspended = thread.run;
+      long nowNanos = nanoClock.getAsLong();
+      long deadlineNanos = nowNanos + BACKGROUND_PAUSE_FACTOR * (nowNanos - suspended.resumedNanos);
       suspended.stopClock();
-      for (Run<?> next = takePreemptingRun(suspended);
-          next != null;
-          next = takePreemptingRun(suspended)) {
-        CompletableFuture.runAsync(next::execute, thread.substitute).join();
-      }
+      do {
+        for (Run<?> next = takePreemptingRun(suspended);
+            next != null;
+            next = takePreemptingRun(suspended)) {
+          CompletableFuture.runAsync(next::execute, thread.substitute).join();
+        }
+      } while (pauseRun(suspended, deadlineNanos));
       suspended.resumedNanos = nanoClock.getAsLong();
     }
+  }
+
+  /** Waits briefly and returns true if {@code run} is a background task that should pause. */
+  private synchronized boolean pauseRun(Run<?> run, long deadlineNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    run.isPaused =
+        run.entry.queue().isBackground
+            && run.entry.queue().initialResumeNanos != backgroundResumeNanos
+            && !closed
+            && !Thread.currentThread().isInterrupted()
+            && nowNanos - backgroundResumeNanos < 0
+            && nowNanos - deadlineNanos < 0;
+    try {
+      if (run.isPaused) {
+        // A new task ends the wait, and then runs in this thread's position.
+        TimeUnit.NANOSECONDS.timedWait(this, SLICE_NANOS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return run.isPaused;
   }
 
   private synchronized @Nullable Run<?> takePreemptingRun(Run<?> suspended) {
@@ -260,6 +314,7 @@ public final class TaskExecutor implements AutoCloseable {
         findNextQueue(
             other ->
                 own.yieldsTo(other)
+                    || (suspended.isPaused && !other.isBackground)
                     || (other.usedVirtualNanos < own.usedVirtualNanos
                         && !other.yieldsTo(own)
                         && (other.weight > own.weight
@@ -317,6 +372,7 @@ public final class TaskExecutor implements AutoCloseable {
     long chargedNanos;
     long elapsedNanos;
     long resumedNanos;
+    boolean isPaused;
 
     Run(Entry<T> entry, MemoryPool.@Nullable Reservation reservation) {
       this.entry = entry;

@@ -34,6 +34,11 @@ public interface TaskSet {
   /** Returns the same list on every node. It is on the critical path of the stage's start. */
   List<Task> listTasks();
 
+  /** See {@link TaskExecutor.Queue#moveToBackground}. */
+  default boolean isBackground() {
+    return false;
+  }
+
   /** Returns the bytes that the node reserves while the task runs. */
   long estimateMemoryBytes(int taskIndex);
 

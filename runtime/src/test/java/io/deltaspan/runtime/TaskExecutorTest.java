@@ -11,8 +11,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -191,6 +193,31 @@ class TaskExecutorTest {
     submitTasks("low", executor.createStageQueue(Priority.LOW), 40, 10);
     runAllTasks();
     assertThat(Collections.frequency(order.subList(0, 100), "long")).isGreaterThan(40);
+  }
+
+  @Test
+  void backgroundTaskPausesOnlyAfterShortStageAndLeavesItsThreadToOthers()
+      throws InterruptedException {
+    TaskExecutor.Queue background = executor.createStageQueue(Priority.NORMAL);
+    background.moveToBackground();
+    Semaphore yielding = new Semaphore(0);
+    Supplier<Boolean> task =
+        () -> {
+          clock.addAndGet(10_000_000);
+          yielding.release();
+          executor.yieldThread();
+          return true;
+        };
+    assertThat(background.submitTask(0, task)).succeedsWithin(Duration.ofSeconds(20));
+
+    executor.createStageQueue(Priority.NORMAL).submitTask(0, () -> true).join();
+    CompletableFuture<Boolean> paused = background.submitTask(0, task);
+    yielding.acquire(2);
+    assertThat(executor.createQueue(Priority.LOW).submitTask(0, () -> true))
+        .succeedsWithin(Duration.ofSeconds(20));
+    assertThat(paused).failsWithin(Duration.ofMillis(100));
+    clock.addAndGet(30_000_000);
+    assertThat(paused).succeedsWithin(Duration.ofSeconds(20));
   }
 
   private TaskExecutor.Queue createLongStage() {

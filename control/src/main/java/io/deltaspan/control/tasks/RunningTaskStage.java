@@ -8,6 +8,7 @@ import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.TaskProtocol;
 import io.deltaspan.control.protocol.TaskProtocol.Activity;
+import io.deltaspan.runtime.TaskExecutor;
 import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.storage.PlacementTable;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -68,15 +69,14 @@ final class RunningTaskStage {
     artifactId = assignment.artifactId();
     int selfId = assignment.getParticipant(services.endpoint().getAddress()).node().id();
     StageLayout layout = new StageLayout(assignment);
-    node =
-        new StagePeers(
-            services,
-            artifactId,
-            selfId,
-            layout,
-            services.executor().createStageQueue(assignment.job().request().priority()));
+    TaskExecutor.Queue queue =
+        services.executor().createStageQueue(assignment.job().request().priority());
+    node = new StagePeers(services, artifactId, selfId, layout, queue);
     long startNanos = System.nanoTime();
     taskSet = program.createTasks(node);
+    if (taskSet.isBackground()) {
+      queue.moveToBackground();
+    }
     List<TaskSet.Task> tasks = taskSet.listTasks();
     outputParts = collectParts(tasks);
     output = new StagePartWriter(services, assignment, taskSet);

@@ -24,6 +24,9 @@ public final class BuildTasks implements TaskSet {
   /** The decoded cell, the graph that remains, the shortcuts and the encoded part, per word. */
   private static final long BYTES_PER_EDGE = 120;
 
+  /** An update with more tasks is a scattered change, which local ones should not wait for. */
+  private static final int MAX_LOCAL_TASK_COUNT = 32;
+
   /** The units of one task, members before their group. */
   record Work(List<Unit> units, boolean writesSummary) {}
 
@@ -73,6 +76,11 @@ public final class BuildTasks implements TaskSet {
                         .toArray(),
                     1 + work.units().stream().mapToLong(this::countEdges).sum()))
         .toList();
+  }
+
+  @Override
+  public boolean isBackground() {
+    return stage.keepsLevels() && works.size() > MAX_LOCAL_TASK_COUNT;
   }
 
   /** Returns the edges of a cell or the arcs of a group, and 0 for stripes. */
