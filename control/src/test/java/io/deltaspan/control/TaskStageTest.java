@@ -612,20 +612,38 @@ class TaskStageTest {
     assertThat(job.state()).as(String.valueOf(job.failure())).isEqualTo(JobState.COMPLETE);
     assertThat(job.steps().getFirst().output().unpack(Long.class)).isEqualTo(FakeTasks.TOTAL);
     long artifactId = job.steps().getFirst().artifactId();
-    ArtifactRecord artifact =
-        cluster.getControlPlane().getArtifacts(List.of(artifactId)).getFirst();
     Map<Integer, ControlCluster.Node> nodesById = new HashMap<>();
     IntStream.range(0, NODE_COUNT)
         .filter(index -> !lostIndexes.contains(index))
         .mapToObj(cluster::getNode)
         .forEach(node -> nodesById.put(node.control().getNodeId(), node));
+    ArtifactRecord artifact = getArtifact(artifactId);
     for (int part = 0; part < TASK_COUNT; part++) {
-      assertThat(artifact.findReplicaNodeIds(part)).hasSize(3).doesNotHaveDuplicates();
-      for (int replicaNodeId : artifact.findReplicaNodeIds(part)) {
-        assertThat(nodesById).containsKey(replicaNodeId);
-        assertThat(
-                nodesById.get(replicaNodeId).store().readRange(new BlobId(artifactId, part), 0, 9))
+      assertCopies(artifact, part, nodesById);
+    }
+  }
+
+  private ArtifactRecord getArtifact(long artifactId) {
+    return cluster.getControlPlane().getArtifacts(List.of(artifactId)).getFirst();
+  }
+
+  /** A copy may be missing only if it has moved since {@code artifact} was read. */
+  private void assertCopies(
+      ArtifactRecord artifact, int part, Map<Integer, ControlCluster.Node> nodesById) {
+    assertThat(artifact.findReplicaNodeIds(part)).hasSize(3).doesNotHaveDuplicates();
+    for (int replicaNodeId : artifact.findReplicaNodeIds(part)) {
+      assertThat(nodesById).containsKey(replicaNodeId);
+      BlobId blobId = new BlobId(artifact.artifactId(), part);
+      try {
+        assertThat(nodesById.get(replicaNodeId).store().readRange(blobId, 0, 9))
             .isEqualTo(FakeTasks.encodeNumber(1L << part));
+      } catch (DeltaspanException failure) {
+        ArtifactRecord current = getArtifact(artifact.artifactId());
+        assertThat(current.findReplicaNodeIds(part))
+            .as(failure.getMessage())
+            .doesNotContain(replicaNodeId);
+        assertCopies(current, part, nodesById);
+        return;
       }
     }
   }
