@@ -60,3 +60,9 @@ nearly idle for 2 to 3 of every 13 s. Staggering them was not tried.
   as down, and once 10. No stage was restarted.
 - The plain search had a work imbalance of 2.72 in its first batch (`ScaleFailureTest.balancesFewSourcesOnManyWorkers` is expected to fail). Its memory holds too few sources for 800 workers. At that rate 500
   depots take about 24 minutes.
+
+## Other shapes, and 1,000 nodes
+
+**The questions.** One host shows the processor time of `kronecker`, `raster` and `float` up to scale 26. It cannot show whether their searches still fit and finish at scale 30, where
+a raster's top graph is four times as large and a power-law search sends 200 GB. Forty machines of 8 cores are the fewest that hold the power-law result. And do 1,000 nodes still take
+2.5 times as long as 25 on the same 25 machines? One host has no memory for both the nodes and `transport-26`.
