@@ -9,7 +9,7 @@ were excluded. The target was at most 2 s more for the first run, and 1.5 times 
 
 ## Design
 
-Three layers, each slower and surer than the previous one. [The manual](../docs/gray-failures.md) has the limits.
+Three layers, each slower and surer than the previous one. [The manual](../docs/operations.md#slow-machines) lists the faults.
 
 | Layer | Time | Cost of a false alarm |
 |---|---|---|

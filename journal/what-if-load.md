@@ -56,7 +56,7 @@ The artifact shares the index's blobs under the cells' part ids, so the catalog,
 ## Slow machines
 
 On 100 machines, 10 to 20% were slow but answered their heartbeats. Every group needs a row of every source, so the last search of the top graph gated the run: it ended after 1.7 to 3.3 s, the median one after 0.7 to 1.0 s.
-A group now [hedges the slower half](../docs/stages.md) of its sources. The next owner has loaded the top graph for its own sources, so it adds one search. It has no baseline, so the groups sweep that source once, and their members see only differences.
+A group now hedges the slower half of its sources. The next owner has loaded the top graph for its own sources, so it adds one search. It has no baseline, so the groups sweep that source once, and their members see only differences.
 The first owner is not marked late, which would move its groups to nodes without memos. Slow nodes still delay the exits, groups and cells that they own.
 
 On those machines the top's rows then arrived by 1.4 to 1.8 s, for 170 to 200 core-seconds of searches instead of 105 to 150. **The day was no faster**, with a p50 of 10.9 against 9.8 s on colder nodes, because the lower levels and the copies have

@@ -11,4 +11,4 @@ the job's id named a new job. At new addresses, `cluster rebuild` printed `no co
 
 **Test.** `TornWriteTest.incrementalRestoreThatKeepsTheIdentityIsACopy`.
 
-**Cost.** 16 bytes in each mark. `rsync --inplace`, or an incremental restore on a file system without creation times, remains [unrecognized](../../docs/voter-recovery.md#limits).
+**Cost.** 16 bytes in each mark. `rsync --inplace`, or an incremental restore on a file system without creation times, remains [unrecognized](../../docs/backup-and-recovery.md#restarts).

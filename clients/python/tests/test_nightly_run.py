@@ -21,7 +21,8 @@ REPOSITORY = Path(__file__).parents[3]
 
 
 def test_documented_script_refuses_wrong_input(cluster, client, tmp_path):
-    script = re.search("```sh\n(.*?)```", (REPOSITORY / "docs/nightly-run.md").read_text(), re.S)[1]
+    page = (REPOSITORY / "docs/operations.md").read_text()
+    script = re.search("```sh\n(#!/bin/sh\n.*?)```", page, re.S)[1]
     shutil.copy(cluster.config_path, tmp_path / "nightly.json")
     (tmp_path / "date").write_text("#!/bin/sh\necho 2026-01-31\n")
     (tmp_path / "date").chmod(0o700)

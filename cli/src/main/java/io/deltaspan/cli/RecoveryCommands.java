@@ -14,13 +14,13 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The subcommands of {@link ClusterCommand} that docs/voter-recovery.md describes. */
+/** The subcommands of {@link ClusterCommand} that docs/backup-and-recovery.md describes. */
 @Command
 abstract class RecoveryCommands extends BaseCommand {
   @Command(
       name = "recover",
       description =
-          "End the wait for absent voters, which 'cluster status' names. Needs the root token. Read docs/voter-recovery.md first.",
+          "End the wait for absent voters, which 'cluster status' names. Needs the root token. Read docs/backup-and-recovery.md first.",
       footer = {"%nExample:", "  deltaspan cluster recover --accept-absent-voters"})
   void recoverCluster(
       @Option(
@@ -43,7 +43,7 @@ abstract class RecoveryCommands extends BaseCommand {
   @Command(
       name = "rebuild",
       description =
-          "Last resort when no leader can be elected: form a new cluster from the running nodes and the best log among them, at any addresses. Deletes nothing; needs the root token. Read docs/voter-recovery.md first.",
+          "Last resort when no leader can be elected: form a new cluster from the running nodes and the best log among them, at any addresses. Deletes nothing; needs the root token. Read docs/backup-and-recovery.md first.",
       footer = {
         "%nExample:",
         "  deltaspan cluster rebuild --dry-run",

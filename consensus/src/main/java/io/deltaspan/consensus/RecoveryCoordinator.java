@@ -135,7 +135,7 @@ final class RecoveryCoordinator {
       // The client then tries the other addresses, whose history may have enough logs.
       throw new DeltaspanException(
           survey.forkedAddresses.isEmpty() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
-          "a confirmation is not enough: %s%s; see docs/voter-recovery.md"
+          "a confirmation is not enough: %s%s; see docs/backup-and-recovery.md"
               .formatted(refusal.reason(), survey.describeFork()));
     }
     throw new DeltaspanException(
@@ -357,7 +357,7 @@ final class RecoveryCoordinator {
     } else if (!reason.isEmpty()
         && !isRefusalLogged
         && previousRoundNanos - refusedAtNanos > settings.absentVoterDelay().toNanos()) {
-      LOG.error("{} has no leader: {}; see docs/voter-recovery.md", endpoint.getAddress(), reason);
+      LOG.error("{} has no leader: {}; see docs/backup-and-recovery.md", endpoint.getAddress(), reason);
       isRefusalLogged = true;
     }
   }

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * back, which no file shows. So a recovery needs logs that intersect every majority twice, or once
  * in a process that has kept running, or a response from every voter. With fewer, but with a
  * majority, an operator must confirm that the absent voters are gone. Nodes whose {@link
- * CatalogVersion}s conflict count as absent to each other. See docs/voter-recovery.md,
+ * CatalogVersion}s conflict count as absent to each other. See docs/backup-and-recovery.md,
  * journal/voter-rejoin.md and journal/recovery-confirmation.md.
  */
 final class RecoveryRules {

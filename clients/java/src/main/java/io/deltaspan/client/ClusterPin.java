@@ -69,7 +69,7 @@ final class ClusterPin {
         throw new DeltaspanException(
             ErrorCode.CONFLICT,
             ("the client's addresses lead to two clusters: %s to %s, and %s to %s. Remove the addresses"
-                    + " of one from the client configuration, or stop its nodes; see docs/voter-recovery.md")
+                    + " of one from the client configuration, or stop its nodes; see docs/backup-and-recovery.md")
                 .formatted(respondingAddress, clusterId, addresses.get(index), otherId));
       }
     }

@@ -127,7 +127,7 @@ public final class DeltaspanClient {
         "POST", "/v1/cluster/recover?recovery_id=" + plan.recoveryId(), ClusterRecovery.class);
   }
 
-  /** The last resort of docs/voter-recovery.md; {@code dryRun} only finds the logs. */
+  /** The last resort of docs/backup-and-recovery.md; {@code dryRun} only finds the logs. */
   public CatalogRebuild rebuildCatalog(boolean dryRun) {
     CatalogRebuild plan = sendRepair("GET", "/v1/cluster/rebuild", CatalogRebuild.class);
     if (dryRun) {

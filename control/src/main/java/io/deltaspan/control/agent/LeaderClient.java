@@ -463,7 +463,7 @@ public final class LeaderClient {
   }
 
   private void recordRefusal(String reason) {
-    refusalSuffix = "; " + reason + "; see docs/voter-recovery.md";
+    refusalSuffix = "; " + reason + "; see docs/backup-and-recovery.md";
     refusedAtNanos = System.nanoTime();
   }
 

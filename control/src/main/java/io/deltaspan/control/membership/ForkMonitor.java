@@ -70,7 +70,7 @@ public final class ForkMonitor {
       context.catalog().getSettings().checkClusterId(command);
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
-          "%s than its leader at %s; see docs/voter-recovery.md"
+          "%s than its leader at %s; see docs/backup-and-recovery.md"
               .formatted(LeaderProtocol.FORK_REASON, context.endpoint().getAddress()));
     }
     entriesByAddress.remove(address);
@@ -101,7 +101,7 @@ public final class ForkMonitor {
                 notices.add(
                     "%s belong to cluster %s, not to this cluster %s"
                         .formatted(describeNodes(reports), clusterId, getClusterId())));
-    return notices.isEmpty() ? null : String.join("; ", notices) + "; see docs/voter-recovery.md";
+    return notices.isEmpty() ? null : String.join("; ", notices) + "; see docs/backup-and-recovery.md";
   }
 
   /** Runs {@code commit}, and then adopts the forked nodes if it has ended their suspension. */
@@ -115,7 +115,7 @@ public final class ForkMonitor {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
           ("the history of %s has a leader too. Stop all nodes of the history that is to be abandoned,"
-                  + " and resume the other one; see docs/voter-recovery.md")
+                  + " and resume the other one; see docs/backup-and-recovery.md")
               .formatted(describeNodes(forked)));
     }
     T response = commit.get();
@@ -149,7 +149,7 @@ public final class ForkMonitor {
     }
     String notice =
         ("%s had seen a commit that the cluster lacks, as of %s; garbage collection is suspended"
-                + " until 'deltaspan cluster resume'; see docs/voter-recovery.md")
+                + " until 'deltaspan cluster resume'; see docs/backup-and-recovery.md")
             .formatted(describeNodes(forked), Instant.ofEpochMilli(context.getWallMillis()));
     if (context.catalog().getSettings().lostCommitNotice() == null) {
       commitNotice(notice);

@@ -113,7 +113,7 @@ public final class NodeRegistrar {
     return new DeltaspanException(
         ErrorCode.CONFLICT,
         ("%s: %s belongs to node %d at %s. To make a separate cluster from copies, use 'deltaspan"
-                + " cluster detach' and 'deltaspan cluster rebuild' (docs/voter-recovery.md). If the node has moved, stop it at"
+                + " cluster detach' and 'deltaspan cluster rebuild' (docs/backup-and-recovery.md). If the node has moved, stop it at"
                 + " that address, and pass --moved-from %s")
             .formatted(
                 LeaderProtocol.COPY_REASON,

@@ -42,7 +42,7 @@ public interface SearchStrategy {
 
   MemoryEstimate estimateMemory(SnapshotLayout layout);
 
-  /** Returns one source's share of a replica of the result, fitted to docs/sizing.md. */
+  /** Returns one source's share of a replica of the result, fitted to docs/deployment.md. */
   double estimateBytesPerSource(SnapshotLayout layout, SearchPlan.Reason reason);
 
   /** Returns whether one more halving of {@code backoff} lowers the memory of a batch. */

@@ -1,2 +1,2 @@
-/** The jobs that create, verify and restore backups; see docs/backups.md. */
+/** The jobs that create, verify and restore backups; see docs/backup-and-recovery.md. */
 package io.deltaspan.jobs.backup;
