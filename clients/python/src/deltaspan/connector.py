@@ -281,7 +281,8 @@ class NodeConnector:
                 raise ConflictError(
                     f"the client's addresses lead to two clusters: {responding_address} to"
                     f" {cluster_id}, and {address} to {future.result()}. Remove the addresses of"
-                    " one from the configuration, or stop its nodes; see docs/backup-and-recovery.md"
+                    " one from the configuration, or stop its nodes;"
+                    " see docs/backup-and-recovery.md"
                 )
 
     def _open_url(self, address: str, request: Request, timeout: float) -> urllib3.BaseHTTPResponse:

@@ -357,7 +357,8 @@ final class RecoveryCoordinator {
     } else if (!reason.isEmpty()
         && !isRefusalLogged
         && previousRoundNanos - refusedAtNanos > settings.absentVoterDelay().toNanos()) {
-      LOG.error("{} has no leader: {}; see docs/backup-and-recovery.md", endpoint.getAddress(), reason);
+      LOG.error(
+          "{} has no leader: {}; see docs/backup-and-recovery.md", endpoint.getAddress(), reason);
       isRefusalLogged = true;
     }
   }

@@ -196,7 +196,9 @@ public final class ControlNode implements AutoCloseable {
     return log.recoverLog(recoveryId);
   }
 
-  /** The last resort when too few voters remain to elect a leader; see docs/backup-and-recovery.md. */
+  /**
+   * The last resort when too few voters remain to elect a leader; see docs/backup-and-recovery.md.
+   */
   public ReplicatedLog.Rebuild rebuildCatalog(boolean dryRun) {
     return log.rebuildLog(dryRun);
   }

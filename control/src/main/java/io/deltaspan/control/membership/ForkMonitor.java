@@ -101,7 +101,9 @@ public final class ForkMonitor {
                 notices.add(
                     "%s belong to cluster %s, not to this cluster %s"
                         .formatted(describeNodes(reports), clusterId, getClusterId())));
-    return notices.isEmpty() ? null : String.join("; ", notices) + "; see docs/backup-and-recovery.md";
+    return notices.isEmpty()
+        ? null
+        : String.join("; ", notices) + "; see docs/backup-and-recovery.md";
   }
 
   /** Runs {@code commit}, and then adopts the forked nodes if it has ended their suspension. */

@@ -157,7 +157,9 @@ class RepairCapacityTest {
     assertThat(listFailingSeeds(1.1)).hasSizeGreaterThan(SEED_COUNT / 10);
   }
 
-  /** The shares of docs/deployment.md: evenly filled to them, the disks hold exactly their capacity. */
+  /**
+   * The shares of docs/deployment.md: evenly filled to them, the disks hold exactly their capacity.
+   */
   @ParameterizedTest
   @CsvSource({"3, 3, 3", "4, 3, 4", "5, 3, 5", "6, 1, 2", "7, 3, 5", "10, 3, 4", "40, 18, 19"})
   void usesTheDocumentedShareOfEqualDisks(int machineCount, int numerator, int denominator) {
