@@ -22,18 +22,28 @@ enum FaultKind {
   ISOLATION,
   ADD_AND_DRAIN,
   CLUSTER_RESTART,
+  /** All nodes are killed, and two machines restart on rolled-back disks. */
   CLUSTER_RESTART_OLD_DISKS,
+  /** The Raft directory is deleted under a running node. */
   LOST_LOG,
+  /** Results of 500 depots are added and kept; then all nodes restart. */
   CATALOG_GROWTH,
+  /** A voter loses its log. As soon as redundancy is full, two other voters are wiped. */
   LOSS_AFTER_LOST_LOG,
+  /** The same after a voter has lost its whole machine. */
   LOSS_AFTER_VOTER_CHANGE,
+  /** Two machines fail while a drain moves copies. */
   LOSS_DURING_MOVE,
   SLOW_DISK,
   HUNG_DISK,
   LIMITED_BANDWIDTH,
+  /** Some of a node's socket writes arrive late, as after a retransmission. */
   PACKET_LOSS,
+  /** All established connections fall silent, and new ones work. */
   DROPPED_CONNECTIONS,
+  /** A machine reaches only two voters, while all others reach each other. */
   PARTIAL_ISOLATION,
+  /** Two voters are destroyed and a third restarts, which needs an operator. */
   RESTART_AFTER_LOSSES;
 
   /** Returns all kinds, without {@link #FULL_DISK} on a host that lacks prlimit(1). */

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * shuffled, so neither carries locality. Instances are immutable.
  */
 public final class GraphGenerator {
-  /** The names of the models; docs/benchmarks.md says what each stands for. */
+  /** The names of the models; docs/cli.md says what each stands for. */
   public static final String MODELS =
       "transport, float, raster, layers, express, skips, flights, terminals, free_zones, random, kronecker or attachment";
 
