@@ -150,6 +150,15 @@ final class ControlCluster implements AutoCloseable {
     return getIndex(getControlPlane().getClusterView().leaderAddress());
   }
 
+  /** Any voter may win an election, also while the cluster forms. */
+  void restartLeadersUntilElected(int voterIndex) {
+    for (int leader = getLeaderIndex(); leader != voterIndex; leader = getLeaderIndex()) {
+      killNode(leader);
+      startNode(leader);
+      waitUntilHealthy();
+    }
+  }
+
   void startNode(int index) {
     startNode(index, faultTolerance);
   }

@@ -22,7 +22,8 @@ class LeaderTimeTest {
   @ValueSource(ints = {-400, 400})
   void refusesThePreviousLeadersDeadlineAndAcceptsTheNextOne(
       int errorDays, @TempDir Path directory) {
-    try (ControlCluster cluster = startCluster(directory, Duration.ofDays(errorDays))) {
+    try (ControlCluster cluster = startCluster(directory, 1, Duration.ofDays(errorDays))) {
+      cluster.restartLeadersUntilElected(0);
       ControlPlane control = cluster.getControlPlane();
       String jobId = control.submitJob(TestRequests.createLoad("roads", null)).jobId();
       long deadlineMillis = control.estimateDeadlineClockMillis() + 100;
@@ -40,7 +41,8 @@ class LeaderTimeTest {
 
   @Test
   void datesABuildAndItsSnapshotByTheClientOrElseByTheLatestNode(@TempDir Path directory) {
-    try (ControlCluster cluster = startCluster(directory, Duration.ofDays(-400))) {
+    // Node 0 is the only voter, so it leads in every term.
+    try (ControlCluster cluster = startCluster(directory, 0, Duration.ofDays(-400))) {
       long startMillis = System.currentTimeMillis();
       SnapshotRecord undated = cluster.loadSnapshot("undated");
       assertThat(undated.createdAtMillis()).isLessThan(startMillis - HOUR_MILLIS);
@@ -55,9 +57,11 @@ class LeaderTimeTest {
     }
   }
 
-  private static ControlCluster startCluster(Path directory, Duration firstLeaderError) {
-    ControlCluster cluster = new ControlCluster(directory, 1, ControlCluster.TIMINGS);
-    cluster.setClockError(0, firstLeaderError);
+  /** Starts three nodes, of which node 0 has {@code clockError}. */
+  private static ControlCluster startCluster(
+      Path directory, int faultTolerance, Duration clockError) {
+    ControlCluster cluster = new ControlCluster(directory, faultTolerance, ControlCluster.TIMINGS);
+    cluster.setClockError(0, clockError);
     IntStream.range(0, 3).forEach(cluster::startNode);
     cluster.waitUntilHealthy();
     return cluster;
