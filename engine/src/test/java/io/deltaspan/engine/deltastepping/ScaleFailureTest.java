@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Asserts the work counters on small versions of the workloads that provoke work imbalance and
  * re-relaxation, and that each failure appears when its optimization is switched off.
  */
+@Tag("slow")
 class ScaleFailureTest {
   private static final int SIDE_LENGTH = 160;
   private static final int WORKER_COUNT = 8;

@@ -28,9 +28,11 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Builds indexes with the plans of an earlier snapshot, and compares them with Dijkstra. */
+@Tag("slow")
 class CustomizedIndexTest {
   private static final int PLANNED_FLAG = 8;
 

@@ -31,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Updates indexes along chains of changes, and compares their distances with Dijkstra's. */
+@Tag("slow")
 class DerivedIndexTest {
   private static final int WORKER_COUNT = 3;
   private static final long BUDGET_BYTES = 4 << 20;

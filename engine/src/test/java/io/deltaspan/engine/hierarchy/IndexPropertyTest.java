@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares indexed batches with sequential Dijkstra where the index has its rare branches. */
+@Tag("slow")
 class IndexPropertyTest {
   private static final int INTEGER_STYLE_COUNT = 6;
   private static final int EXACT_STYLE_COUNT = 6;

@@ -21,11 +21,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the index of the shapes that are pruned with sequential Dijkstra on all edges. */
+@Tag("slow")
 class PrunedShapesTest {
   enum Variant {
     UNDIRECTED,

@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A batch on a derived index reuses sweeps of its base, and stores the same bytes as without. */
+@Tag("slow")
 class SweepReuseTest {
   /** {@code work} is the swept arcs of all sources. */
   private record Run(List<byte[]> parts, long work) {}

@@ -17,12 +17,14 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Indexes the shapes with ties ({@code layers}) and with uniform regions ({@code raster}). */
+@Tag("slow")
 class UniformShapesTest {
   enum Unit {
     ONE,

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Loads and derives attributes and coordinates, and compares every stored copy with a model. */
+@Tag("slow")
 class SnapshotColumnsTest {
   private static final String EDGES =
       "from,to,minutes,km,toll\n1,2,5,1.5,0\n2,3,7,2.25,3\n3,4,1,4,0\n";

@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class PartitionQualityTest {
   private static LoadedSnapshot loadGraph(ShapedGraphs shape, int maxCellVertexCount) {
     PartitionOptions options = new PartitionOptions(PartitionOptions.AUTOMATIC, maxCellVertexCount);

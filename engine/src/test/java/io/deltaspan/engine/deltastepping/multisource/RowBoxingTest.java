@@ -13,12 +13,14 @@ import io.deltaspan.format.WeightFormat;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The kernels must not allocate vectors, with or without type profiles (journal/vector-boxing.md).
  */
+@Tag("slow")
 class RowBoxingTest {
   private static final int ROW_COUNT = 100;
 

@@ -26,10 +26,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The vector kernels must not depend on type profiles (journal/vector-boxing.md). */
+@Tag("slow")
 class VectorBoxingTest {
   private static final int SIDE = 40;
 
