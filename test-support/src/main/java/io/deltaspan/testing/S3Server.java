@@ -42,10 +42,9 @@ public final class S3Server implements AutoCloseable {
   /** Configures the SDK of this process. Skips the test unless {@code minio} is on the path. */
   public S3Server(Path directory) throws IOException {
     this.directory = directory;
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "minio"))),
-        "the test requires minio");
+    // Debian has no package of it, so continuous integration installs it only with micromamba.
+    assumeTrue(isOnPath("minio") || isOnPath("micromamba"), "the test requires minio");
+    HostRequirements.requireFeature(isOnPath("minio"), "minio is on PATH");
     Path data = directory.resolve("data");
     Files.createDirectories(data.resolve("bucket"));
     try (ServerSocket unused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -96,6 +95,11 @@ public final class S3Server implements AutoCloseable {
             "aws.disableEc2Metadata",
             "true")
         .forEach(System::setProperty);
+  }
+
+  private static boolean isOnPath(String program) {
+    return Stream.of(System.getenv("PATH").split(":"))
+        .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
   }
 
   private boolean isReady() {
