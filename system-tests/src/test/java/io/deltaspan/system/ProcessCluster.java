@@ -48,7 +48,10 @@ final class ProcessCluster implements AutoCloseable {
 
   /** Starts five nodes; {@code options} are added to {@code cluster start}. */
   ProcessCluster(String name, Object... options) {
-    this(Path.of("target", "clusters", name).toAbsolutePath());
+    // Test classes run concurrently, and may use the same name.
+    Class<?> caller =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
+    this(Path.of("target", "clusters", caller.getSimpleName() + "-" + name).toAbsolutePath());
     TemporaryCluster.deleteRecursively(directory);
     getImportDirectory().toFile().mkdirs();
     List<Object> defaults = new ArrayList<>(List.of("--import-dir", getImportDirectory()));
