@@ -26,7 +26,7 @@ class InputFormatsTest {
     return Files.write(cluster.writeFile(""), content);
   }
 
-  private static byte[] compressText(String text) throws IOException {
+  static byte[] compressText(String text) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(output)) {
       gzip.write(text.getBytes(StandardCharsets.UTF_8));

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,11 +54,25 @@ class UploadDurabilityTest {
   private final List<String> blockingJobIds = new ArrayList<>();
   private ProcessCluster cluster;
   private DeltaspanClient client;
+  private Path slowFile;
 
   @BeforeAll
-  void startCluster() {
+  void startCluster() throws IOException {
     cluster = new ProcessCluster("upload-durability", "--nodes=6", "--threads-per-node=1");
     client = new DeltaspanClient(cluster.getClientConfig());
+    slowFile = writeSlowFile();
+  }
+
+  /** Its 96 MiB of empty lines take seconds to parse, and its load reserves little disk. */
+  private Path writeSlowFile() throws IOException {
+    Path file = cluster.getImportDirectory().resolve("slow.csv.gz");
+    Files.write(
+        file, InputFormatsTest.compressText("source,target,weight\n" + "0,1,1\n".repeat(1000)));
+    byte[] emptyLines = InputFormatsTest.compressText("\n".repeat(16 << 20));
+    for (int count = 0; count < 6; count++) {
+      Files.write(file, emptyLines, StandardOpenOption.APPEND);
+    }
+    return file;
   }
 
   @AfterEach
@@ -321,9 +336,14 @@ class UploadDurabilityTest {
   private Job submitQueuedLoad(UploadedChunk chunk) {
     for (int index = 0; index < BLOCKING_JOB_COUNT; index++) {
       Map<String, Object> request =
-          Map.of("name", ProcessCluster.createName(), "model", "transport", "scale", 20);
-      blockingJobIds.add(
-          client.submitJob("generate", request, UUID.randomUUID().toString()).jobId());
+          Map.of(
+              "name",
+              ProcessCluster.createName(),
+              "directed",
+              true,
+              "files",
+              List.of(Map.of("name", slowFile.toString())));
+      blockingJobIds.add(client.submitJob("load", request, UUID.randomUUID().toString()).jobId());
     }
     return submitLoad(chunk);
   }
