@@ -101,11 +101,15 @@ class AccountabilityTest {
 
   @Test
   void refusesAnExpiredToken() {
-    createUser("--expires-after=5s");
-    runAsUser("snapshot", "list").requireSuccess();
+    Path lasting = directory.resolve("lasting.json");
+    cluster
+        .run("token", "create", user + "-lasting", "--expires-after=1h", "--output", lasting)
+        .requireSuccess();
+    createUser("--expires-after=1s");
     waitUntil(
         "the token has expired",
         () -> runAsUser("snapshot", "list").error().contains("the token of " + user + " expired"));
+    CommandResult.runCommand("snapshot", "list", "--config", lasting).requireSuccess();
     assertThat(listEvents("--since=1m"))
         .anyMatch(event -> event.outcome().equals("UNAUTHORIZED") && event.detail().contains(user));
     cluster

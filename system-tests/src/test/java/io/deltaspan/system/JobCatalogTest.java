@@ -132,18 +132,25 @@ class JobCatalogTest {
     assertThat(builds).hasSize(32).extracting(Job::kind).containsOnly("index");
   }
 
-  /** Builds take turns, so the long loads around this one keep its index build in the queue. */
+  /** The build may end before its cancellation arrives. */
   private String generateWithoutIndex() {
-    String name = ProcessCluster.createName();
+    return Stream.generate(ProcessCluster::createName)
+        .limit(10)
+        .filter(name -> generateAndCancelIndex(name).state().equals("cancelled"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Builds take turns, so the long loads around this one delay its index build. */
+  private Job generateAndCancelIndex(String name) {
     Job before = client.submitGenerate(new GenerateRequest(name + "-before", "transport", 19, 1));
     Job load = client.submitGenerate(new GenerateRequest(name, "transport", 14, 1));
     Job after = client.submitGenerate(new GenerateRequest(name + "-after", "transport", 19, 1));
     client.cancelJob(before.jobId());
     awaitJob(load);
-    assertThat(client.cancelJob(client.getSnapshot(name).indexJobId()).state())
-        .isEqualTo("cancelled");
+    Job build = client.cancelJob(client.getSnapshot(name).indexJobId());
     client.cancelJob(after.jobId());
-    return name;
+    return build;
   }
 
   private Job awaitJob(Job job) {
