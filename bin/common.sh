@@ -46,7 +46,8 @@ run_maven() {
 
 # Uses content, not modification times, so that a copied checkout is not rebuilt.
 compute_source_checksum() {
-  (cd "$root" && find pom.xml ./*/pom.xml ./*/src/main clients/java/{pom.xml,src/main} deploy/*.json -type f -print0 |
+  (cd "$root" && find pom.xml ./*/pom.xml ./*/src/main clients/java/{pom.xml,src/main} deploy/*.json \
+    clients/python/src/deltaspan/*.json -type f -print0 |
     LC_ALL=C sort -z | xargs -0 cksum | cksum)
 }
 

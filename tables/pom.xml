@@ -74,4 +74,17 @@
       <version>${brotli.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- The Python package holds the shared rules, since it must build without this module. -->
+      <resource>
+        <directory>../clients/python/src/deltaspan</directory>
+        <targetPath>io/deltaspan/tables</targetPath>
+        <includes>
+          <include>part_rules.json</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

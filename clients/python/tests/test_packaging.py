@@ -1,4 +1,4 @@
-"""The package installs offline from a wheel and from a git URL, and then runs the example."""
+"""The package installs offline from a wheel, an sdist or a git URL, and then runs the example."""
 
 import os
 import shutil
@@ -28,6 +28,13 @@ def build_wheel(directory):
     return wheel
 
 
+def build_sdist(directory):
+    options = ["--target", "sdist", "--directory", directory]
+    run_command(sys.executable, "-m", "hatchling", "build", *options, cwd=PROJECT_DIRECTORY)
+    (sdist,) = directory.glob("deltaspan-*.tar.gz")
+    return sdist
+
+
 def create_git_url(directory):
     """Commits a copy, so that uncommitted changes are tested too."""
     repository = directory / "repository"
@@ -39,7 +46,7 @@ def create_git_url(directory):
     return f"git+{repository.as_uri()}#subdirectory=clients/python"
 
 
-@pytest.mark.parametrize("create_requirement", [build_wheel, create_git_url])
+@pytest.mark.parametrize("create_requirement", [build_wheel, build_sdist, create_git_url])
 def test_installed_package_runs_example(cluster, tmp_path, create_requirement):
     target = tmp_path / "site-packages"
     run_pip("install", create_requirement(tmp_path), "--target", target)

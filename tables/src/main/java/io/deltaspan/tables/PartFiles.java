@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the part files of a load, and refuses those that may not be exactly one whole table. The
- * rules and their messages are in {@code part_rules.json}, which the Python package also reads.
+ * rules and their messages are in the Python package's {@code part_rules.json}.
  */
 public final class PartFiles {
   private static final int MAX_LISTED_VALUE_COUNT = 10;
