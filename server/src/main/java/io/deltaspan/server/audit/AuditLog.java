@@ -5,20 +5,19 @@ import io.deltaspan.api.AuditEvent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.NodeRecord;
+import io.deltaspan.server.audit.AuditFiles.Entry;
+import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -44,20 +43,21 @@ public final class AuditLog implements AutoCloseable {
   public record Query(long sinceMillis, @Nullable String user, int limit) {
     boolean matchesEvent(AuditEvent event) {
       return (user == null || user.equals(event.user()))
-          && parseTime(event).toEpochMilli() >= sinceMillis;
+          && AuditFiles.parseMillis(event) >= sinceMillis;
     }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
-  private static final RpcMethod<AuditEvent[], Boolean> APPEND =
-      RpcMethod.forJson("audit.append", AuditEvent[].class, Boolean.class);
+  private static final RpcMethod<Entry[], Boolean> APPEND =
+      RpcMethod.forJson("audit.append", Entry[].class, Boolean.class);
   private static final RpcMethod<Query, AuditEvent[]> READ =
       RpcMethod.forJson("audit.read", Query.class, AuditEvent[].class);
-  private static final int COPY_COUNT = 3;
+  static final int COPY_COUNT = 3;
   private static final long MAX_FILE_BYTES = 32 << 20;
   private static final int MAX_PENDING_COUNT = 4096;
   private static final int CONCURRENT_READ_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REPAIR_INTERVAL = Duration.ofMinutes(1);
 
   private final AuditFiles files;
   private final RpcEndpoint endpoint;
@@ -65,20 +65,50 @@ public final class AuditLog implements AutoCloseable {
   private final Supplier<List<NodeRecord>> nodes;
   private final Map<String, Boolean> recentIds =
       Caffeine.newBuilder().maximumSize(MAX_PENDING_COUNT).<String, Boolean>build().asMap();
-  private final BlockingQueue<AuditEvent> unwritten = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
-  private final BlockingQueue<AuditEvent> unsent = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
+  private final BlockingQueue<Entry> unwritten = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
+  private final BlockingQueue<Entry> unsent = new LinkedBlockingQueue<>(MAX_PENDING_COUNT);
   private final ExecutorService diskThread = createThread("audit-disk");
   private final ExecutorService senderThread = createThread("audit-sender");
+  private final ExecutorService repairThread = createThread("audit-repair");
+  private final AuditRepairer repairer;
+  private final Duration repairInterval;
 
   public AuditLog(
       Path directory, RpcEndpoint endpoint, String machine, Supplier<List<NodeRecord>> nodes) {
-    files = new AuditFiles(directory, MAX_FILE_BYTES);
+    this(new AuditFiles(directory, MAX_FILE_BYTES), endpoint, machine, nodes, REPAIR_INTERVAL);
+  }
+
+  AuditLog(
+      AuditFiles files,
+      RpcEndpoint endpoint,
+      String machine,
+      Supplier<List<NodeRecord>> nodes,
+      Duration repairInterval) {
+    this.files = files;
+    this.repairInterval = repairInterval;
     this.endpoint = endpoint;
     this.machine = machine;
     this.nodes = nodes;
     endpoint.register(APPEND, events -> Stream.of(events).allMatch(this::storeEvent));
     endpoint.registerAsync(
         READ, query -> CompletableFuture.supplyAsync(() -> readFiles(query), diskThread));
+    repairer = new AuditRepairer(files, endpoint, machine, diskThread);
+    scheduleRepair();
+  }
+
+  private void scheduleRepair() {
+    CompletableFuture.delayedExecutor(repairInterval.toNanos(), TimeUnit.NANOSECONDS, repairThread)
+        .execute(this::repairCopies);
+  }
+
+  private void repairCopies() {
+    try {
+      repairer.repairCopies(MachineRing.create(nodes.get()));
+    } catch (IOException | DeltaspanException failure) {
+      LOG.warn("cannot repair the audit log: {}", failure.toString());
+    } finally {
+      scheduleRepair();
+    }
   }
 
   private static ExecutorService createThread(String name) {
@@ -92,22 +122,19 @@ public final class AuditLog implements AutoCloseable {
         new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  private static Instant parseTime(AuditEvent event) {
-    return Instant.parse(event.time());
-  }
-
   /** Ignores an event whose id this node has recorded lately. Does not block. */
   public void recordEvent(AuditEvent event) {
     if (recentIds.putIfAbsent(event.eventId(), true) == null) {
-      var _ = storeEvent(event);
-      if (unsent.offer(event)) {
+      Entry entry = new Entry(machine, event);
+      var _ = storeEvent(entry);
+      if (unsent.offer(entry)) {
         senderThread.execute(this::sendEvents);
       }
     }
   }
 
-  private boolean storeEvent(AuditEvent event) {
-    boolean isQueued = unwritten.offer(event);
+  private boolean storeEvent(Entry entry) {
+    boolean isQueued = unwritten.offer(entry);
     if (isQueued) {
       diskThread.execute(this::writeEvents);
     }
@@ -115,10 +142,10 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private void writeEvents() {
-    List<AuditEvent> events = new ArrayList<>();
+    List<Entry> events = new ArrayList<>();
     try {
       if (unwritten.drainTo(events) > 0) {
-        files.appendEvents(events);
+        files.appendEntries(events);
       }
     } catch (IOException failure) {
       LOG.warn("cannot store {} audit events: {}", events.size(), failure.toString());
@@ -127,27 +154,22 @@ public final class AuditLog implements AutoCloseable {
 
   /** Sends to the machines that follow this one by name, and skips those that fail. */
   private void sendEvents() {
-    List<AuditEvent> events = new ArrayList<>();
+    List<Entry> events = new ArrayList<>();
     if (unsent.drainTo(events) == 0) {
       return;
     }
-    TreeMap<String, String> addresses = new TreeMap<>();
+    MachineRing ring = MachineRing.EMPTY;
     try {
-      nodes.get().stream()
-          .filter(each -> each.state() == NodeRecord.State.UP)
-          .forEach(each -> addresses.put(each.node().machine(), each.node().address()));
+      ring = MachineRing.create(nodes.get());
     } catch (DeltaspanException failure) {
       LOG.warn("cannot copy {} audit events: {}", events.size(), failure.getMessage());
     }
     int copyCount = 1;
-    for (String address :
-        Stream.concat(
-                addresses.tailMap(machine, false).values().stream(),
-                addresses.headMap(machine).values().stream())
-            .toList()) {
+    for (StorageNode node : ring.streamFrom(machine).toList()) {
       if (copyCount < COPY_COUNT
+          && !node.machine().equals(machine)
           && endpoint
-              .call(address, APPEND, events.toArray(AuditEvent[]::new), TIMEOUT)
+              .call(node.address(), APPEND, events.toArray(Entry[]::new), TIMEOUT)
               .exceptionally(_ -> false)
               .join()) {
         copyCount++;
@@ -177,8 +199,7 @@ public final class AuditLog implements AutoCloseable {
                     })
                 .join();
     Set<String> ids = new HashSet<>();
-    TreeSet<AuditEvent> latest =
-        new TreeSet<>(Comparator.comparing(AuditLog::parseTime).thenComparing(AuditEvent::eventId));
+    TreeSet<AuditEvent> latest = new TreeSet<>(AuditFiles.EVENT_ORDER);
     allNodes.stream()
         .filter(
             record ->
@@ -202,6 +223,7 @@ public final class AuditLog implements AutoCloseable {
 
   @Override
   public void close() {
+    repairThread.shutdown();
     senderThread.shutdown();
     diskThread.shutdown();
   }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -15,29 +16,62 @@ import org.junit.jupiter.api.io.TempDir;
 class AuditFilesTest {
   @TempDir Path directory;
 
-  private static AuditEvent createEvent(int index) {
+  static AuditEvent createEvent(int index) {
     return new AuditEvent(
-        "" + index, "2027-01-01T00:00:00Z", "ada", "deleteJob", "DELETE /", "OK", "");
+        "" + index,
+        Instant.ofEpochSecond(index).toString(),
+        "ada",
+        "deleteJob",
+        "DELETE /",
+        "OK",
+        "");
+  }
+
+  private static AuditFiles.Entry createEntry(int index) {
+    return new AuditFiles.Entry("a", createEvent(index));
+  }
+
+  @Test
+  void returnsNoAlteredEventAfterAnyFlippedBit() throws IOException {
+    AuditFiles files = new AuditFiles(directory, 1000);
+    files.appendEntries(List.of(createEntry(0), createEntry(1), createEntry(2)));
+    Path file = directory.resolve("audit.jsonl");
+    byte[] content = Files.readAllBytes(file);
+    for (int bit = 0; bit < 8 * content.length; bit++) {
+      byte[] damaged = content.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      Files.write(file, damaged);
+      assertThat(files.readEvents(_ -> true, 8))
+          .isNotEmpty()
+          .isSubsetOf(createEvent(0), createEvent(1), createEvent(2));
+    }
+  }
+
+  @Test
+  void returnsTheLatestEventsAlthoughOlderOnesWereAppendedAfterThem() throws IOException {
+    AuditFiles files = new AuditFiles(directory, 1000);
+    files.appendEntries(List.of(createEntry(8), createEntry(9), createEntry(9), createEntry(1)));
+    assertThat(files.readEvents(_ -> true, 2)).containsExactly(createEvent(8), createEvent(9));
   }
 
   @Test
   void keepsTheLatestEventsInBoundedFiles() throws IOException {
     AuditFiles files = new AuditFiles(directory, 1000);
     for (int index = 0; index < 100; index++) {
-      files.appendEvents(List.of(createEvent(index)));
+      files.appendEntries(List.of(createEntry(index)));
     }
-    assertThat(directory.toFile().listFiles()).hasSize(2).allMatch(file -> file.length() < 1200);
-    assertThat(files.readEvents(_ -> true, 8))
-        .isEqualTo(IntStream.range(92, 100).mapToObj(AuditFilesTest::createEvent).toList());
+    assertThat(directory.toFile().listFiles()).hasSize(2).allMatch(file -> file.length() < 1300);
+    assertThat(files.readEvents(_ -> true, 5))
+        .isEqualTo(IntStream.range(95, 100).mapToObj(AuditFilesTest::createEvent).toList());
   }
 
   @Test
   void skipsALineThatACrashHasCut() throws IOException {
     AuditFiles files = new AuditFiles(directory, 1000);
-    files.appendEvents(List.of(createEvent(0)));
+    files.appendEntries(List.of(createEntry(0)));
     Files.writeString(
         directory.resolve("audit.jsonl"), "\n{\"event_id\":\"1", StandardOpenOption.APPEND);
-    files.appendEvents(List.of(createEvent(2)));
+    files.appendEntries(List.of(createEntry(2)));
     assertThat(files.readEvents(_ -> true, 8)).containsExactly(createEvent(0), createEvent(2));
   }
 }
