@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -227,6 +228,26 @@ class BackupTest {
     assertThat(manifest)
         .contains("extended")
         .doesNotContain("127.0.0.1", "machine-", "holder_ids", cluster.getClientConfig().token());
+  }
+
+  @Test
+  @Order(3)
+  void givesConcurrentBackupsDistinctNumbers() {
+    Path location = SHARED.resolve("concurrent");
+    List<String> backupIds =
+        Stream.generate(() -> location)
+            .limit(6)
+            .gather(
+                Gatherers.mapConcurrent(
+                    6, each -> runBackupJob("create", each, "--snapshot=other")))
+            .map(BackupSummary::backupId)
+            .sorted()
+            .toList();
+    assertThat(backupIds)
+        .map(id -> Integer.parseInt(id, 0, 6, 10))
+        .containsExactly(1, 2, 3, 4, 5, 6);
+    assertThat(runBackupJob("verify", location).backupId()).isEqualTo(backupIds.getLast());
+    assertThat(location.resolve("running")).isEmptyDirectory();
   }
 
   @Test

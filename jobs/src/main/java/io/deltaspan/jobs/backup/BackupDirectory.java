@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -51,14 +52,42 @@ record BackupDirectory(FileStore store, String sourceId) {
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(200);
   private static final Pattern MANIFEST_KEY =
       Pattern.compile("manifests/(\\d{6}-job-\\d+)\\.json\\.gz");
+  private static final Pattern MARKER_KEY = Pattern.compile("running/(\\d{6}-job-\\d+)");
 
-  /** Returns the ids of the backups in {@code store}, the latest last. */
+  /** Returns the ids of the complete backups in {@code store}, the latest last. */
   static List<String> listBackupIds(FileStore store) throws IOException {
-    return store.listFiles("manifests").stream()
-        .map(file -> MANIFEST_KEY.matcher(file.key()))
+    return listIds(store, "manifests", MANIFEST_KEY);
+  }
+
+  private static List<String> listIds(FileStore store, String prefix, Pattern keyPattern)
+      throws IOException {
+    return store.listFiles(prefix).stream()
+        .map(file -> keyPattern.matcher(file.key()))
         .filter(Matcher::matches)
         .map(match -> match.group(1))
         .toList();
+  }
+
+  /**
+   * Returns the id of a job's backup. The first call takes the next number by writing the job's
+   * marker, and must not run concurrently with another job's.
+   */
+  String reserveBackupId(String jobId) throws IOException {
+    // A marker is deleted after its manifest is written, so this order misses no id.
+    TreeSet<String> ids = new TreeSet<>(listIds(store, "running", MARKER_KEY));
+    ids.addAll(listBackupIds(store));
+    String backupId = ids.stream().filter(id -> id.endsWith(jobId)).findAny().orElse(null);
+    if (backupId == null) {
+      int lastNumber = ids.isEmpty() ? 0 : Integer.parseInt(ids.getLast(), 0, 6, 10);
+      backupId = String.format(Locale.ROOT, "%06d-%s", lastNumber + 1, jobId);
+      store.writeFile("running/" + backupId, _ -> {});
+    }
+    return backupId;
+  }
+
+  /** Returns whether this node sees the directory in which the leader has reserved the job's id. */
+  boolean hasMarker(String jobId) throws IOException {
+    return listIds(store, "running", MARKER_KEY).stream().anyMatch(id -> id.endsWith(jobId));
   }
 
   static Manifest readManifest(FileStore store, String backupId) throws IOException {
@@ -78,11 +107,8 @@ record BackupDirectory(FileStore store, String sourceId) {
 
   /** Commits the backup of {@code job}, unless an earlier attempt has, and returns its id. */
   String writeManifest(JobStatus job, CatalogContents contents) throws IOException {
-    List<String> ids = listBackupIds(store);
-    String backupId = ids.stream().filter(id -> id.endsWith(job.jobId())).findAny().orElse(null);
-    if (backupId == null) {
-      int lastNumber = ids.isEmpty() ? 0 : Integer.parseInt(ids.getLast(), 0, 6, 10);
-      backupId = String.format(Locale.ROOT, "%06d-%s", lastNumber + 1, job.jobId());
+    String backupId = reserveBackupId(job.jobId());
+    if (store.findFile(getManifestKey(backupId)).isEmpty()) {
       Manifest manifest = new Manifest(FORMAT_VERSION, sourceId, job.submittedAtMillis(), contents);
       store.writeFile(
           getManifestKey(backupId),
@@ -95,6 +121,7 @@ record BackupDirectory(FileStore store, String sourceId) {
             gzip.finish();
           });
     }
+    store.deleteFile("running/" + backupId);
     return backupId;
   }
 

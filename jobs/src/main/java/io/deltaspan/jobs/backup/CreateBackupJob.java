@@ -1,5 +1,7 @@
 package io.deltaspan.jobs.backup;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.api.BackupRequest;
 import io.deltaspan.api.BackupSummary;
 import io.deltaspan.common.DeltaspanException;
@@ -44,6 +46,9 @@ final class CreateBackupJob extends BackupJob {
   /** Tasks follow the placement table of one artifact, so only a small batch may have several. */
   private static final long MAX_MIXED_BYTES = 64 << 20;
 
+  private final LoadingCache<String, Object> startLocks =
+      Caffeine.newBuilder().weakValues().build(_ -> new Object());
+
   CreateBackupJob(BackupServices services) {
     super(
         services,
@@ -75,18 +80,17 @@ final class CreateBackupJob extends BackupJob {
     return contents;
   }
 
-  /** Returns the file by which nodes check that they see the leader's directory. */
-  private static String getMarkerKey(JobRecord job) {
-    return "running/" + job.jobId();
+  /** The backups of a location get their numbers in the order in which they capture the catalog. */
+  private void startBackup(JobRecord job, Spec spec, BackupDirectory directory) throws IOException {
+    synchronized (startLocks.get(spec.location())) {
+      captureContents(job, spec);
+      directory.reserveBackupId(job.jobId());
+    }
   }
 
   @Override
   StagePlan planBatch(JobRecord job, Spec spec, @Nullable Detail previous) throws IOException {
     BackupCatalog catalog = services.catalog().get();
-    List<ArtifactEntry> order =
-        captureContents(job, spec).artifacts().stream()
-            .sorted(Comparator.comparingLong(ArtifactEntry::tableId))
-            .toList();
     String sourceId =
         previous != null
             ? previous.sourceId()
@@ -94,8 +98,12 @@ final class CreateBackupJob extends BackupJob {
                 .toString();
     BackupDirectory directory = new BackupDirectory(openStore(spec), sourceId);
     if (previous == null) {
-      directory.store().writeFile(getMarkerKey(job), _ -> {});
+      startBackup(job, spec, directory);
     }
+    List<ArtifactEntry> order =
+        captureContents(job, spec).artifacts().stream()
+            .sorted(Comparator.comparingLong(ArtifactEntry::tableId))
+            .toList();
     int start = previous == null ? 0 : previous.endPosition();
     int end = start;
     List<ArtifactEntry> artifacts = new ArrayList<>();
@@ -186,7 +194,7 @@ final class CreateBackupJob extends BackupJob {
       @Override
       public byte[] transferParts(List<PartBatch.Part> parts) throws IOException {
         FileStore store = directory.store();
-        if (!parts.isEmpty() && store.findFile(getMarkerKey(context.getJob())).isEmpty()) {
+        if (!parts.isEmpty() && !directory.hasMarker(context.getJob().jobId())) {
           throw new DeltaspanException(
               ErrorCode.INVALID_INPUT,
               "node %s cannot see the leader's files in %s; all nodes must share that directory"
@@ -214,7 +222,6 @@ final class CreateBackupJob extends BackupJob {
       throws IOException {
     CatalogContents contents = captureContents(job, spec);
     String backupId = directory.writeManifest(job.status(), contents);
-    directory.store().deleteFile(getMarkerKey(job));
     return summarizeBackup(spec, backupId, job.submittedAtMillis(), contents, totals);
   }
 }
