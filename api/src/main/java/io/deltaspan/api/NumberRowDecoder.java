@@ -28,7 +28,7 @@ final class NumberRowDecoder {
   ByteBuffer decodeBlock(ByteReader input) {
     int length = input.getVarInt();
     input.getBytes(text, length);
-    int lineCount = PatchedColumn.readLongs(input, column);
+    int lineCount = PatchedColumn.readLongs(input, column, 0);
     int columnCount = 0;
     for (int line = 0; line < lineCount; line++) {
       int tokenCount = Objects.checkIndex((int) column[line], MAX_LINE_TOKEN_COUNT + 1);
@@ -36,10 +36,10 @@ final class NumberRowDecoder {
       columnCount = Math.max(columnCount, tokenCount);
     }
     for (int index = 0; index < columnCount; index++) {
-      var _ = PatchedColumn.readLongs(input, column);
+      var _ = PatchedColumn.readLongs(input, column, 0);
       scatterColumn(shapes, index, lineCount);
       boolean hasDifferences = input.getByte() != 0;
-      int count = PatchedColumn.readLongs(input, column);
+      int count = PatchedColumn.readLongs(input, column, 0);
       for (int row = 1; hasDifferences && row < count; row++) {
         column[row] = column[row - 1] + (column[row] >>> 1 ^ -(column[row] & 1));
       }

@@ -95,21 +95,21 @@ public final class PatchedColumn {
 
   public static long[] readLongs(ByteReader input) {
     long[] values = new long[input.getVarInt()];
-    readBlocks(input, values, values.length);
+    readBlocks(input, values, 0, values.length);
     return values;
   }
 
-  /** Reads a column to the beginning of {@code output}, which must hold it; returns its length. */
-  public static int readLongs(ByteReader input, long[] output) {
-    int count = Objects.checkIndex(input.getVarInt(), output.length + 1);
-    readBlocks(input, output, count);
+  /** Reads a column to {@code output} from {@code offset}, and returns its length. */
+  public static int readLongs(ByteReader input, long[] output, int offset) {
+    int count = input.getVarInt();
+    readBlocks(input, output, Objects.checkFromIndexSize(offset, count, output.length), count);
     return count;
   }
 
-  private static void readBlocks(ByteReader input, long[] output, int count) {
+  private static void readBlocks(ByteReader input, long[] output, int offset, int count) {
     PatchedColumn codec = new PatchedColumn(count);
     for (int start = 0; start < count; start += BLOCK_LENGTH) {
-      codec.readBlock(input, output, start, Math.min(BLOCK_LENGTH, count - start));
+      codec.readBlock(input, output, offset + start, Math.min(BLOCK_LENGTH, count - start));
     }
   }
 
@@ -127,18 +127,28 @@ public final class PatchedColumn {
   }
 
   public static long[] readAscendingLongs(ByteReader input) {
-    long value = input.getLong();
+    long firstValue = input.getLong();
     long[] values = new long[input.getVarInt()];
-    PatchedColumn codec = new PatchedColumn(values.length);
-    for (int start = 0; start < values.length; start += BLOCK_LENGTH) {
-      int end = Math.min(start + BLOCK_LENGTH, values.length);
-      codec.readBlock(input, values, start, end - start);
+    readGaps(input, firstValue, values, 0, values.length);
+    return values;
+  }
+
+  /** Reads an ascending column to {@code output} from {@code offset}. */
+  public static void readAscendingLongs(ByteReader input, long[] output, int offset) {
+    long firstValue = input.getLong();
+    readGaps(input, firstValue, output, offset, input.getVarInt());
+  }
+
+  private static void readGaps(ByteReader input, long value, long[] output, int offset, int count) {
+    PatchedColumn codec = new PatchedColumn(count);
+    for (int start = offset; start < offset + count; start += BLOCK_LENGTH) {
+      int end = Math.min(start + BLOCK_LENGTH, offset + count);
+      codec.readBlock(input, output, start, end - start);
       for (int index = start; index < end; index++) {
-        value += values[index];
-        values[index] = value;
+        value += output[index];
+        output[index] = value;
       }
     }
-    return values;
   }
 
   public static int[] readAscendingInts(ByteReader input) {

@@ -3,6 +3,7 @@ package io.deltaspan.ingest.records;
 import io.deltaspan.common.AscendingIds;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
+import io.deltaspan.common.PatchedColumn;
 import io.deltaspan.common.RadixSort;
 import io.deltaspan.common.SpillBuffer;
 import io.deltaspan.common.SpillStore;
@@ -83,8 +84,9 @@ public final class RowPartitions {
                         .putVarLong(columns[0][from])
                         .putVarLong(columns[0][to - 1] - columns[0][from])
                         .putVarLong(to - (long) from);
-                    for (long[] column : columns) {
-                      block.putPackedLongs(column, from, to);
+                    PatchedColumn.writeAscendingLongs(block, columns[0], from, to);
+                    for (int column = 1; column < columns.length; column++) {
+                      PatchedColumn.writeLongs(block, columns[column], from, to);
                     }
                     outbox
                         .beginRecord(rankOfPartition.applyAsInt(partition))
@@ -184,8 +186,9 @@ public final class RowPartitions {
     long[][] columns = new long[columnCount][rowCount];
     int start = 0;
     for (Block block : blocks) {
-      for (long[] column : columns) {
-        block.columns.getPackedBlocks(column, start, block.columns.getVarInt());
+      PatchedColumn.readAscendingLongs(block.columns, columns[0], start);
+      for (int column = 1; column < columnCount; column++) {
+        var _ = PatchedColumn.readLongs(block.columns, columns[column], start);
       }
       start += block.rowCount;
     }
