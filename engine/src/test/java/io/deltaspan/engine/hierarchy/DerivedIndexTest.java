@@ -283,6 +283,29 @@ class DerivedIndexTest {
     return variant == Variant.ONE_WAY ? 800_000 : 1_500_000;
   }
 
+  @ParameterizedTest
+  @EnumSource(Variant.class)
+  void refreshBuildsSeveralLevelsOfItsBaseInOneStage(Variant variant) {
+    SplittableRandom random = new SplittableRandom(variant.name().hashCode());
+    TestGraph graph = PrunedShapesTest.generateGraph("transport", 13, variant);
+    Chain chain =
+        new Chain(
+            graph,
+            TestJobs.partitionGraph(graph, new PartitionOptions(0, 120)),
+            getThreeLevelBudget(variant));
+    int levelCount = chain.jobs.countLevels();
+    for (int night = 0; night < 2; night++) {
+      for (int cell = 0; cell < chain.countCells(); cell++) {
+        int[] rows = chain.graph.listRows(cell);
+        chain.graph.closeRow(rows[random.nextInt(rows.length)]);
+      }
+      TestBuild build = chain.deriveAndVerify(random, 0);
+      assertThat(chain.jobs.countLevels()).isEqualTo(levelCount);
+      assertThat(build.stages).noneMatch(BuildStage::keepsLevels);
+      assertThat(build.stages.get(1).lastLevel()).isGreaterThan(1);
+    }
+  }
+
   /** Opens groups, keeps them open and closes them again, also without a changed cell. */
   @ParameterizedTest
   @EnumSource(Variant.class)

@@ -44,6 +44,9 @@ final class TestBuild {
   private final long budgetBytes;
   private final BuildPlanner planner;
 
+  /** The base of a build that writes all parts. */
+  private @Nullable IndexSummary baseSummary;
+
   TestBuild(TestSnapshot snapshot, int workerCount, long budgetBytes) {
     this.snapshot = snapshot;
     this.workerCount = workerCount;
@@ -80,6 +83,7 @@ final class TestBuild {
     }
     IndexSummary summary = IndexSummary.load(base.index(), layout.countCells());
     if (!BuildPlanner.canUpdate(summary, layout, changedCells)) {
+      baseSummary = summary;
       return buildIndex(graph);
     }
     Pruning pruning = summary.getUpdate().pruning();
@@ -139,11 +143,13 @@ final class TestBuild {
         output.writePart(part, previous.readPart(part));
       }
     }
-    return stage.isLast()
-        ? new IndexedJobs(
-            graph, snapshot, output, BuildTasks.decodeOutput(totals, WorkCounters.ZERO))
-        : runStages(
-            graph, planner.planNextStage(stage, BuildTasks.decodeSizes(totals)), output, null);
+    if (stage.isLast()) {
+      return new IndexedJobs(
+          graph, snapshot, output, BuildTasks.decodeOutput(totals, WorkCounters.ZERO));
+    }
+    BuildStage next = planner.planNextStage(stage, BuildTasks.decodeSizes(totals));
+    return runStages(
+        graph, baseSummary == null ? next : planner.adoptLevels(next, baseSummary), output, null);
   }
 
   private static PartSource recordReads(PartSource parts, Set<Integer> partIds) {

@@ -149,8 +149,17 @@ final class IndexStages {
               last.artifactId());
       case NEXT_LEVEL ->
           planTasks(
-              Objects.requireNonNull(checkpoint.next()), last.artifactId(), 0, checkpoint.totals());
+              adoptLevels(Objects.requireNonNull(checkpoint.next())),
+              last.artifactId(),
+              0,
+              checkpoint.totals());
     };
+  }
+
+  private BuildStage adoptLevels(BuildStage next) {
+    return base.filter(_ -> next.firstLevel() == 1 && draft.getPlan().decodeHalvingCount() == 0)
+        .map(found -> planner.adoptLevels(next, found.loadSummary(layout.countCells())))
+        .orElse(next);
   }
 
   private StagePlan planPruningUpdate() {

@@ -5,8 +5,10 @@ import io.deltaspan.engine.hierarchy.IndexSummary;
 import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.TopGraphStripes;
 import io.deltaspan.engine.hierarchy.prune.Pruning;
+import io.deltaspan.engine.hierarchy.stage.BuildStage.Unit;
 import io.deltaspan.format.index.CellGroups;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Plans the task stages of an index build: one per level while that has work for several nodes, and
- * a last one whose single task builds the remaining levels. A local change has only that one.
+ * Plans the task stages of an index build. Without a base, each level is planned from the sizes of
+ * the one below, and is a stage. If the levels are known, a stage builds several as subtrees, and a
+ * local change has only one stage (journal/index-stages.md).
  *
  * @param nodeWorkerCount the least workers of any node
  * @param memoryBudgetBytes the smallest memory budget of any worker
@@ -38,9 +41,25 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
   /** More pieces leave more to the serial end of a contraction. */
   private static final int MAX_TASK_THREAD_COUNT = 8;
 
+  /**
+   * A stage waits for its slowest node and disk, which costs about this per node, up to a limit.
+   */
+  private static final long STAGE_NANOS_PER_NODE = 10_000_000;
+
+  private static final long MAX_STAGE_NANOS = 500_000_000;
+
+  /** The cores below a subtree's root are read ahead, and may take this much per arc. */
+  private static final int BYTES_PER_SUBTREE_ARC = 64;
+
+  /** A base's levels suit a first level whose arcs differ from its own by at most this factor. */
+  private static final double MAX_ADOPTED_ARC_RATIO = 1.5;
+
   /** Returns the first stage of a build that writes all parts. */
   public BuildStage planFullBuild(SnapshotLayout layout) {
-    int cellCount = layout.countCells();
+    return planFullBuild(layout.countCells(), Pruning.selectPruning(layout));
+  }
+
+  BuildStage planFullBuild(int cellCount, Pruning pruning) {
     BitSet cells = new BitSet();
     cells.set(0, cellCount);
     return new BuildStage(
@@ -50,11 +69,13 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         BuildStage.NO_OPEN_LEVEL,
         List.of(),
         false,
-        Pruning.selectPruning(layout),
+        pruning,
+        0,
         0,
         false,
         0,
         Map.of(),
+        new byte[0],
         countThreads(cellCount));
   }
 
@@ -82,7 +103,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
             .put(update.findPart(level, group), base.levels.get(level - 1).groupArcCounts()[group]);
       }
     }
-    return planUpdateLevel(update, 0);
+    return planKnownLevel(update, 0);
   }
 
   private static BuildStage createUpdate(IndexSummary base, BitSet changedCells, int openLevel) {
@@ -95,28 +116,95 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
         true,
         base.getUpdate().pruning(),
         0,
+        0,
         false,
         base.getUpdate().stripeCount(),
         new TreeMap<>(),
+        new byte[0],
         1);
   }
 
-  private BuildStage planUpdateLevel(BuildStage update, int level) {
-    boolean isLast =
-        IntStream.rangeClosed(level, update.levels().size())
-            .allMatch(upper -> update.listUnits(upper).size() <= MAX_LAST_STAGE_WIDTH);
-    return !isLast && update.listUnits(level).isEmpty()
-        ? planUpdateLevel(update, level + 1)
-        : planStage(
-            update, update.levels(), level, isLast, update.stripeCount(), update.groupArcCounts());
+  /**
+   * Returns a replacement for {@code planned} that has the levels of {@code base}, if {@code
+   * planned} is the first level of a full build and resembles that of {@code base}.
+   */
+  public BuildStage adoptLevels(BuildStage planned, IndexSummary base) {
+    IndexLevel first = base.levels.getFirst();
+    if (planned.firstLevel() != 1
+        || planned.stripeCount() > 0
+        || base.update == null
+        || !Arrays.equals(first.groups().firstMembers(), planned.getGroups(1).firstMembers())) {
+      return planned;
+    }
+    long arcCount = planned.groupArcCounts().values().stream().mapToLong(count -> count).sum();
+    double ratio = (double) arcCount / (double) first.countInputArcs();
+    if (!(Math.max(ratio, 1 / ratio) <= MAX_ADOPTED_ARC_RATIO)) {
+      return planned;
+    }
+    Map<Integer, Long> groupArcCounts = new TreeMap<>(planned.groupArcCounts());
+    base.update
+        .groupSizes()
+        .forEach(size -> groupArcCounts.putIfAbsent(size.partIndex(), size.inputArcCount()));
+    return planKnownLevel(
+        planned.withLevels(
+            base.levels.stream().map(IndexLevel::groups).toList(),
+            base.update.stripeCount(),
+            groupArcCounts),
+        1);
   }
 
-  /** Returns the stage after {@code finished}, whose {@code sizes} ascend by part. */
-  public BuildStage planNextStage(BuildStage finished, List<PartSize> sizes) {
-    int level = finished.firstLevel();
+  /** Returns the stage that begins at {@code level}, or at the next one that has changed. */
+  private BuildStage planKnownLevel(BuildStage build, int level) {
+    int topLevel = build.levels().size();
+    int maxWidth = build.keepsLevels() ? MAX_LAST_STAGE_WIDTH : 1;
+    if (IntStream.rangeClosed(level, topLevel)
+        .allMatch(upper -> build.listUnits(upper).size() <= maxWidth)) {
+      return planLastStage(build, level);
+    }
+    if (build.listUnits(level).isEmpty()) {
+      return planKnownLevel(build, level + 1);
+    }
+    int lastClosedLevel = Math.min(topLevel, build.openLevel() - 1);
+    int lastLevel = level;
+    while (level > 0
+        && lastLevel < lastClosedLevel
+        && hasSmallSubtrees(build, level, lastLevel + 1)) {
+      lastLevel++;
+    }
+    int taskCount = build.listUnits(lastLevel).size();
+    if (taskCount == 1 && lastLevel == lastClosedLevel) {
+      return planLastStage(build, level);
+    }
+    int stripeLevelCount = lastLevel == topLevel ? 1 : 0;
+    return build.withTasks(level, lastLevel + stripeLevelCount, false, countThreads(taskCount));
+  }
+
+  /** Returns whether one node builds the groups below each root sooner than a stage ends. */
+  private boolean hasSmallSubtrees(BuildStage build, int level, int rootLevel) {
+    long stageNanos =
+        Math.min(MAX_STAGE_NANOS, STAGE_NANOS_PER_NODE * workerCount / nodeWorkerCount);
+    for (List<Unit> subtree : build.listSubtrees(level, rootLevel)) {
+      long arcCount =
+          subtree.stream()
+              .filter(unit -> unit.level() < rootLevel)
+              .mapToLong(build::getGroupArcCount)
+              .sum();
+      long arcsPerThread = arcCount / Math.min(nodeWorkerCount, MAX_TASK_THREAD_COUNT);
+      if (OpenLevelSelector.estimateContractionNanos(arcsPerThread) > stageNanos
+          || BYTES_PER_SUBTREE_ARC * arcsPerThread > memoryBudgetBytes) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the stage after {@code previous}, whose {@code sizes} ascend by part. */
+  public BuildStage planNextStage(BuildStage previous, List<PartSize> sizes) {
+    int level = previous.lastLevel();
+    BuildStage finished = level == 0 ? previous : previous.addGroupSizes(sizes);
     List<CellGroups> levels = finished.levels();
-    if (finished.keepsLevels()) {
-      return planUpdateLevel(finished, level + 1);
+    if (finished.stripeCount() > 0) {
+      return planKnownLevel(finished, level + 1);
     }
     LevelPlanner planner = new LevelPlanner(workerCount, memoryBudgetBytes);
     long[] arcCounts = sizes.stream().mapToLong(PartSize::arcCount).toArray();
@@ -141,7 +229,9 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
     }
     return extended.getLast().countGroups() == 1
         ? planTop(finished, extended, level + 1, memoryBytes / TOP_SHRINKAGE, groupArcCounts)
-        : planStage(finished, extended, level + 1, false, 0, groupArcCounts);
+        : finished
+            .withLevels(extended, 0, groupArcCounts)
+            .withTasks(level + 1, level + 1, false, countThreads(extended.getLast().countGroups()));
   }
 
   private BuildStage planTop(
@@ -151,35 +241,11 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
       long topBytes,
       Map<Integer, Long> groupArcCounts) {
     int stripeCount = TopGraphStripes.countStripes(topBytes, levels.getLast().countGroups());
-    return planStage(finished, levels, level, true, stripeCount, groupArcCounts);
+    return planLastStage(finished.withLevels(levels, stripeCount, groupArcCounts), level);
   }
 
-  private BuildStage planStage(
-      BuildStage finished,
-      List<CellGroups> levels,
-      int level,
-      boolean isLast,
-      int stripeCount,
-      Map<Integer, Long> groupArcCounts) {
-    int taskCount =
-        isLast
-            ? 1
-            : finished.keepsLevels()
-                ? finished.listChanged(level).length
-                : levels.getLast().countGroups();
-    return new BuildStage(
-        finished.cellCount(),
-        finished.changedCells(),
-        finished.staleParts(),
-        finished.openLevel(),
-        levels,
-        finished.keepsLevels(),
-        finished.pruning(),
-        level,
-        isLast,
-        stripeCount,
-        groupArcCounts,
-        countThreads(taskCount));
+  private BuildStage planLastStage(BuildStage build, int level) {
+    return build.withTasks(level, build.levels().size() + 1, true, countThreads(1));
   }
 
   private int countThreads(int taskCount) {

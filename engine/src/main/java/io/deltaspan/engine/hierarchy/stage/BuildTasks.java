@@ -16,7 +16,10 @@ import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The tasks of a {@link BuildStage}. Its totals are the {@link PartSize}s of the written parts. */
@@ -41,11 +44,10 @@ public final class BuildTasks implements TaskSet {
     this.stage = stage;
     this.inputs = inputs;
     this.cache = cache;
-    int stripeLevel = stage.levels().size() + 1;
-    if (stage.isLast() && stage.firstLevel() < stripeLevel) {
+    if (stage.isLast() && stage.firstLevel() != stage.lastLevel()) {
       works.add(
           new Work(
-              IntStream.rangeClosed(stage.firstLevel(), stripeLevel)
+              IntStream.rangeClosed(stage.firstLevel(), stage.lastLevel())
                   .boxed()
                   .flatMap(level -> stage.listUnits(level).stream())
                   .toList(),
@@ -53,29 +55,37 @@ public final class BuildTasks implements TaskSet {
     } else {
       // The groups follow the summary, and no layer has a gap.
       boolean needsSummary = stage.isLast() || (stage.firstLevel() == 1 && !stage.keepsLevels());
-      for (Unit unit : stage.listUnits(stage.firstLevel())) {
-        works.add(new Work(List.of(unit), needsSummary && works.isEmpty()));
+      for (List<Unit> units : stage.listSubtrees(stage.firstLevel(), stage.lastLevel())) {
+        works.add(new Work(units, needsSummary && works.isEmpty()));
       }
     }
   }
 
   @Override
   public List<Task> listTasks() {
-    return works.stream()
-        .map(
-            work ->
-                new Task(
-                    work.units().isEmpty()
-                        ? stage.cellCount()
-                        : stage.findHome(work.units().getFirst()),
-                    IntStream.concat(
-                            work.units().stream().flatMapToInt(stage::streamParts),
-                            work.writesSummary()
-                                ? IntStream.of(stage.cellCount())
-                                : IntStream.empty())
-                        .toArray(),
-                    1 + work.units().stream().mapToLong(this::countEdges).sum()))
-        .toList();
+    Set<Integer> homeNodeIds = new HashSet<>();
+    List<Task> tasks = new ArrayList<>();
+    for (Work work : works) {
+      tasks.add(
+          new Task(
+              selectHome(work, homeNodeIds),
+              IntStream.concat(
+                      work.units().stream().flatMapToInt(stage::streamParts),
+                      work.writesSummary() ? IntStream.of(stage.cellCount()) : IntStream.empty())
+                  .toArray(),
+              1 + work.units().stream().mapToLong(this::countEdges).sum()));
+    }
+    return tasks;
+  }
+
+  /** A subtree uses all threads of its node, so it prefers one that is not in {@code usedIds}. */
+  private int selectHome(Work work, Set<Integer> usedIds) {
+    for (Unit unit : work.units().size() > 1 ? work.units() : List.<Unit>of()) {
+      if (usedIds.add(node.listReplicaNodeIds(stage.findHome(unit))[0])) {
+        return stage.findHome(unit);
+      }
+    }
+    return work.units().isEmpty() ? stage.cellCount() : stage.findHome(work.units().getFirst());
   }
 
   @Override
@@ -87,22 +97,24 @@ public final class BuildTasks implements TaskSet {
   private long countEdges(Unit unit) {
     return unit.level() == 0
         ? inputs.layout().countDecodedEdges(unit.index())
-        : stage.groupArcCounts().getOrDefault(stage.findPart(unit.level(), unit.index()), 0L);
+        : stage.getGroupArcCount(unit);
   }
 
-  /** The cells of a task are contracted at once, and then few groups at a time. */
+  /** The cells of a task are contracted at once, and then as many groups as it has threads. */
   @Override
   public long estimateMemoryBytes(int taskIndex) {
+    List<Unit> units = works.get(taskIndex).units();
     long cellBytes = 0;
-    long groupBytes = 0;
-    for (Unit unit : works.get(taskIndex).units()) {
-      if (unit.level() == 0) {
-        cellBytes += estimateCellBytes(inputs.layout(), countEdges(unit));
-      } else {
-        groupBytes = Math.max(groupBytes, LevelPlanner.BYTES_PER_GROUP_ARC * countEdges(unit));
-      }
+    long groupArcCount = 0;
+    for (List<Unit> level : units.stream().collect(Collectors.groupingBy(Unit::level)).values()) {
+      long maxCount = level.stream().mapToLong(stage::getGroupArcCount).max().orElseThrow();
+      groupArcCount =
+          Math.max(groupArcCount, maxCount * Math.min(level.size(), stage.threadCount()));
     }
-    return cellBytes + groupBytes;
+    for (Unit unit : units) {
+      cellBytes += unit.level() == 0 ? estimateCellBytes(inputs.layout(), countEdges(unit)) : 0;
+    }
+    return cellBytes + LevelPlanner.BYTES_PER_GROUP_ARC * groupArcCount;
   }
 
   /** Returns the memory for contracting a cell of {@code edgeCount} edges. */
@@ -122,7 +134,9 @@ public final class BuildTasks implements TaskSet {
       PartSize top = new IndexSummary(content).top.size;
       new PartSize(partIndex, 0, top.vertexCount(), top.arcCount(), top.memoryBytes())
           .write(output);
-    } else if (!stage.isLast() && partIndex != stage.cellCount()) {
+    } else if (!stage.isLast()
+        && partIndex != stage.cellCount()
+        && partIndex < stage.findPart(stage.levels().size() + 1, 0)) {
       PartSize.read(IndexSections.open(content, "index").part().openSection(BuiltPart.SIZE_SECTION))
           .write(output);
     }

@@ -1,5 +1,6 @@
 package io.deltaspan.engine.hierarchy.stage;
 
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.Futures;
 import io.deltaspan.engine.hierarchy.IndexLevel;
 import io.deltaspan.engine.hierarchy.IndexSummary;
@@ -66,9 +67,6 @@ final class SubtreeBuilder {
     List<CompletableFuture<?>> steps = new ArrayList<>();
     work.units().forEach(unit -> steps.add(startUnit(unit)));
     cores.clear();
-    if (work.writesSummary() && stage.isLast()) {
-      steps.add(readSizes());
-    }
     CompletableFuture<?> all = CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new));
     threads.runUntil(all);
     var _ = Futures.awaitResult(all);
@@ -192,23 +190,9 @@ final class SubtreeBuilder {
         top.beginPart(inputs.layout().directed()).encode());
   }
 
-  /** Adds the sizes of the groups that earlier stages have written. */
-  private CompletableFuture<?> readSizes() {
-    List<CompletableFuture<PartSize>> reads = new ArrayList<>();
-    for (int level = 1; level < stage.firstLevel(); level++) {
-      for (int group : stage.listChanged(level)) {
-        int part = stage.findPart(level, group);
-        reads.add(startRead(() -> sizes.computeIfAbsent(part, this::readSize)));
-      }
-    }
-    return Futures.collectResults(reads);
-  }
-
-  private PartSize readSize(int part) {
-    return BuiltPart.readSize(inputs.getPrevious(), part);
-  }
-
   private byte[] encodeSummary() {
+    PartSize.readAll(new ByteReader(stage.groupSizes()))
+        .forEach(size -> sizes.putIfAbsent(size.partIndex(), size));
     if (stage.keepsLevels()) {
       IndexSummary.load(inputs.getPrevious(), stage.cellCount())
           .getUpdate()
@@ -226,7 +210,8 @@ final class SubtreeBuilder {
             stage.pruning(),
             inputs.layout().hubCount(),
             IndexSummary.describeFormat(inputs.layout()),
-            List.copyOf(sizes.tailMap(stage.cellCount()).values()));
+            List.copyOf(
+                sizes.subMap(stage.cellCount(), stage.findPart(levels.size() + 1, 0)).values()));
     return stage.keepsLevels()
         ? IndexSummary.encodeUpdated(
             levels, update, stage.listChanged(0).length, stage.listOpenParts())

@@ -8,6 +8,7 @@ import io.deltaspan.engine.hierarchy.PartSize;
 import io.deltaspan.engine.hierarchy.prune.Pruning;
 import io.deltaspan.format.index.CellGroups;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -77,6 +78,36 @@ class OpenLevelSelectorTest {
   void contractsGroupsThatFewWorkersWouldSearchForLonger() {
     assertThat(planUpdate(new BuildPlanner(2, 2, 8L << 30), WITH_EXPANDER, 1).listOpenParts())
         .isEmpty();
+  }
+
+  /** Returns the levels that each stage after the cells writes, and its tasks. */
+  private static List<String> describeFullBuild(IndexSummary base, long cellArcCount) {
+    BuildPlanner planner = new BuildPlanner(800, 8, 2L << 30);
+    BuildStage stage =
+        planner.adoptLevels(
+            planner.planNextStage(
+                planner.planFullBuild(CELL_COUNT, Pruning.NONE),
+                IntStream.range(0, CELL_COUNT)
+                    .mapToObj(cell -> new PartSize(cell, 0, 2500, cellArcCount, 0))
+                    .toList()),
+            base);
+    List<String> stages = new ArrayList<>();
+    for (; !stage.isLast(); stage = planner.planNextStage(stage, List.of())) {
+      int taskCount = stage.listSubtrees(stage.firstLevel(), stage.lastLevel()).size();
+      stages.add("%d to %d in %d".formatted(stage.firstLevel(), stage.lastLevel(), taskCount));
+      if (stage.stripeCount() == 0) {
+        break;
+      }
+    }
+    return stages;
+  }
+
+  @Test
+  void refreshBuildsTheLevelsOfASimilarBaseAsSubtrees() {
+    IndexSummary base = createSummary(Arrays.copyOf(WITH_EXPANDER, 4));
+    // Level 5 is the stripes of the top graph.
+    assertThat(describeFullBuild(base, 22_000)).containsExactly("1 to 3 in 32", "4 to 5 in 8");
+    assertThat(describeFullBuild(base, 10_000)).containsExactly("1 to 1 in 512");
   }
 
   @Test
