@@ -2,6 +2,7 @@ package io.deltaspan.query.result;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.control.model.SnapshotRecord;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +89,12 @@ public final class VertexResolver {
   private static final int MAX_CALL_SIZE = 4096;
   private static final int MAX_PENDING_VALUE_COUNT = 16 * MAX_CALL_SIZE;
 
+  // Lists of these sizes are cached: they are depots and targets, which every what-if repeats.
+  private static final int MIN_CACHED_COUNT = 64;
+  private static final int MAX_CACHED_COUNT = 100_000;
+
   private final ScatterGather replicaNodes;
+  private final LookupCache cache;
   private final ArtifactReader artifacts;
   private final ScatterGather.Service<Lookup, long[]> resolving;
   private final ScatterGather.Service<Lookup, String[]> nameReading;
@@ -102,6 +109,7 @@ public final class VertexResolver {
       ScatterGather replicaNodes, ArtifactReader artifacts, ReadResources resources) {
     this.replicaNodes = replicaNodes;
     this.artifacts = artifacts;
+    cache = new LookupCache(replicaNodes, artifacts);
     resolving =
         replicaNodes.registerService(
             RESOLVE, lookup -> resources.lookups().submitTask(0, () -> readAddresses(lookup)));
@@ -185,7 +193,8 @@ public final class VertexResolver {
       String role,
       List<String> texts,
       @Nullable Consumer<String> skipListener) {
-    long[] addresses = findAddresses(snapshot, texts);
+    boolean usesCache = texts.size() >= MIN_CACHED_COUNT && texts.size() <= MAX_CACHED_COUNT;
+    long[] addresses = findAddresses(snapshot, texts, usesCache);
     int[] unknown =
         IntStream.range(0, addresses.length)
             .filter(index -> addresses[index] == VertexAddress.ABSENT)
@@ -218,38 +227,92 @@ public final class VertexResolver {
    * object per id while it runs.
    */
   public long[] findAddresses(SnapshotRecord snapshot, List<String> texts) {
+    return findAddresses(snapshot, texts, false);
+  }
+
+  private long[] findAddresses(SnapshotRecord snapshot, List<String> texts, boolean usesCache) {
     LoadDetail detail = decodeDetail(snapshot);
     TextIds textIds = detail.textIds();
-    long[] addresses = new long[texts.size()];
-    BitSet unknown = new BitSet();
-    for (int index = 0; index < addresses.length; index++) {
+    long[] keys = new long[texts.size()];
+    BitSet invalid = new BitSet();
+    for (int index = 0; index < keys.length; index++) {
       String text = texts.get(index);
       if (textIds == null && !UserValues.isId(text)) {
-        unknown.set(index);
+        invalid.set(index);
       } else {
-        addresses[index] = textIds == null ? Long.parseLong(text) : textIds.computeKey(text);
+        keys[index] = textIds == null ? Long.parseLong(text) : textIds.computeKey(text);
       }
     }
+    SnapshotLayout layout = detail.layout();
+    long[] addresses =
+        usesCache
+            ? lookUpCachedKeys(snapshot, layout, keys)
+            : lookUpKeys(snapshot, keys, layout::getDirectoryPart, layout.directoryOverlayPart());
+    invalid.stream().forEach(index -> addresses[index] = VertexAddress.ABSENT);
+    if (textIds == null) {
+      return addresses;
+    }
+    Supplier<long[]> check = () -> checkNames(snapshot, textIds, texts, addresses);
+    if (!usesCache) {
+      return check.get();
+    }
+    ByteWriter input = new ByteWriter().putPackedLongs(addresses);
+    texts.forEach(input::putString);
+    return cache.getValues(
+        new BlobId(snapshot.load().artifactId(), textIds.firstPart()),
+        Arrays.stream(addresses)
+            .filter(address -> address != VertexAddress.ABSENT)
+            .mapToInt(address -> findNamePart(textIds, address)),
+        input,
+        check);
+  }
+
+  private long[] lookUpKeys(
+      SnapshotRecord snapshot, long[] keys, LongToIntFunction partOfKey, int overlayPart) {
+    long[] addresses = new long[keys.length];
     callReplicaNodes(
         snapshot,
         resolving,
-        addresses,
-        detail.layout()::getDirectoryPart,
+        keys,
+        partOfKey,
+        overlayPart,
         (found, position, index) -> addresses[index] = found[position]);
-    if (textIds != null) {
-      // A name that is not in the snapshot may share its key with one that is.
-      int[] found =
-          IntStream.range(0, addresses.length)
-              .filter(index -> addresses[index] != VertexAddress.ABSENT)
-              .toArray();
-      visitNames(
-          snapshot,
-          textIds,
-          Arrays.stream(found).mapToLong(index -> addresses[index]).toArray(),
-          (names, position, index) ->
-              unknown.set(found[index], !names[position].equals(texts.get(found[index]))));
+    return addresses;
+  }
+
+  /** Only the shards' addresses are cached, since every new link changes the overlay. */
+  private long[] lookUpCachedKeys(SnapshotRecord snapshot, SnapshotLayout layout, long[] keys) {
+    long[] addresses =
+        cache.getValues(
+            new BlobId(snapshot.load().artifactId(), layout.getDirectoryShardPart(0)),
+            Arrays.stream(keys).mapToInt(layout::getDirectoryPart),
+            new ByteWriter().putPackedLongs(keys),
+            () -> lookUpKeys(snapshot, keys, layout::getDirectoryPart, 0));
+    if (layout.directoryOverlayPart() != 0) {
+      long[] moved = lookUpKeys(snapshot, keys, _ -> layout.directoryOverlayPart(), 0);
+      Arrays.setAll(
+          addresses,
+          index -> moved[index] == VertexAddress.ABSENT ? addresses[index] : moved[index]);
     }
-    unknown.stream().forEach(index -> addresses[index] = VertexAddress.ABSENT);
+    return addresses;
+  }
+
+  /** Clears the {@code addresses} of those {@code texts} that only share their key with a name. */
+  private long[] checkNames(
+      SnapshotRecord snapshot, TextIds textIds, List<String> texts, long[] addresses) {
+    int[] found =
+        IntStream.range(0, addresses.length)
+            .filter(index -> addresses[index] != VertexAddress.ABSENT)
+            .toArray();
+    visitNames(
+        snapshot,
+        textIds,
+        Arrays.stream(found).mapToLong(index -> addresses[index]).toArray(),
+        (names, position, index) -> {
+          if (!names[position].equals(texts.get(found[index]))) {
+            addresses[found[index]] = VertexAddress.ABSENT;
+          }
+        });
     return addresses;
   }
 
@@ -272,11 +335,11 @@ public final class VertexResolver {
   private void visitNames(
       SnapshotRecord snapshot, TextIds textIds, long[] addresses, ResponseSink<String[]> sink) {
     callReplicaNodes(
-        snapshot,
-        nameReading,
-        addresses,
-        address -> textIds.firstPart() + VertexAddress.getCellIndex(address),
-        sink);
+        snapshot, nameReading, addresses, address -> findNamePart(textIds, address), 0, sink);
+  }
+
+  private static int findNamePart(TextIds textIds, long address) {
+    return textIds.firstPart() + VertexAddress.getCellIndex(address);
   }
 
   /** Looks up {@code values} by requests to {@code service} on the replica nodes of their parts. */
@@ -285,6 +348,7 @@ public final class VertexResolver {
       ScatterGather.Service<Lookup, T> service,
       long[] values,
       LongToIntFunction partOfValue,
+      int overlayPart,
       ResponseSink<T> sink) {
     Int2ObjectMap<IntArrayList> openBatchOfPart = new Int2ObjectOpenHashMap<>();
     List<IntArrayList> batches = new ArrayList<>();
@@ -298,7 +362,6 @@ public final class VertexResolver {
       }
       batch.add(index);
     }
-    int overlayPart = decodeDetail(snapshot).layout().directoryOverlayPart();
     for (int start = 0; start < batches.size(); ) {
       List<ScatterGather.Request<Lookup>> requests = new ArrayList<>();
       for (int valueCount = 0;
