@@ -181,7 +181,10 @@ class PrunePlan(Model):
 
 
 class Node(Model):
-    """``fault`` names what is wrong with its machine, and ``fault_detail`` the measurement."""
+    """``fault`` names what is wrong with its machine, and ``fault_detail`` the measurement.
+
+    ``speed_percent`` is set while it gets much less processor time than the median node.
+    """
 
     id: int
     machine: str
@@ -194,6 +197,7 @@ class Node(Model):
     disk_bytes: int
     fault: str | None = None
     fault_detail: str | None = None
+    speed_percent: int | None = None
 
 
 class ClusterStatus(Model):

@@ -40,7 +40,8 @@ public record ClusterStatus(
    * {@code fault} is absent, or slow_disk, hung_disk, failing_disk, full_disk, slow_node,
    * slow_link, packet_loss or broken_link, and {@code faultDetail} its measurement. {@code
    * memoryBytes} is the budget of its jobs and caches, and {@code diskBytes} the size of its file
-   * system. {@code zone} is the machine's name if none was given.
+   * system. {@code zone} is the machine's name if none was given. {@code speedPercent} is present
+   * while the node gets much less processor time than the median node, and so less work.
    */
   public record Node(
       int id,
@@ -57,5 +58,6 @@ public record ClusterStatus(
       long memoryBytes,
       long diskBytes,
       @Nullable String fault,
-      @Nullable String faultDetail) {}
+      @Nullable String faultDetail,
+      @Nullable Integer speedPercent) {}
 }

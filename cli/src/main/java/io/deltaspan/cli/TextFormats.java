@@ -162,6 +162,14 @@ final class TextFormats {
                 "machine %s: %s: %s".formatted(node.machine(), node.fault(), node.faultDetail()))
         .distinct()
         .forEach(line -> fields.addRow("fault", line));
+    status.nodes().stream()
+        .filter(node -> node.speedPercent() != null)
+        .map(
+            node ->
+                "machine %s: %d%% of the median processor time"
+                    .formatted(node.machine(), node.speedPercent()))
+        .distinct()
+        .forEach(line -> fields.addRow("slow", line));
     return table + "\n\n" + fields;
   }
 }

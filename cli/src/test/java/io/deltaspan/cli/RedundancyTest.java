@@ -38,6 +38,7 @@ class RedundancyTest {
                         1,
                         1,
                         null,
+                        null,
                         null))
             .toList();
     return new ClusterStatus(

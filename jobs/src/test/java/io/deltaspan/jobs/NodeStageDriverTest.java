@@ -99,7 +99,7 @@ class NodeStageDriverTest {
         null,
         List.of(new ArtifactRecord(INDEX_ID, 3, false, table, Map.of(), null)),
         Map.of(),
-        List.of(new NodeRecord(node, NodeRecord.State.UP, "node:2", 1, MEMORY_BYTES, 0, "")),
+        List.of(new NodeRecord(node, NodeRecord.State.UP, "node:2", 1, MEMORY_BYTES, 0, "", 100)),
         List.of(node),
         1);
   }

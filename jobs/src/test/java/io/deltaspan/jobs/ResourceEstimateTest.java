@@ -106,7 +106,8 @@ class ResourceEstimateTest {
             1,
             memoryBytes,
             0,
-            ""));
+            "",
+            NodeRecord.FULL_SPEED_PERCENT));
   }
 
   private static LoadDetail createLoad(SnapshotLayout layout, Map<ColumnRole, String> columnNames) {

@@ -20,7 +20,8 @@ public interface StageNode {
 
   /**
    * Returns the nodes of the stage that hold a part of the snapshot, or that stand in for its
-   * replica nodes: at least one, the preferred one first, and the same on all nodes.
+   * replica nodes: at least one, the preferred one first, slow ones last, and the same on all
+   * nodes.
    */
   int[] listReplicaNodeIds(int snapshotPart);
 

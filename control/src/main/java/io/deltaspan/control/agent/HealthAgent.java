@@ -99,6 +99,7 @@ public final class HealthAgent {
   private final RpcEndpoint endpoint;
   private final DiskMonitor disk;
   private final SchedulingDelayMeter delays = new SchedulingDelayMeter();
+  private final StolenTimeMeter stolenTime = new StolenTimeMeter(MachineCounters.readCounters());
   private volatile List<NodeFault> faults = List.of();
   private volatile Handover handover = new Handover(List.of(), System.nanoTime());
   private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
@@ -126,6 +127,10 @@ public final class HealthAgent {
   void start(TaskGroup tasks) {
     tasks.startVirtualLoop(
         "delays", SchedulingDelayMeter.INTERVAL, () -> delays.recordWakeUp(System.nanoTime()));
+    tasks.startVirtualLoop(
+        "stolen-time",
+        StolenTimeMeter.INTERVAL,
+        () -> stolenTime.recordCounters(MachineCounters.readCounters()));
   }
 
   /** Returns the faults that a leader last announced; the next leader starts from them. */
@@ -156,7 +161,9 @@ public final class HealthAgent {
     return new HealthProtocol.Suspicions(
         disk.drainMaxDelayNanos() > scaleDuration(LATE_WRITE),
         endpoint.getPeerHealth().drainSuspects(),
-        delays.getDelayMillis());
+        delays.getDelayMillis(),
+        stolenTime.getStolenPercent(),
+        stolenTime.getProcessorCount());
   }
 
   private synchronized boolean isUnsyncedWriteStalled() {

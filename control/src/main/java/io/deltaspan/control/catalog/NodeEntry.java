@@ -74,7 +74,7 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
         registration.incarnation());
   }
 
-  public NodeRecord toRecord(boolean live) {
+  public NodeRecord toRecord(boolean live, int speedPercent) {
     NodeRecord.State state =
         switch (lifecycle) {
           case ACTIVE -> live ? NodeRecord.State.UP : NodeRecord.State.DOWN;
@@ -89,7 +89,8 @@ public record NodeEntry(int id, Registration registration, Lifecycle lifecycle) 
         registration.threadCount(),
         registration.memoryBytes(),
         registration.pid(),
-        registration.dataDirectory());
+        registration.dataDirectory(),
+        speedPercent);
   }
 
   public static int countMachines(Collection<NodeEntry> nodes) {

@@ -286,9 +286,7 @@ final class Leader implements AutoCloseable {
     return readCatalog(
         () ->
             new ClusterView(
-                members.values().stream()
-                    .map(member -> member.entry().toRecord(member.live()))
-                    .toList(),
+                members.values().stream().map(Member::toRecord).toList(),
                 planner.listExcludedIds(members.values()),
                 StagePlanner.mapFaults(members.values()),
                 voterAddresses,

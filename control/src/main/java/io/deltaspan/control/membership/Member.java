@@ -2,6 +2,7 @@ package io.deltaspan.control.membership;
 
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.placement.RepairCapacity;
 import io.deltaspan.storage.BlobSpace;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param overdue whether it has been down for the replacement delay
  * @param exclusion the confirmed fault of its machine, if any
  * @param liveSinceNanos when it last became live
+ * @param speedPercent as in {@link NodeRecord}
  */
 public record Member(
     NodeEntry entry,
@@ -23,7 +25,8 @@ public record Member(
     Exclusions.@Nullable Exclusion exclusion,
     long liveSinceNanos,
     BlobSpace.Report disk,
-    long lossCount) {
+    long lossCount,
+    int speedPercent) {
 
   /** Changes whenever the node may have lost a copy. */
   public record DiskVersion(String incarnation, long lossCount) {}
@@ -46,7 +49,12 @@ public record Member(
   }
 
   Member markDown() {
-    return new Member(entry, false, overdue, exclusion, liveSinceNanos, disk, lossCount);
+    return new Member(
+        entry, false, overdue, exclusion, liveSinceNanos, disk, lossCount, speedPercent);
+  }
+
+  public NodeRecord toRecord() {
+    return entry.toRecord(live, speedPercent);
   }
 
   public boolean isFaulty() {

@@ -47,7 +47,7 @@ public final class Membership {
             "",
             BlobSpace.Report.EMPTY,
             0,
-            new HealthProtocol.Suspicions(false, List.of(), 0),
+            new HealthProtocol.Suspicions(false, List.of(), 0, 0, 0),
             Map.of(),
             Map.of(),
             0);
@@ -102,6 +102,7 @@ public final class Membership {
   private final AttemptFences fences;
   private final ForkMonitor forks;
   private final TimeoutScale timeoutScale = new TimeoutScale();
+  private final SlowNodes slowNodes = new SlowNodes();
   private final HealthCheckQueue suspects = new HealthCheckQueue();
   private final Exclusions exclusions;
   private final Signal probeRequests = new Signal();
@@ -368,6 +369,9 @@ public final class Membership {
       advanceClock();
       updatePeers();
       checkMachines();
+      if (decided) {
+        slowNodes.updateSpeeds(this::listProcessorShares, clockNanos);
+      }
       publishMembers();
       updateTimeoutScale(isBuilding);
       Directory directory =
@@ -443,6 +447,17 @@ public final class Membership {
         .forEach(peer -> peer.detector.recordMachineFailure(clockNanos));
   }
 
+  private Map<Integer, Double> listProcessorShares() {
+    return peers.values().stream()
+        .filter(peer -> peer.detector.isLive())
+        .collect(
+            Collectors.toMap(
+                peer -> peer.entry.id(),
+                peer ->
+                    SlowNodes.computeShare(
+                        peer.entry.registration(), peer.heartbeat.suspicions())));
+  }
+
   private void publishMembers() {
     Map<String, Exclusions.Exclusion> exclusionsByMachine = exclusions.getCurrent();
     boolean faultsChanged = false;
@@ -468,16 +483,19 @@ public final class Membership {
               exclusionsByMachine.get(peer.entry.getMachine()),
               peer.liveSinceNanos,
               peer.heartbeat.disk(),
-              peer.heartbeat.lossCount());
+              peer.heartbeat.lossCount(),
+              slowNodes.getSpeedPercent(peer.entry.id()));
       changed |=
-          previous == null || previous.live() != live || !previous.entry().equals(peer.entry);
+          previous == null
+              || previous.live() != live
+              || !previous.entry().equals(peer.entry)
+              || previous.speedPercent() != member.speedPercent();
       faultsChanged |= previous != null && previous.isFaulty() != member.isFaulty();
       latest.put(member.getId(), member);
     }
     members = Collections.unmodifiableMap(latest);
     if (changed) {
-      nodeRecords =
-          latest.values().stream().map(member -> member.entry().toRecord(member.live())).toList();
+      nodeRecords = latest.values().stream().map(Member::toRecord).toList();
       nodeListSequence++;
     }
     if (!decided && peers.values().stream().allMatch(peer -> peer.detector.isDecided())) {

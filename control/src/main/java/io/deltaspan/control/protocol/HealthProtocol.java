@@ -13,9 +13,15 @@ public final class HealthProtocol {
    * @param diskDelayed whether one of its own writes was late or failed
    * @param suspectAddresses the peers whose responses or transfers were late
    * @param schedulingDelayMillis the longest recent time for which its process did not run
+   * @param stolenPercent the recent share of its processor time that its host has withheld
+   * @param processorCount those on which it may run now, or 0 if that is unknown
    */
   public record Suspicions(
-      boolean diskDelayed, List<String> suspectAddresses, long schedulingDelayMillis) {}
+      boolean diskDelayed,
+      List<String> suspectAddresses,
+      long schedulingDelayMillis,
+      int stolenPercent,
+      int processorCount) {}
 
   /**
    * The outcome of test writes or test transfers.

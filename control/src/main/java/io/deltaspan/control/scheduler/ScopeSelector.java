@@ -92,7 +92,8 @@ final class ScopeSelector {
       PlacementTable table, int partIndex, Map<Integer, NodeRecord> nodesById) {
     return Arrays.stream(table.findReplicaNodeIds(partIndex))
         .mapToObj(nodesById::get)
-        .filter(Objects::nonNull);
+        .filter(Objects::nonNull)
+        .sorted(NodeRecord.SLOW_LAST);
   }
 
   private static Map<Integer, NodeRecord> indexNodes(List<NodeRecord> nodes) {

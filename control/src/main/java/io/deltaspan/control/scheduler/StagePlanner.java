@@ -58,7 +58,7 @@ public final class StagePlanner {
     /** Returns this plan with the participants that {@code stage} needs. */
     Plan restrictNodes(StagePlan stage, PlacementTable table, int replicaCount) {
       StagePlan.Scope scope = stage.scope();
-      List<NodeRecord> selected = workers.listRecords();
+      List<NodeRecord> selected = workers.listRecords(demand);
       if (scope != null) {
         selected =
             stage.execution() == StagePlan.Execution.TASKS
@@ -153,7 +153,7 @@ public final class StagePlanner {
     return new Plan(
         workers,
         workers.participants(),
-        workers.listRecords(),
+        workers.listRecords(demand),
         demand,
         unreliable,
         candidates.size() < usable.size(),

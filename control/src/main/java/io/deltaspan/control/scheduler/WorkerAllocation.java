@@ -87,12 +87,22 @@ record WorkerAllocation(List<Member> participants, long workerBytes, long capaci
         1, (double) (request.memoryBytes() + overheadBytes) / (capacityBytes + overheadBytes));
   }
 
-  /** Returns the participants, each with the number of its workers as its thread count. */
-  List<NodeRecord> listRecords() {
+  /**
+   * Returns the participants, each with the number of its workers as its thread count. A stage that
+   * needs all memory divides its work evenly, also among slow nodes.
+   */
+  List<NodeRecord> listRecords(Demand demand) {
     return participants.stream()
         .map(
             member ->
-                member.entry().toRecord(true).withThreadCount(countWorkers(member, workerBytes)))
+                member
+                    .entry()
+                    .toRecord(
+                        true,
+                        demand.needsAllMemory()
+                            ? NodeRecord.FULL_SPEED_PERCENT
+                            : member.speedPercent())
+                    .withThreadCount(countWorkers(member, workerBytes)))
         .toList();
   }
 

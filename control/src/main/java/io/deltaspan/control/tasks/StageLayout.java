@@ -8,6 +8,7 @@ import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** Where the tasks of one generation run. Every participant derives the same. Thread-safe. */
 final class StageLayout {
+  /** With at most this many tasks per worker, a stage ends before a slow node's could move. */
+  private static final int MAX_SHORT_STAGE_TASK_COUNT = 4;
+
   private final StageAssignment assignment;
   private final PlacementTable table;
   private final Int2IntMap indexesById = new Int2IntOpenHashMap();
@@ -49,6 +53,10 @@ final class StageLayout {
     return getParticipant(nodeId).threadCount();
   }
 
+  boolean isSlow(int nodeId) {
+    return getParticipant(nodeId).isSlow();
+  }
+
   private NodeRecord getParticipant(int nodeId) {
     return assignment.participants().get(indexesById.getOrDefault(nodeId, -1));
   }
@@ -70,16 +78,32 @@ final class StageLayout {
                     .toArray());
   }
 
+  /** Returns a copy of {@code nodeIds} in which the slow nodes are last. */
+  int[] sortSlowLast(int[] nodeIds) {
+    int[] sorted = nodeIds.clone();
+    IntArrays.mergeSort(
+        sorted,
+        (left, right) -> NodeRecord.SLOW_LAST.compare(getParticipant(left), getParticipant(right)));
+    return sorted;
+  }
+
   /** Returns the node that runs each of {@code tasks} first. */
   int[] assignOwners(List<TaskSet.Task> tasks) {
     List<NodeRecord> nodes = assignment.participants();
     long[] costs = tasks.stream().mapToLong(TaskSet.Task::cost).toArray();
+    int workerCount = nodes.stream().mapToInt(NodeRecord::threadCount).sum();
+    boolean isShort = tasks.size() <= MAX_SHORT_STAGE_TASK_COUNT * workerCount;
     int[] indexes =
         NodeAssigner.assignNodes(
             NodeAssigner.sortBySize(costs),
             costs,
-            task -> Arrays.stream(listHomeIds(tasks.get(task))).map(indexesById::get).toArray(),
-            nodes.stream().mapToDouble(NodeRecord::threadCount).toArray(),
+            task -> {
+              int[] homeIds = listHomeIds(tasks.get(task));
+              return Arrays.stream(isShort ? sortSlowLast(homeIds) : homeIds)
+                  .map(indexesById::get)
+                  .toArray();
+            },
+            nodes.stream().mapToDouble(node -> node.threadCount() * node.getSpeed()).toArray(),
             true);
     return Arrays.stream(indexes).map(index -> nodes.get(index).node().id()).toArray();
   }

@@ -94,7 +94,7 @@ final class StagePeers implements StageNode {
 
   @Override
   public int[] listReplicaNodeIds(int snapshotPart) {
-    return layout.listReplicaNodeIds(snapshotPart).clone();
+    return layout.sortSlowLast(layout.listReplicaNodeIds(snapshotPart));
   }
 
   @Override

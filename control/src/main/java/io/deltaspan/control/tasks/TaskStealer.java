@@ -210,7 +210,9 @@ final class TaskStealer {
         && answeredIds.contains(peerId)) {
       double nanosPerCost = runner.getNanosPerCost();
       long waitNanos = scaleTimeout(nanosPerCost == 0 ? INITIAL_TIMEOUT : TIMEOUT);
-      offer = new Offer(nowNanos - freeSinceNanos > waitNanos, nanosPerCost);
+      // A slow node takes only from a backlog.
+      boolean isOverdue = nowNanos - freeSinceNanos > waitNanos && !layout.isSlow(selfId);
+      offer = new Offer(isOverdue, nanosPerCost);
       offeredId = peerId;
       nextOfferNanosById.put(peerId, nextNanos);
     } else if (nowNanos < nextQueryNanosById.getOrDefault(peerId, 0L)) {

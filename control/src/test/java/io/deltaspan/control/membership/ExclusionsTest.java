@@ -61,7 +61,8 @@ class ExclusionsTest {
                             new Exclusions.Exclusion(FAULT, member.getId() % 10),
                             0,
                             BlobSpace.Report.EMPTY,
-                            0))
+                            0,
+                            100))
             .toList();
 
     assertThat(Exclusions.removeExcluded(members, 3))
@@ -114,7 +115,8 @@ class ExclusionsTest {
                         known.getCurrent().get(node.getMachine()),
                         0,
                         BlobSpace.Report.EMPTY,
-                        0))
+                        0,
+                        100))
             .toList();
     return Exclusions.removeExcluded(members, 3).stream().map(Member::getId).toList();
   }

@@ -32,7 +32,7 @@ public final class TestMembers {
   }
 
   private static Member createMember(NodeEntry entry, boolean live, boolean overdue) {
-    return new Member(entry, live, overdue, null, 0, createReport(1L << 30), 0);
+    return new Member(entry, live, overdue, null, 0, createReport(1L << 30), 0, 100);
   }
 
   public static Member createInZone(int id, String zone) {
@@ -82,7 +82,7 @@ public final class TestMembers {
             0,
             "/data");
     NodeEntry entry = new NodeEntry(id, registration, NodeEntry.Lifecycle.ACTIVE);
-    return new Member(entry, live, false, null, 0, createReport(freeBytes), 0);
+    return new Member(entry, live, false, null, 0, createReport(freeBytes), 0, 100);
   }
 
   private static BlobSpace.Report createReport(long freeBytes) {
@@ -90,7 +90,7 @@ public final class TestMembers {
   }
 
   public static Member withDisk(Member member, BlobSpace.Report disk) {
-    return new Member(member.entry(), member.live(), false, null, 0, disk, 0);
+    return new Member(member.entry(), member.live(), false, null, 0, disk, 0, 100);
   }
 
   public static Member createDown(int id, boolean overdue) {

@@ -24,7 +24,7 @@ class WorkerAllocationTest {
   private static List<Integer> listWorkerCounts(
       long memoryBytes, List<Member> nodes, int replicaCount, WorkerAllocation.Demand demand) {
     return WorkerAllocation.select(createRequest(memoryBytes), nodes, replicaCount, demand)
-        .listRecords()
+        .listRecords(new WorkerAllocation.Demand(false, 0))
         .stream()
         .map(NodeRecord::threadCount)
         .toList();
@@ -63,7 +63,9 @@ class WorkerAllocationTest {
     List<Member> nodes = List.of(createWithMemory(1, 1000, 4), createWithMemory(2, 1000, 4));
     JobRequest request = TestRequests.withWorkerBytes(createRequest(300), 300);
     WorkerAllocation workers = WorkerAllocation.select(request, nodes, 1, FIRST);
-    assertThat(workers.listRecords()).map(NodeRecord::threadCount).containsExactly(2, 2);
+    assertThat(workers.listRecords(new WorkerAllocation.Demand(false, 0)))
+        .map(NodeRecord::threadCount)
+        .containsExactly(2, 2);
     assertThat(workers.computeMinShare(request)).isEqualTo(0.75);
     assertThat(WorkerAllocation.findShortage(request, nodes, 1)).isEmpty();
     assertThat(WorkerAllocation.findShortage(TestRequests.withWorkerBytes(request, 900), nodes, 1))

@@ -145,7 +145,7 @@ public final class StageContext {
 
   /**
    * Returns the rank of each part from {@code firstPartId}, preferably on a replica node. A node in
-   * {@code sharesByNodeId} gets only that share of its parts.
+   * {@code sharesByNodeId} gets at most that share of its parts, and a slow one that of its speed.
    */
   public int[] assignParts(
       long artifactId,
@@ -163,7 +163,10 @@ public final class StageContext {
                 .filter(nodeIndex -> nodeIndex >= 0)
                 .toArray(),
         assignment.participants().stream().mapToInt(NodeRecord::threadCount).toArray(),
-        index -> sharesByNodeId.getOrDefault(participants.get(index).id(), 1.0),
+        index ->
+            Math.min(
+                assignment.participants().get(index).getSpeed(),
+                sharesByNodeId.getOrDefault(participants.get(index).id(), 1.0)),
         order);
   }
 

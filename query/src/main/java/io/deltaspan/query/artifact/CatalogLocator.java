@@ -149,7 +149,9 @@ public final class CatalogLocator implements ReplicaLocator {
     return Arrays.stream(getArtifact(id.artifactId()).findReplicaNodeIds(id.partIndex()))
         .mapToObj(nodeOfId::get)
         .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(record -> record.state() == NodeRecord.State.DOWN))
+        .sorted(
+            Comparator.comparing((NodeRecord record) -> record.state() == NodeRecord.State.DOWN)
+                .thenComparing(NodeRecord.SLOW_LAST))
         .toList();
   }
 

@@ -104,6 +104,7 @@ public final class CatalogViews {
         record.memoryBytes(),
         node.diskBytes(),
         fault == null ? null : fault.kind().getLabel(),
-        fault == null ? null : fault.detail());
+        fault == null ? null : fault.detail(),
+        record.isSlow() ? record.speedPercent() : null);
   }
 }
