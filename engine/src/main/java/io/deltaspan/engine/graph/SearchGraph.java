@@ -193,7 +193,11 @@ public final class SearchGraph {
     }
     SearchGraph graph =
         new SearchGraph(layout, Arrays.copyOf(cursors, firstGhost + 1), wordCount, maxKey);
-    for (int edge : orderByWeight(directed, sources, keys)) {
+    boolean isSorted = hasSortedRows(directed, sources, keys);
+    // Sorting each packed row avoids the cache misses of visiting the edges by weight.
+    int[] order = isSorted || graph.isPacked() ? null : RadixSort.sortRows(keys);
+    for (int position = 0; position < sources.length; position++) {
+      int edge = order == null ? position : order[position];
       int source = sources[edge];
       int target = targets[edge];
       if (source != target && source < firstGhost) {
@@ -202,6 +206,9 @@ public final class SearchGraph {
       if (source != target && !directed && target < firstGhost) {
         graph.setArc(cursors[target]++, source, weights, edge);
       }
+    }
+    for (int vertex = 0; !isSorted && graph.isPacked() && vertex < firstGhost; vertex++) {
+      Arrays.sort(graph.weights, graph.rowStarts[vertex], graph.rowStarts[vertex + 1]);
     }
     return graph;
   }
@@ -265,18 +272,16 @@ public final class SearchGraph {
     }
   }
 
-  /** Returns an order of the edges in which the arcs of each row have ascending weights. */
-  private static int[] orderByWeight(boolean directed, int[] sources, long[] weights) {
-    int[] order = new int[weights.length];
+  /** Returns whether the arcs of each row have ascending weights in the order of the edges. */
+  private static boolean hasSortedRows(boolean directed, int[] sources, long[] weights) {
     boolean sorted = true;
     boolean sortedByRow = directed;
-    for (int edge = 1; edge < order.length; edge++) {
-      order[edge] = edge;
+    for (int edge = 1; edge < weights.length && (sorted || sortedByRow); edge++) {
       boolean ascending = weights[edge - 1] <= weights[edge];
       sorted &= ascending;
       sortedByRow &=
           sources[edge - 1] < sources[edge] || (sources[edge - 1] == sources[edge] && ascending);
     }
-    return sorted || sortedByRow ? order : RadixSort.sortRows(weights);
+    return sorted || sortedByRow;
   }
 }
