@@ -124,7 +124,11 @@ public final class Part {
 
   /** Reads only the header, and returns the range of each section; none for version 1. */
   public static Map<String, Range> readRanges(PartSource parts, int partId) {
-    byte[] header = parts.readRange(partId, 0, MAX_HEADER_BYTES);
+    return parseRanges(parts.readRange(partId, 0, MAX_HEADER_BYTES), partId);
+  }
+
+  /** The same, from a prefix of the part that has its {@code header}. */
+  public static Map<String, Range> parseRanges(byte[] header, int partId) {
     return header[0] == 1
         ? Map.of()
         : new Part(header, "part " + partId, (String _) -> true).sections;

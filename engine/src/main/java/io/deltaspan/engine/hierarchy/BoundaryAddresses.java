@@ -36,6 +36,11 @@ public final class BoundaryAddresses {
           part.hasSection(BOUNDARY) ? readSection(part.openSection(BOUNDARY)) : null);
     }
 
+    /** The word count precedes these sections. */
+    static boolean readsSection(String name) {
+      return name.equals(CoreCell.GRAPH) || name.equals(BOUNDARY);
+    }
+
     long getMemoryBytes() {
       return graph.getMemoryBytes() + 8L * graph.layout.boundaryCount();
     }

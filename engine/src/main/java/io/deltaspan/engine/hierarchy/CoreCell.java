@@ -22,7 +22,7 @@ import java.util.Optional;
  */
 public record CoreCell(
     CellLayout layout, int[] sources, int[] targets, long[] weights, int wordCount) {
-  private static final String GRAPH = "graph";
+  static final String GRAPH = "graph";
 
   /** Returns a snapshot's cell, of which nothing is contracted yet. */
   public static CoreCell fromCell(CellArcs cell, DistanceLayout arithmetic) {

@@ -3,9 +3,8 @@ package io.deltaspan.engine.hierarchy;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
-import io.deltaspan.engine.hierarchy.build.BuiltPart;
 import io.deltaspan.format.PartSource;
-import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.index.IndexSections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Loads a node's copy of the top graph, once for all of its batches. They share it for as long as
  * one of them holds the returned supplier.
  */
-public record TopGraph(IndexSummary summary, PartSource indexParts, SnapshotLayout layout) {
+public record TopGraph(IndexSummary summary, PartSource indexParts, PartBroadcast broadcast) {
   /** A cache entry that reserves memory for the graph; its first user fills it. */
   private static final class Entry<T> {
     private @Nullable T graph;
@@ -61,7 +60,7 @@ public record TopGraph(IndexSummary summary, PartSource indexParts, SnapshotLayo
         index ->
             summary.top.hasOpenGroups()
                 ? loadCore(members.get(index).partIndex())
-                : summary.locateStripes().readGroup(indexParts, index));
+                : summary.locateStripes().readGroup(broadcast, index, indexParts.isReversed()));
   }
 
   /** The top graphs of a base's what-ifs have their large cores in common. */
@@ -70,9 +69,9 @@ public record TopGraph(IndexSummary summary, PartSource indexParts, SnapshotLayo
         partIndex,
         CORE,
         () -> {
-          int wordCount = layout.weightFormat().toDistanceLayout().getWordCount();
-          BuiltPart part = BuiltPart.readPart(indexParts, partIndex, wordCount);
-          return new StoredGraph(part.core().buildGraph(layout.directed()), part.boundary());
+          byte[] prefix = broadcast.readPrefix(partIndex, StoredGraph::readsSection);
+          return StoredGraph.read(
+              IndexSections.open(prefix, "group index"), indexParts.isReversed());
         },
         StoredGraph::getMemoryBytes);
   }

@@ -4,7 +4,6 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.hierarchy.BoundaryAddresses.StoredGraph;
 import io.deltaspan.format.PartSink;
-import io.deltaspan.format.PartSource;
 import io.deltaspan.format.index.IndexSections;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +13,7 @@ import java.util.stream.IntStream;
 
 /**
  * The stored top graph of an index without open groups. Up to 128 nodes read all of it at once, so
- * each group's share is cut into stripes, whose parts lie on different machines
- * (journal/index-levels.md).
+ * each group's share is cut into stripes, which different machines send (journal/index-levels.md).
  *
  * @param top the last level, after whose parts the stripes follow
  * @param stripeCount per group
@@ -43,14 +41,14 @@ public record TopGraphStripes(IndexLevel top, int stripeCount) {
   }
 
   /** Reads many stripes at once, since each may need a new connection. */
-  StoredGraph readGroup(PartSource indexParts, int group) {
+  StoredGraph readGroup(PartBroadcast broadcast, int group, boolean reverses) {
     int firstPart = top.getEndPart() + group * stripeCount;
     ByteWriter content = new ByteWriter();
     for (byte[] stripe :
-        mapConcurrently(stripeCount, index -> indexParts.readPart(firstPart + index))) {
+        mapConcurrently(stripeCount, index -> broadcast.readPart(firstPart + index))) {
       content.putBytes(stripe, 0, stripe.length);
     }
-    return decodeGraph(content.toByteArray(), indexParts.isReversed());
+    return decodeGraph(content.toByteArray(), reverses);
   }
 
   static <T> List<T> mapConcurrently(int count, Function<Integer, T> function) {

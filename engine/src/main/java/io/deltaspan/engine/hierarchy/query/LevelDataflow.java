@@ -2,10 +2,11 @@ package io.deltaspan.engine.hierarchy.query;
 
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
-import io.deltaspan.common.Futures;
+import io.deltaspan.common.Hashing;
 import io.deltaspan.engine.hierarchy.CellIndex;
 import io.deltaspan.engine.hierarchy.GroupIndex;
 import io.deltaspan.engine.hierarchy.IndexSummary;
+import io.deltaspan.engine.hierarchy.PartBroadcast;
 import io.deltaspan.engine.hierarchy.TopGraph;
 import io.deltaspan.engine.hierarchy.TopGroups;
 import io.deltaspan.format.DistanceLayout;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -45,6 +47,7 @@ import java.util.stream.Stream;
  *       BlockRows}. It needs the group's rows from the level above, and the exits of the sources
  *       that start in the group.
  *   <li>The part of a cell, in a batch with {@link PackedCells}.
+ *   <li>A <em>chunk</em> of an index part that many nodes need; see {@link PartBroadcast}.
  * </ul>
  *
  * The cells count as level -1, and the top graph as a last level of one group, whose members are
@@ -53,6 +56,14 @@ import java.util.stream.Stream;
  */
 final class LevelDataflow implements ValueFetcher.Values {
   static final int CELL_LEVEL = -1;
+
+  /** The level of a chunk's key, whose group is the part and whose output is the chunk. */
+  private static final int CHUNK_LEVEL = -2;
+
+  /** A group whose level has this many blocks per full batch is broadcast to their nodes. */
+  private static final int MIN_BROADCAST_BLOCK_COUNT = 16;
+
+  private static final int MAX_CHUNK_READ_COUNT = 16;
 
   /** Rotates the homes of each level, so that no node has the first block of every level. */
   private static final int GOLDEN_RATIO = 0x9e3779b9;
@@ -67,13 +78,11 @@ final class LevelDataflow implements ValueFetcher.Values {
    * Names a value.
    *
    * @param source that of an exit, or the first of a block
-   * @param output {@link #EXIT}; {@link #STRIPE}, for the stripe of the group's index part that the
-   *     block's node reads; or the index of a block's output: a member, or the last one
+   * @param output {@link #EXIT}, or the index of a block's output: a member, or the last one
    * @param needsBaseline whether a member's rows must include their baseline
    */
   private record Key(int level, int group, int source, int output, boolean needsBaseline) {
     static final int EXIT = -1;
-    static final int STRIPE = -2;
 
     Key(int level, int group, int source, int output) {
       this(level, group, source, output, false);
@@ -84,7 +93,7 @@ final class LevelDataflow implements ValueFetcher.Values {
           (int) (bits >> 58),
           (int) (bits >>> 35) & 0x7fffff,
           (int) (bits >>> 23) & 0xfff,
-          ((int) bits >> 1 & 0x3fffff) + STRIPE,
+          ((int) bits >> 1 & 0x3fffff) + EXIT,
           (bits & 1) != 0);
     }
 
@@ -92,7 +101,7 @@ final class LevelDataflow implements ValueFetcher.Values {
       return (long) level << 58
           | (long) group << 35
           | (long) source << 23
-          | (long) (output - STRIPE) << 1
+          | (long) (output - EXIT) << 1
           | (needsBaseline ? 1 : 0);
     }
   }
@@ -111,6 +120,8 @@ final class LevelDataflow implements ValueFetcher.Values {
   private final int[][] sourceGroups;
 
   private final ValueFetcher fetcher;
+  private final PartBroadcast broadcast;
+  private final Semaphore chunkReads = new Semaphore(MAX_CHUNK_READ_COUNT);
   private final LongAdder sweptArcCount = new LongAdder();
   private final LongAdder scannedArcCount = new LongAdder();
   private final FutureCache<Integer, GroupIndex> groups = new FutureCache<>();
@@ -147,6 +158,9 @@ final class LevelDataflow implements ValueFetcher.Values {
           Arrays.stream(sourceGroups[level]).map(getGroups(level)::findGroup).toArray();
     }
     fetcher = new ValueFetcher(node, this);
+    broadcast =
+        new PartBroadcast(
+            (part, chunk) -> fetcher.fetchValue(new Key(CHUNK_LEVEL, part, 0, chunk).pack()));
   }
 
   ValueFetcher getFetcher() {
@@ -271,6 +285,10 @@ final class LevelDataflow implements ValueFetcher.Values {
   @Override
   public int[] listOwnerIds(long packedKey) {
     Key key = Key.unpack(packedKey);
+    if (key.level() == CHUNK_LEVEL) {
+      int fraction = (int) Hashing.mixBits(key.group()) + key.output() * GOLDEN_RATIO;
+      return node.listReplicaNodeIds(scaleFraction(fraction, snapshot.countCells()));
+    }
     return node.listReplicaNodeIds(findHomeCell(key.level(), key.group(), key.source()));
   }
 
@@ -287,7 +305,12 @@ final class LevelDataflow implements ValueFetcher.Values {
     int block = level == CELL_LEVEL ? 0 : source / plan.blockWidths()[level];
     // Bit reversal spreads any number of blocks evenly, and each keeps its node in every job.
     int fraction = Integer.reverse(block) + Math.min(level, topLevel - 1) * GOLDEN_RATIO;
-    return firstCell + (int) ((Integer.toUnsignedLong(fraction) * (endCell - firstCell)) >>> 32);
+    return firstCell + scaleFraction(fraction, endCell - firstCell);
+  }
+
+  /** Maps the unsigned 32-bit {@code fraction} to {@code [0, count)}. */
+  private static int scaleFraction(int fraction, int count) {
+    return (int) ((Integer.toUnsignedLong(fraction) * count) >>> 32);
   }
 
   @Override
@@ -297,11 +320,10 @@ final class LevelDataflow implements ValueFetcher.Values {
       return getSearch(key.level(), key.source())
           .thenApply(search -> search.writeExit(layout, new ByteWriter()).toByteArray());
     }
-    if (key.output() == Key.STRIPE) {
-      int partIndex = summary.levels.get(key.level()).firstPart() + key.group();
-      int stripe = key.source() / plan.blockWidths()[key.level()];
+    if (key.level() == CHUNK_LEVEL) {
       return encodings.getFuture(
-          key, _ -> loadPart(() -> PartStripes.readStripe(indexParts, partIndex, stripe)));
+          key,
+          _ -> CompletableFuture.supplyAsync(() -> readChunk(key), Thread::startVirtualThread));
     }
     if (key.level() == CELL_LEVEL) {
       return encodings.getFuture(key, _ -> cellPartFunction.apply(key.group()));
@@ -389,17 +411,20 @@ final class LevelDataflow implements ValueFetcher.Values {
   }
 
   private GroupIndex readGroup(int level, int group) {
-    int blockWidth = plan.blockWidths()[level];
-    if (PartStripes.COUNT * blockWidth > IndexedBatchPlan.FULL_WIDTH) {
+    if (MIN_BROADCAST_BLOCK_COUNT * plan.blockWidths()[level] > IndexedBatchPlan.FULL_WIDTH) {
       return summary.levels.get(level).loadGroup(indexParts, group);
     }
-    return GroupIndex.load(
-        indexParts,
-        summary.levels.get(level).firstPart() + group,
-        () ->
-            PartStripes.joinStripes(
-                Futures.awaitResult(
-                    fetchBlocks(level, group, Key.STRIPE, 0, PartStripes.COUNT * blockWidth))));
+    int partIndex = summary.levels.get(level).firstPart() + group;
+    return GroupIndex.load(indexParts, partIndex, () -> broadcast.readPrefix(partIndex, _ -> true));
+  }
+
+  private byte[] readChunk(Key key) {
+    chunkReads.acquireUninterruptibly();
+    try {
+      return PartBroadcast.readChunk(indexParts, key.group(), key.output());
+    } finally {
+      chunkReads.release();
+    }
   }
 
   /** These parts are on other nodes, and waiting for them must not block a worker. */
@@ -548,7 +573,9 @@ final class LevelDataflow implements ValueFetcher.Values {
         FutureCache.collectResults(IntStream.range(from, to).mapToObj(this::fetchStart).toList());
     int blockWidth = Math.min(plan.blockWidths()[topLevel], plan.sourceAddresses().length);
     Supplier<TopSearch> loader =
-        () -> TopSearch.load(new TopGraph(summary, indexParts, snapshot), blockWidth);
+        () ->
+            TopSearch.load(
+                new TopGraph(summary, indexParts, broadcast), snapshot.weightFormat(), blockWidth);
     CompletableFuture<TopSearch> search =
         topGraph.getFuture(0, _ -> loadPart(() -> callTraced("load", topLevel, loader)));
     long wordCount = summary.top.size.vertexCount() * layout.getWordCount();

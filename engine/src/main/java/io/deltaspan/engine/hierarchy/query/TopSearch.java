@@ -35,8 +35,7 @@ interface TopSearch {
   Result searchBlock(List<Start> starts);
 
   /** Loads {@code graph} for blocks of at most {@code blockWidth} sources. */
-  static TopSearch load(TopGraph graph, int blockWidth) {
-    WeightFormat format = graph.layout().weightFormat();
+  static TopSearch load(TopGraph graph, WeightFormat format, int blockWidth) {
     if (blockWidth <= MAX_SCALAR_WIDTH) {
       Supplier<JoinedGraph> joined = graph.loadJoined();
       return starts -> searchInTurn(joined.get(), format, starts);
