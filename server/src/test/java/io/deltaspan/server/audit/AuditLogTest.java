@@ -113,7 +113,7 @@ class AuditLogTest {
             endpoint.getAddress(),
             0,
             endpoint.getIncarnation());
-    return new NodeRecord(node, NodeRecord.State.UP, "", 1, 1, 0, "");
+    return new NodeRecord(node, NodeRecord.State.UP, "", 1, 1, 0, "", 100);
   }
 
   /** The node gets an empty disk. */
