@@ -52,7 +52,8 @@ final class EarlyElection {
   void checkLeader() {
     RaftPeerId currentId = division.getInfo().getLeaderId();
     RaftPeerId leaderId = currentId != null ? currentId : rpc.findAwaitedLeader();
-    if (leaderId != null && division.getInfo().isFollower()) {
+    // A new member learns the leader's id before its address.
+    if (leaderId != null && rpc.hasAddress(leaderId) && division.getInfo().isFollower()) {
       runner.startIfIdle(
           () -> {
             try {

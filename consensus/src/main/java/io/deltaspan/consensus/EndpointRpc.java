@@ -78,7 +78,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private record Follower(LeaderState leader, FollowerInfo info, FollowerContact contact) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(EndpointRpc.class);
-  private static final int PROBE = 0;
+  static final int PROBE = 0;
   private static final int REQUEST_VOTE = 1;
   static final int APPEND_ENTRIES = 2;
   private static final int INSTALL_SNAPSHOT = 3;
@@ -402,6 +402,10 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     if (follower != null) {
       follower.contact().recordResponse();
     }
+  }
+
+  boolean hasAddress(RaftPeerId memberId) {
+    return addressesById.containsKey(memberId.toString());
   }
 
   CompletableFuture<ProbeReply> probeMember(String memberId) {

@@ -7,15 +7,68 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import io.deltaspan.consensus.VoterMethods.JoinRequest;
+import io.deltaspan.consensus.VoterMethods.RaftMessage;
+import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The step from one voter to several, after a bootstrap or a rebuild. */
 final class ClusterFormationTest {
+  /** The first append names the leader, and only a later message has the leader's address. */
+  @Test
+  void newMemberDoesNotAbandonALeaderWhoseAddressItLacks(@TempDir Path root)
+      throws InterruptedException {
+    try (RaftCluster cluster = new RaftCluster(root)) {
+      cluster.startNodes(1);
+      RpcEndpoint leader = cluster.network.openEndpoint(getAddress(0));
+      GenerationHistory history = GenerationHistory.createCluster("cluster");
+      Member member =
+          leader
+              .call(
+                  getAddress(1),
+                  VoterMethods.JOIN,
+                  new JoinRequest(history, 2, null, null),
+                  RaftCluster.TIMEOUT)
+              .join();
+      AppendEntriesRequestProto.Builder heartbeat =
+          AppendEntriesRequestProto.newBuilder().setLeaderTerm(2);
+      heartbeat
+          .getServerRequestBuilder()
+          .setRequestorId(ByteString.copyFromUtf8(Member.createAt(getAddress(0)).id()))
+          .setReplyId(ByteString.copyFromUtf8(member.id()))
+          .getRaftGroupIdBuilder()
+          .setId(RatisTypes.GROUP_ID.toByteString());
+      BiFunction<Integer, byte[], byte[]> sender =
+          (kind, payload) ->
+              leader
+                  .call(
+                      getAddress(1),
+                      VoterMethods.RAFT,
+                      new RaftMessage(
+                          getAddress(0), history.computeGeneration(), member.id(), kind, payload),
+                      RaftCluster.TIMEOUT)
+                  .join();
+      // The member checks its leader every 33 ms.
+      for (int count = 0; count < 20; count++) {
+        var _ = sender.apply(EndpointRpc.APPEND_ENTRIES, heartbeat.build().toByteArray());
+        Thread.sleep(20);
+        assertThat(
+                EndpointRpc.ProbeReply.decode(sender.apply(EndpointRpc.PROBE, new byte[0]))
+                    .abandoned())
+            .as("the leader is abandoned")
+            .isFalse();
+      }
+    }
+  }
+
   @Test
   void newMemberKeepsItsLogWhileTheSoleVoterIsSilent(@TempDir Path root) {
     try (RaftCluster cluster = new RaftCluster(root)) {
