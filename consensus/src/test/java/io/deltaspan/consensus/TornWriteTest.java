@@ -14,7 +14,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -99,9 +102,16 @@ final class TornWriteTest {
   /** A follower that lags receives an entry and its commit in one write. */
   @Test
   void tornLogWithALaterCommitCountsIfAnotherLogHasIt() throws IOException {
-    zeroSyncedSector(0, 1);
-    cluster.wipeDisk(3);
-    cluster.wipeDisk(4);
+    // A voter that has all commands may lack the later entry of an election.
+    List<Integer> indexes = new ArrayList<>(List.of(0, 1, 2, 3, 4));
+    Map<Integer, LogPosition> lastPositions = new HashMap<>();
+    for (int index : VOTERS) {
+      lastPositions.put(index, new StoppedLog(index).readSummary().last());
+    }
+    indexes.sort(Comparator.comparing(lastPositions::get));
+    cluster.wipeDisk(indexes.get(0));
+    cluster.wipeDisk(indexes.get(1));
+    zeroSyncedSector(indexes.get(2), indexes.get(3));
     cluster.startNodes(VOTERS);
     cluster.assertNoCommandLost();
   }

@@ -228,6 +228,16 @@ final class ControlCluster implements AutoCloseable {
         });
   }
 
+  /**
+   * Waits for {@code delay} times the timeout scale. A busy host raises the scale, and with it the
+   * delay from which a response is late.
+   */
+  void parkScaled(Duration delay) {
+    int scale =
+        nodes.values().stream().mapToInt(node -> node.endpoint().getTimeoutScale()).max().orElse(1);
+    LockSupport.parkNanos(scale * delay.toNanos());
+  }
+
   void killNode(int index) {
     Node node = nodes.remove(index);
     node.endpoint().close();

@@ -33,7 +33,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -198,7 +197,7 @@ class FaultToleranceTest {
     cluster.network.setDeliveryHook(
         (destination, method) -> {
           if (destination.equals(getAddress(3)) && method.equals("control.probe")) {
-            LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+            cluster.parkScaled(Duration.ofMillis(300));
           }
         });
     assertThat(cluster.runJob(createQuery("ana", snapshot, 1)).state())

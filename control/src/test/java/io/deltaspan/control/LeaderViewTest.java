@@ -399,7 +399,7 @@ class LeaderViewTest {
   }
 
   /** Delays all further probes of the selected addresses, and waits for {@code probeCount}. */
-  private static void delayProbes(
+  private void delayProbes(
       Duration delay,
       int probeCount,
       Predicate<String> addressFilter,
@@ -409,7 +409,7 @@ class LeaderViewTest {
         (destination, method) -> {
           if (PROBES.contains(method) && addressFilter.test(destination)) {
             seenCount.incrementAndGet();
-            LockSupport.parkNanos(delay.toNanos());
+            cluster.parkScaled(delay);
           }
         });
     waitUntil(probeCount + " probes were sent", () -> seenCount.get() >= probeCount);

@@ -72,7 +72,10 @@ public final class MemoryNetwork {
     redirections.clear();
   }
 
-  /** Delays each request from {@code source} to {@code destination}. */
+  /**
+   * Delays each request from {@code source} to {@code destination}, times the source's timeout
+   * scale.
+   */
   public void delayLink(String source, String destination, Duration delay) {
     linkDelays.put(new Link(source, destination), delay);
   }
@@ -185,7 +188,8 @@ public final class MemoryNetwork {
           throw new DeltaspanException(ErrorCode.UNAVAILABLE, "cannot connect to " + destination);
         }
         LockSupport.parkNanos(
-            linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
+            timeoutScale
+                * linkDelays.getOrDefault(new Link(address, destination), Duration.ZERO).toNanos());
         deliveryHook.accept(destination, methodName);
         String actualAddress =
             redirections.getOrDefault(
