@@ -135,7 +135,8 @@ final class AbsentVoterTest extends FormedClusterTest {
     List<Long> expected = cluster.awaitLeader().state().getCommandIds();
 
     cluster.startNodes(0, 1);
-    IntStream.of(0, 1).forEach(this::adoptForkedNode);
+    adoptForkedNode(0);
+    adoptForkedNode(1);
     cluster.awaitVoters(VOTERS);
     assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
   }
@@ -183,7 +184,8 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.startNodes(4);
     cluster.awaitRefusal(2, "waits for the voters host0:7000, host1:7000");
     cluster.acceptAbsentVoters(2);
-    IntStream.of(0, 1).forEach(this::adoptForkedNode);
+    adoptForkedNode(0);
+    adoptForkedNode(1);
     cluster.awaitVoters(VOTERS);
     assertThat(cluster.awaitLeader().state().getCommandIds()).isEqualTo(expected);
   }
@@ -341,7 +343,7 @@ final class AbsentVoterTest extends FormedClusterTest {
   }
 
   /** Asserts that the node refuses to join the leader, and retains its log once it is adopted. */
-  private void adoptForkedNode(int index) {
+  private void adoptForkedNode(int index) throws IOException {
     cluster.awaitRefusal(index, "another history");
     ReplicatedLog leader = cluster.awaitLeader().log();
     String address = RaftCluster.getAddress(index);
@@ -351,10 +353,13 @@ final class AbsentVoterTest extends FormedClusterTest {
                 .getNode(index)
                 .endpoint()
                 .call(address, VoterMethods.JOIN, join, RaftCluster.TIMEOUT))
-        .failsWithin(RaftCluster.TIMEOUT);
+        .failsWithin(RaftCluster.TIMEOUT)
+        .withThrowableThat()
+        .withMessageMatching(".*generation \\d+ (is obsolete|lacks a commit that .* has seen)");
     assertThat(cluster.surveyNode(index).logs()).isNotEmpty();
     leader.adoptNode(address, RaftCluster.CATALOG_ID).join();
     cluster.setSeeds(0, 1, 2, 3, 4);
     waitUntil("the log is retained", () -> cluster.surveyNode(index).detachedLogs().isEmpty());
+    assertThat(cluster.listRetainedLogs(index)).anyMatch(log -> !log.damaged());
   }
 }

@@ -6,6 +6,9 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,10 @@ public record Event(
     /** Snapshot name, nothing, the index job. */
     REINDEX,
     DELETE_SNAPSHOT,
+    /** Snapshot name, nothing, the {@link ExportDigest} of its edges. */
+    EXPORT_EDGES,
+    /** Snapshot name, the request with the points, their nearest vertices. */
+    SNAP,
     /** Idempotency key, {@link Query}, the job. */
     SUBMIT,
     /** Job id, nothing, the job. */
@@ -42,16 +49,28 @@ public record Event(
     DELETE_JOB,
     /** Nothing, nothing, all jobs. */
     LIST_JOBS,
-    /** Job id, source and vertex, the distance. */
+    /** Job id, {@link PointRead}, the distance. */
     GET_DISTANCE,
-    /** Job id, the selected sources, {@link ExportDigest}. */
-    EXPORT,
-    /** Job id, source and vertex, the route. */
+    /** Job id, {@link PointRead}, the route. */
     GET_PATH,
-    /** Job id, the targets, the {@link ExportDigest} of their table. */
-    EXPORT_TABLE,
-    /** Job id, the targets, the {@link ExportDigest} of their nearest sources. */
-    EXPORT_NEAREST,
+    /** Job id, the export request, {@link ExportDigest}. */
+    EXPORT,
+    /** Job id, the export request, the {@link ExportDigest} of the files that the nodes wrote. */
+    SERVER_EXPORT,
+    /** Job id, the rows {@code source,vertex,demand}, {@link ExportDigest}. */
+    EXPORT_FLOWS,
+    /** Job id, the request, the complete verification. */
+    VERIFY,
+    /** Snapshot name or, for all snapshots, nothing; the request; the complete job. */
+    BACKUP,
+    /** As for {@link #BACKUP}. */
+    VERIFY_BACKUP,
+    /** As for {@link #BACKUP}. The snapshot and its jobs exist again afterwards. */
+    RESTORE,
+    /** Nothing, nothing, what a prune that keeps the actor's latest data deletes. */
+    PLAN_PRUNE,
+    /** A user, nothing, that user's audit events. */
+    LIST_AUDIT_EVENTS,
     /** Fault kind, a description, nothing. */
     FAULT,
     /** What a timed fault did at its moment, to which machines, nothing. */
@@ -64,12 +83,51 @@ public record Event(
     EXCESS_LOSS
   }
 
-  /** Shortest paths from {@code sources} or, if there are none, a spanning forest. */
+  /**
+   * Shortest paths from {@code sources} or, if there are none, a spanning forest.
+   *
+   * @param vertices the targets whose table the search stores, or the terminals of the forest
+   */
   public record Query(
-      String snapshot, List<String> sources, boolean noIndex, @Nullable Priority priority) {
+      String snapshot,
+      List<String> sources,
+      boolean noIndex,
+      @Nullable Priority priority,
+      @Nullable List<String> vertices,
+      boolean inbound) {
+    Query(String snapshot, List<String> sources, boolean noIndex, @Nullable Priority priority) {
+      this(snapshot, sources, noIndex, priority, null, false);
+    }
+
     Query(String snapshot, List<String> sources, boolean noIndex) {
       this(snapshot, sources, noIndex, null);
     }
+  }
+
+  /** A read of one pair, with the sum of {@link Network#ATTRIBUTE} if {@code hasSum}. */
+  public record PointRead(String source, String vertex, boolean hasSum) {
+    List<String> listAttributes() {
+      return hasSum ? List.of(Network.ATTRIBUTE) : List.of();
+    }
+  }
+
+  /** Returns the operation with what distinguishes its kinds, such as the options of an export. */
+  String describeKind() {
+    return switch (operation) {
+      case FAULT -> "FAULT " + subject;
+      case LOAD -> "LOAD " + decodeRequest(GraphSpec.class).describeKind();
+      case SUBMIT, EXPORT, GET_DISTANCE, GET_PATH ->
+          request
+              .propertyStream()
+              .filter(
+                  field ->
+                      field.getValue().asBoolean(true) && !field.getValue().toString().equals("[]"))
+              .map(Map.Entry::getKey)
+              .filter(name -> !Set.of("snapshot", "priority", "source", "vertex").contains(name))
+              .collect(Collectors.joining(" ", operation + " ", ""))
+              .strip();
+      default -> operation.name();
+    };
   }
 
   boolean hasSucceeded() {

@@ -1,5 +1,6 @@
 package io.deltaspan.faults;
 
+import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.faults.Event.Operation;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.function.BiFunction;
  * their interleaving.
  *
  * @param directory receives the history, and the cluster's logs and disks
+ * @param vertexCount of the larger network of the {@link WorkingDay}
  * @param keptJobCount the results that each {@code CATALOG_GROWTH} adds
  * @param roundCount the maximum number of rounds, of six faults each
  * @param duration the time after which no further round starts
@@ -26,7 +28,10 @@ record FaultCampaign(
     long seed,
     List<FaultKind> kinds,
     int clientCount,
-    int threadCount,
+    int analystCount,
+    int vertexCount,
+    ClusterOptions clusterOptions,
+    boolean optimizesCode,
     int keptJobCount,
     int roundCount,
     Duration duration) {
@@ -39,7 +44,8 @@ record FaultCampaign(
   List<Event> recordHistory() throws IOException {
     Path historyFile = Files.createDirectories(directory).resolve(HISTORY_FILE_NAME);
     try (History history = new History(Files.createFile(historyFile));
-        FaultyCluster cluster = new FaultyCluster(directory.resolve("cluster"), threadCount)) {
+        FaultyCluster cluster =
+            new FaultyCluster(directory.resolve("cluster"), clusterOptions, optimizesCode)) {
       runPhases(cluster, history);
     }
     return History.readEvents(historyFile);
@@ -81,20 +87,34 @@ record FaultCampaign(
     tasks.add(() -> workload.runBurst(burstClient));
     RecordingClient keeper = createClient.apply("keeper", "keeper");
     Runnable growCatalog = () -> workload.keepResults(keeper, keptJobCount);
+    WorkingDay day = new WorkingDay(workload);
+    tasks.addAll(
+        day.prepareClients(
+            actor -> createClient.apply(actor, actor),
+            analystCount,
+            vertexCount,
+            new SplittableRandom(seed).split()));
+    RecordingClient auditLogClient = createClient.apply("audit-log", "audit-log");
+    Runnable probeAuditLog = () -> workload.probeAuditLog(auditLogClient);
     tasks.add(
         () -> {
+          probeAuditLog.run();
           history.recordCall(
               "harness",
               Operation.RECOVERY,
               "all rounds",
               "",
-              () -> runRounds(injector, growCatalog));
+              () -> runRounds(injector, growCatalog, probeAuditLog));
           workload.stopClients();
         });
     Threads.runInParallel(tasks);
 
     history.recordMarker(Operation.AUDIT, "", "");
-    workload.auditCluster(auditor, random);
+    Threads.runInParallel(
+        List.of(
+            () -> workload.auditCluster(auditor, random),
+            () -> day.auditCluster(auditor, new SplittableRandom(seed))));
+    auditor.listJobs();
     if (!injector.awaitRecovery()) {
       return;
     }
@@ -105,18 +125,22 @@ record FaultCampaign(
     List<String> voterMachines = injector.listVoterMachines();
     for (int survivorCount : List.of(3, 2)) {
       injector.destroyMachines(survivorCount, voterMachines);
-      workload.probeCluster(prober, PROBED_JOB_COUNT);
+      Threads.runInParallel(
+          List.of(
+              () -> workload.probeCluster(prober, PROBED_JOB_COUNT),
+              () -> day.probeCluster(prober)));
     }
   }
 
   /** Returns the number of rounds from which the cluster recovered. */
-  private int runRounds(FaultInjector injector, Runnable growCatalog) {
+  private int runRounds(FaultInjector injector, Runnable growCatalog, Runnable afterRound) {
     long deadlineNanos = System.nanoTime() + duration.toNanos();
     int completedCount = 0;
     while (completedCount < roundCount
         && System.nanoTime() < deadlineNanos
         && injector.runRound(growCatalog)) {
       completedCount++;
+      afterRound.run();
     }
     return completedCount;
   }

@@ -1,5 +1,6 @@
 package io.deltaspan.faults;
 
+import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.faults.Event.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,11 +39,27 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--clients", description = "Concurrent clients.")
   int clientCount = 40;
 
+  @Option(
+      names = "--analysts",
+      description = "Further clients, which run what-ifs; 0 omits the working day.")
+  int analystCount = 4;
+
+  @Option(names = "--network-vertices", description = "The size of the what-ifs' larger network.")
+  int vertexCount = 300_000;
+
+  @Option(
+      names = "--optimizing-compiler",
+      description = "Lets the nodes use their SIMD kernels; each restart then takes more CPU time.")
+  boolean optimizesCode;
+
   @Option(names = "--kept-jobs", description = "Results that each CATALOG_GROWTH adds.")
   int keptJobCount = 200;
 
   @Option(names = "--threads-per-node", description = "Workers of each node.")
   int threadCount = 1;
+
+  @Option(names = "--base-port", description = "First of 18 ports (default: a free range).")
+  @Nullable Integer basePort;
 
   @Option(names = "--output-dir", description = "A new directory for the history, logs and disks.")
   Path outputDirectory = Path.of("target", "fault-test-" + Instant.now().getEpochSecond());
@@ -74,16 +92,27 @@ public final class FaultTestCommand implements Callable<Integer> {
                     seed,
                     kinds,
                     clientCount,
-                    threadCount,
+                    analystCount,
+                    vertexCount,
+                    new ClusterOptions().setThreadCount(threadCount).setBasePort(basePort),
+                    optimizesCode,
                     keptJobCount,
                     roundCount,
                     duration)
                 .recordHistory();
+    System.out.println("  count  max_seconds  kind");
     events.stream()
         .collect(
             Collectors.groupingBy(
-                FaultTestCommand::classifyEvent, TreeMap::new, Collectors.counting()))
-        .forEach((label, count) -> System.out.printf("%7d %s%n", count, label));
+                event ->
+                    event.describeKind()
+                        + (event.error() == null ? "" : " " + event.error().code()),
+                TreeMap::new,
+                Collectors.summarizingLong(event -> event.endNanos() - event.startNanos())))
+        .forEach(
+            (kind, nanos) ->
+                System.out.printf(
+                    "%7d %12.1f  %s%n", nanos.getCount(), nanos.getMax() / 1e9, kind));
     List<HistoryChecker.Violation> violations = HistoryChecker.findViolations(events);
     for (HistoryChecker.Violation violation : violations) {
       String line = violation.toString();
@@ -93,12 +122,5 @@ public final class FaultTestCommand implements Callable<Integer> {
     System.out.printf(
         "%d faults, %d events, %d violations%n", faultCount, events.size(), violations.size());
     return violations.isEmpty() ? 0 : 1;
-  }
-
-  private static String classifyEvent(Event event) {
-    if (event.operation() == Operation.FAULT) {
-      return "FAULT " + event.subject();
-    }
-    return event.operation() + (event.error() == null ? "" : " " + event.error().code());
   }
 }

@@ -51,17 +51,23 @@ final class FaultyCluster implements AutoCloseable {
   private final DeltaspanClient statusClient;
   private final List<LinkRule> linkRules = new ArrayList<>();
   private final Thread shutdownHook;
+  private final boolean optimizesCode;
   private volatile LocalNode spareNode;
 
   FaultyCluster(Path directory, int threadCount) {
+    this(directory, new ClusterOptions().setThreadCount(threadCount), false);
+  }
+
+  /** Without {@code optimizesCode}, the nodes start sooner but never use their SIMD kernels. */
+  FaultyCluster(Path directory, ClusterOptions options, boolean optimizesCode) {
+    this.optimizesCode = optimizesCode;
     cluster =
         LocalCluster.configure(
             directory,
-            new ClusterOptions()
+            options
                 .setNodeCount(CLUSTER_SIZE)
                 .setMachineCount(MACHINE_COUNT)
-                .setHeapBytes(HEAP_BYTES)
-                .setThreadCount(threadCount));
+                .setHeapBytes(HEAP_BYTES));
     statusClient = createClient("harness", Duration.ofSeconds(2));
     spareNode = cluster.getNodes().get(MACHINE_COUNT - 1);
     shutdownHook = new Thread(cluster::kill);
@@ -137,10 +143,9 @@ final class FaultyCluster implements AutoCloseable {
   }
 
   synchronized void startNode(LocalNode node) {
-    // Short-lived processes would spend most of their CPU time in the optimizing compiler.
     cluster.setExtraJavaOptions(
         List.of(
-            "-XX:TieredStopAtLevel=1",
+            "-XX:TieredStopAtLevel=" + (optimizesCode ? 4 : 1),
             "-D" + NodeServer.LINK_FAULTS_PROPERTY + "=" + getLinkFile(node),
             "-D" + DiskMonitor.DELAY_PROPERTY + "=" + getDiskDelayFile(node)));
     cluster.startNode(node);

@@ -1,8 +1,8 @@
 package io.deltaspan.faults;
 
-import io.deltaspan.api.Distance;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.api.Job;
-import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
@@ -13,24 +13,26 @@ import io.deltaspan.testing.TestGraph;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The expected replies about one graph, from sequential Dijkstra and Kruskal. */
+/** The expected values of one graph, from sequential Dijkstra and Kruskal. Thread-safe. */
 public final class GraphOracle {
-  private final TestGraph graph;
+  final TestGraph graph;
   private final WeightFormat format;
   private final SequentialDijkstra dijkstra;
-  private final Map<String, Job.SourceSummary> sourceSummaries = new HashMap<>();
-  private final Map<List<String>, ExportDigest> exportDigests = new HashMap<>();
+  private final Map<String, Job.SourceSummary> sourceSummaries = new ConcurrentHashMap<>();
+  private final LoadingCache<Long, long[]> distancesBySource;
+  private final LoadingCache<Long, SequentialPaths> routesBySource;
 
   public GraphOracle(TestGraph graph) {
     this.graph = graph;
     format = graph.weightFormat();
     dijkstra = new SequentialDijkstra(graph);
+    distancesBySource = Caffeine.newBuilder().softValues().build(dijkstra::computeDistances);
+    routesBySource =
+        Caffeine.newBuilder().softValues().build(source -> new SequentialPaths(graph, source));
   }
 
   boolean matchesSnapshot(Snapshot snapshot) {
@@ -74,66 +76,25 @@ public final class GraphOracle {
         format.formatSum(sum));
   }
 
-  Distance computeDistance(String source, String vertex) {
-    long distance =
-        computeDistances(source)[
-            Arrays.binarySearch(dijkstra.getVertexIds(), Long.parseLong(vertex))];
-    return new Distance(
-        source, vertex, distance == WeightFormat.UNREACHABLE ? null : format.format(distance));
+  long[] getVertexIds() {
+    return dijkstra.getVertexIds();
   }
 
-  ShortestPath computePath(String source, String vertex) {
-    String distance = computeDistance(source, vertex).distance();
-    List<SequentialPaths.Step> steps =
-        distance == null
-            ? List.of()
-            : new SequentialPaths(graph, Long.parseLong(source)).listSteps(Long.parseLong(vertex));
-    return new ShortestPath(
-        source,
-        vertex,
-        distance,
-        steps.stream()
-            .map(
-                step ->
-                    new ShortestPath.Edge(
-                        Long.toString(step.edgeId()),
-                        Long.toString(step.source()),
-                        Long.toString(step.target()),
-                        format.format(step.weight()),
-                        format.format(step.distance())))
-            .toList());
+  /** Returns the encoded distance; a vertex that the graph lacks is unreachable. */
+  long findDistance(String source, long vertexId) {
+    int index = Arrays.binarySearch(dijkstra.getVertexIds(), vertexId);
+    return index < 0 ? WeightFormat.UNREACHABLE : computeDistances(source)[index];
   }
 
-  /** Returns the digest of a table of {@code targets}, with all sources or only the nearest. */
-  ExportDigest computeTable(List<String> sources, List<String> targets, boolean nearest) {
-    List<String> lines = new ArrayList<>(List.of("source,vertex,distance"));
-    for (String target : targets) {
-      List<Distance> rows =
-          sources.stream().map(source -> computeDistance(source, target)).toList();
-      if (nearest) {
-        rows =
-            List.of(
-                rows.stream()
-                    .filter(row -> row.distance() != null)
-                    .min(Comparator.comparing(row -> new BigDecimal(row.distance())))
-                    .orElse(new Distance("", target, null)));
-      }
-      for (Distance row : rows) {
-        lines.add(row.source() + "," + target + "," + Objects.toString(row.distance(), ""));
-      }
-    }
-    return ExportDigest.digestLines(lines);
-  }
-
-  /** Returns the digest of the rows of {@code sources}, or of the forest if there are none. */
-  ExportDigest computeExport(List<String> sources) {
-    return exportDigests.computeIfAbsent(
-        sources, _ -> ExportDigest.digestLines(listExportLines(sources)));
+  List<SequentialPaths.Step> listSteps(String source, long vertexId) {
+    return routesBySource.get(Long.parseLong(source)).listSteps(vertexId);
   }
 
   /** Returns the header and the rows of {@code sources}, or of the forest if there are none. */
   public List<String> listExportLines(List<String> sources) {
-    return sources.isEmpty() ? listForestLines() : listDistanceLines(sources);
+    return sources.isEmpty()
+        ? listForestLines(SequentialKruskal.computeForest(graph).edgeIds())
+        : listDistanceLines(sources);
   }
 
   private List<String> listDistanceLines(List<String> sources) {
@@ -154,8 +115,8 @@ public final class GraphOracle {
     return lines;
   }
 
-  private List<String> listForestLines() {
-    long[] edgeIds = SequentialKruskal.computeForest(graph).edgeIds();
+  /** {@code edgeIds} is ascending. */
+  List<String> listForestLines(long[] edgeIds) {
     EdgeBatch edges = graph.edges();
     List<String> lines = new ArrayList<>(List.of("edge_id,source,target,weight"));
     for (int row = 0; row < edges.getEdgeCount(); row++) {
@@ -174,6 +135,6 @@ public final class GraphOracle {
   }
 
   private long[] computeDistances(String source) {
-    return dijkstra.computeDistances(Long.parseLong(source));
+    return distancesBySource.get(Long.parseLong(source));
   }
 }

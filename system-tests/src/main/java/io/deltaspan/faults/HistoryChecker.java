@@ -1,14 +1,23 @@
 package io.deltaspan.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.deltaspan.api.AuditEvent;
 import io.deltaspan.api.Distance;
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.ShortestPath;
+import io.deltaspan.api.SnapRequest;
+import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.faults.Event.Operation;
+import io.deltaspan.faults.Event.PointRead;
 import io.deltaspan.faults.Event.Query;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,14 +51,15 @@ final class HistoryChecker {
   record Violation(Promise promise, String description, Event event) {}
 
   private static final Set<Operation> SNAPSHOT_OPERATIONS =
-      Set.of(Operation.LOAD, Operation.GET_SNAPSHOT, Operation.REINDEX, Operation.DELETE_SNAPSHOT);
-  private static final Set<Operation> RESULT_READS =
       Set.of(
-          Operation.GET_DISTANCE,
-          Operation.GET_PATH,
-          Operation.EXPORT,
-          Operation.EXPORT_TABLE,
-          Operation.EXPORT_NEAREST);
+          Operation.LOAD,
+          Operation.GET_SNAPSHOT,
+          Operation.EXPORT_EDGES,
+          Operation.SNAP,
+          Operation.REINDEX,
+          Operation.DELETE_SNAPSHOT);
+  private static final Set<Operation> RESULT_READS =
+      EnumSet.range(Operation.GET_DISTANCE, Operation.VERIFY);
   private static final Set<Operation> JOB_OPERATIONS =
       Stream.concat(
               Stream.of(Operation.GET_JOB, Operation.CANCEL_JOB, Operation.DELETE_JOB),
@@ -62,8 +73,9 @@ final class HistoryChecker {
   private final Map<String, List<Event>> eventsBySnapshot;
   private final Map<String, List<Event>> eventsByJob;
   private final Map<String, Event> submissionsByJob = new LinkedHashMap<>();
-  private final Map<String, GraphOracle> oracles = new HashMap<>();
-  private final List<Violation> violations = new ArrayList<>();
+  private final Map<String, List<Event>> restoresBySnapshot;
+  private final Oracles oracles = new Oracles();
+  private final List<Violation> violations = Collections.synchronizedList(new ArrayList<>());
 
   private HistoryChecker(List<Event> history) {
     events = history.stream().sorted(Comparator.comparingLong(Event::endNanos)).toList();
@@ -72,14 +84,16 @@ final class HistoryChecker {
     permittedErrors = new PermittedErrors(events, excessLossNanos);
     eventsBySnapshot = groupBySubject(SNAPSHOT_OPERATIONS);
     eventsByJob = groupBySubject(JOB_OPERATIONS);
+    restoresBySnapshot = groupBySubject(Set.of(Operation.RESTORE));
   }
 
   static List<Violation> findViolations(List<Event> history) {
     HistoryChecker checker = new HistoryChecker(history);
-    checker.eventsBySnapshot.values().forEach(checker::checkSnapshot);
+    checker.eventsBySnapshot.values().parallelStream().forEach(checker::checkSnapshot);
     checker.groupBySubject(Set.of(Operation.SUBMIT)).values().forEach(checker::checkSubmissions);
-    checker.submissionsByJob.forEach(checker::checkJob);
+    checker.submissionsByJob.keySet().parallelStream().forEach(checker::checkJob);
     checker.events.forEach(checker::checkClusterEvent);
+    checker.violations.sort(Comparator.comparingLong(violation -> violation.event().endNanos()));
     return checker.violations;
   }
 
@@ -89,21 +103,41 @@ final class HistoryChecker {
       checkPromise(load.hasError(ErrorCode.BUSY), Promise.P2, "a load failed", load);
       return;
     }
-    GraphOracle oracle = new GraphOracle(load.decodeRequest(GraphSpec.class).createGraph());
-    oracles.put(load.subject(), oracle);
-    checkExistence(snapshotEvents, Operation.DELETE_SNAPSHOT, Promise.P1);
+    GraphSpec spec = load.decodeRequest(GraphSpec.class);
+    boolean isKept =
+        checkLifetimes(snapshotEvents, load.subject(), Operation.DELETE_SNAPSHOT, Promise.P1);
     List<Event> reads = selectSuccesses(snapshotEvents, Operation.GET_SNAPSHOT);
     for (Event read : reads) {
       Snapshot snapshot = read.decodeReply(Snapshot.class);
       boolean unchanged =
           snapshot.createdAt().equals(reads.getFirst().decodeReply(Snapshot.class).createdAt());
       checkPromise(
-          unchanged && oracle.matchesSnapshot(snapshot),
+          unchanged && oracles.getGraph(spec, false).matchesSnapshot(snapshot),
           Promise.P1,
           "the snapshot differs from the loaded graph",
           read);
     }
-    if (findDeletionStart(snapshotEvents, Operation.DELETE_SNAPSHOT) == Long.MAX_VALUE) {
+    for (Event read : selectSuccesses(snapshotEvents, Operation.EXPORT_EDGES)) {
+      checkDigest(
+          ExportDigest.digestLines(oracles.getNetwork(spec).listEdgeLines()), Promise.P1, read);
+    }
+    for (Event read : selectSuccesses(snapshotEvents, Operation.SNAP)) {
+      SnapRequest points = read.decodeRequest(SnapRequest.class);
+      List<SnappedPoints.Point> expected =
+          IntStream.range(0, points.longitudes().size())
+              .mapToObj(
+                  index ->
+                      oracles
+                          .getNetwork(spec)
+                          .snapPoint(points.longitudes().get(index), points.latitudes().get(index)))
+              .toList();
+      checkPromise(
+          expected.equals(read.decodeReply(SnappedPoints.class).points()),
+          Promise.P1,
+          "expected " + expected,
+          read);
+    }
+    if (isKept) {
       checkPromise(
           reads.stream().anyMatch(this::isInAudit),
           Promise.P1,
@@ -152,11 +186,18 @@ final class HistoryChecker {
         last);
   }
 
-  private void checkJob(String jobId, Event submission) {
+  private ResultOracle createOracle(String jobId) {
+    Query query = Objects.requireNonNull(submissionsByJob.get(jobId)).decodeRequest(Query.class);
+    Event load = Objects.requireNonNull(eventsBySnapshot.get(query.snapshot())).getFirst();
+    return new ResultOracle(oracles, load.decodeRequest(GraphSpec.class), query);
+  }
+
+  private void checkJob(String jobId) {
+    Event submission = Objects.requireNonNull(submissionsByJob.get(jobId));
     List<Event> jobEvents = eventsByJob.getOrDefault(jobId, List.of());
-    Query query = submission.decodeRequest(Query.class);
-    GraphOracle oracle = Objects.requireNonNull(oracles.get(query.snapshot()));
-    checkExistence(jobEvents, Operation.DELETE_JOB, Promise.P2);
+    ResultOracle oracle = createOracle(jobId);
+    String snapshot = submission.decodeRequest(Query.class).snapshot();
+    boolean isKept = checkLifetimes(jobEvents, snapshot, Operation.DELETE_JOB, Promise.P2);
     List<Event> views =
         jobEvents.stream()
             .filter(
@@ -169,7 +210,7 @@ final class HistoryChecker {
     List<Event> completeViews =
         views.stream().filter(view -> getState(view).equals("complete")).toList();
     if (!completeViews.isEmpty()) {
-      Job.Summary expected = oracle.computeSummary(query.sources());
+      Job.Summary expected = oracle.computeSummary();
       for (Event view : completeViews) {
         checkPromise(
             expected.equals(view.decodeReply(Job.class).summary()),
@@ -180,7 +221,6 @@ final class HistoryChecker {
     }
     checkResults(
         jobEvents,
-        query,
         oracle,
         completeViews.isEmpty() ? Long.MAX_VALUE : completeViews.getFirst().endNanos());
     if (submission.endNanos() > excessLossNanos) {
@@ -191,7 +231,7 @@ final class HistoryChecker {
         Promise.P5,
         "an accepted job did not finish",
         submission);
-    if (findDeletionStart(jobEvents, Operation.DELETE_JOB) == Long.MAX_VALUE) {
+    if (isKept) {
       checkPromise(
           views.stream().anyMatch(this::isInAudit),
           Promise.P2,
@@ -244,11 +284,10 @@ final class HistoryChecker {
     }
   }
 
-  private void checkResults(
-      List<Event> jobEvents, Query query, GraphOracle oracle, long completeNanos) {
-    Map<List<Object>, ExportDigest> firstDigests = new HashMap<>();
+  private void checkResults(List<Event> jobEvents, ResultOracle oracle, long completeNanos) {
+    Map<JsonNode, ExportDigest> expectedDigests = new HashMap<>();
+    Map<JsonNode, JsonNode> firstDigests = new HashMap<>();
     for (Event read : jobEvents.stream().filter(HistoryChecker::isResultRead).toList()) {
-      List<String> arguments = List.of(read.decodeRequest(String[].class));
       if (!read.hasSucceeded()) {
         checkPromise(
             !read.hasError(ErrorCode.CONFLICT) || read.startNanos() < completeNanos,
@@ -256,7 +295,7 @@ final class HistoryChecker {
             "a complete result was refused",
             read);
       } else if (read.operation() == Operation.GET_DISTANCE) {
-        Distance expected = oracle.computeDistance(arguments.getFirst(), arguments.getLast());
+        Distance expected = oracle.computeDistance(read.decodeRequest(PointRead.class));
         checkPromise(
             expected.equals(read.decodeReply(Distance.class)),
             Promise.P3,
@@ -265,32 +304,66 @@ final class HistoryChecker {
       } else if (read.operation() == Operation.GET_PATH) {
         checkPromise(
             oracle
-                .computePath(arguments.getFirst(), arguments.getLast())
+                .computePath(read.decodeRequest(PointRead.class))
                 .equals(read.decodeReply(ShortestPath.class)),
             Promise.P3,
             "the route differs from the oracle's",
             read);
-      } else {
-        ExportDigest digest = read.decodeReply(ExportDigest.class);
-        ExportDigest expected =
-            read.operation() == Operation.EXPORT
-                ? oracle.computeExport(arguments)
-                : oracle.computeTable(
-                    query.sources(), arguments, read.operation() == Operation.EXPORT_NEAREST);
+      } else if (read.operation() == Operation.VERIFY) {
+        Job.Summary summary = read.decodeReply(Job.class).summary();
         checkPromise(
-            digest.lineCount() == expected.lineCount()
-                && digest.lineSetHash() == expected.lineSetHash(),
+            summary != null && Boolean.TRUE.equals(summary.valid()),
             Promise.P3,
-            "the export differs from the oracle's " + expected.lineCount() + " lines",
+            "the verification rejected the result",
             read);
+      } else {
+        ExportDigest expected =
+            expectedDigests.computeIfAbsent(
+                read.request(),
+                _ ->
+                    ExportDigest.digestLines(
+                        read.operation() == Operation.EXPORT_FLOWS
+                            ? oracle.listFlowLines(List.of(read.decodeRequest(String[].class)))
+                            : oracle.listExportLines(
+                                read.decodeRequest(ExportRequest.class), this::createOracle)));
+        checkDigest(expected, Promise.P3, read);
         checkPromise(
-            digest.equals(
-                firstDigests.computeIfAbsent(List.of(read.operation(), arguments), _ -> digest)),
+            read.reply().equals(firstDigests.computeIfAbsent(read.request(), _ -> read.reply())),
             Promise.P4,
             "the export differs from an earlier one",
             read);
       }
     }
+  }
+
+  private void checkDigest(ExportDigest expected, Promise promise, Event read) {
+    ExportDigest digest = read.decodeReply(ExportDigest.class);
+    checkPromise(
+        digest.lineCount() == expected.lineCount()
+            && digest.lineSetHash() == expected.lineSetHash(),
+        promise,
+        "the export differs from the oracle's: %d lines instead of %d"
+            .formatted(digest.lineCount(), expected.lineCount()),
+        read);
+  }
+
+  /**
+   * Checks an object's existence before and after the restore of {@code snapshot}, if there is one.
+   * Returns whether it must exist at the end.
+   */
+  private boolean checkLifetimes(
+      List<Event> objectEvents, String snapshot, Operation deletion, Promise promise) {
+    List<Event> restores = restoresBySnapshot.getOrDefault(snapshot, List.of());
+    long restoreStartNanos = findFirstStart(restores, _ -> true);
+    long restoreEndNanos = findFirstEnd(restores, Event::hasSucceeded);
+    List<Event> before =
+        objectEvents.stream().filter(event -> event.endNanos() < restoreStartNanos).toList();
+    List<Event> after =
+        objectEvents.stream().filter(event -> event.startNanos() > restoreEndNanos).toList();
+    checkExistence(before, deletion, promise);
+    checkExistence(after, deletion, promise);
+    return findDeletionStart(restoreEndNanos == Long.MAX_VALUE ? before : after, deletion)
+        == Long.MAX_VALUE;
   }
 
   /** An object exists until a deletion starts, and never after one is acknowledged. */
@@ -322,26 +395,98 @@ final class HistoryChecker {
   }
 
   private void checkClusterEvent(Event event) {
-    if (event.operation() == Operation.RECOVERY) {
-      checkPromise(
-          event.hasSucceeded(), Promise.P1, "the cluster did not restore its redundancy", event);
-    } else if (event.operation() == Operation.LIST_JOBS) {
-      checkPromise(event.hasSucceeded(), Promise.P2, "the audit could not list the jobs", event);
-      for (Job job : event.hasSucceeded() ? event.decodeReply(Job[].class) : new Job[0]) {
-        boolean isQuery = job.kind().equals("sssp") || job.kind().equals("mst");
-        checkPromise(
-            !isQuery || submissionsByJob.containsKey(job.jobId()),
-            Promise.P2,
-            "no submission returned job " + job.jobId(),
-            event);
-        boolean failed = job.error() != null && job.state().equals("failed");
-        checkPromise(
-            isQuery || !failed,
-            Promise.P2,
-            job.kind() + " job " + job.jobId() + " failed: " + job.error(),
-            event);
-      }
+    switch (event.operation()) {
+      case RECOVERY ->
+          checkPromise(
+              event.hasSucceeded(),
+              Promise.P1,
+              "the cluster did not restore its redundancy",
+              event);
+      case LIST_JOBS -> checkJobList(event);
+      case BACKUP, VERIFY_BACKUP, RESTORE ->
+          checkPromise(event.hasSucceeded(), Promise.P2, "a job of a backup failed", event);
+      case PLAN_PRUNE -> checkPrunePlan(event);
+      case LIST_AUDIT_EVENTS -> checkAuditEvents(event);
+      default -> {}
     }
+  }
+
+  private void checkJobList(Event event) {
+    checkPromise(event.hasSucceeded(), Promise.P2, "the audit could not list the jobs", event);
+    for (Job job : event.hasSucceeded() ? event.decodeReply(Job[].class) : new Job[0]) {
+      boolean isQuery = job.kind().equals("sssp") || job.kind().equals("mst");
+      checkPromise(
+          !isQuery || submissionsByJob.containsKey(job.jobId()),
+          Promise.P2,
+          "no submission returned job " + job.jobId(),
+          event);
+      boolean failed = job.error() != null && job.state().equals("failed");
+      checkPromise(
+          isQuery || !failed,
+          Promise.P2,
+          job.kind() + " job " + job.jobId() + " failed: " + job.error(),
+          event);
+    }
+  }
+
+  /** A plan has only the actor's data, and neither its latest snapshot nor its latest search. */
+  private void checkPrunePlan(Event event) {
+    if (!event.hasSucceeded()) {
+      checkPromise(permittedErrors.permitsOutage(event), Promise.P4, "unexpected error", event);
+      return;
+    }
+    PrunePlan plan = event.decodeReply(PrunePlan.class);
+    List<String> oldSnapshots =
+        listEarlierCalls(event, Operation.LOAD).stream().skip(1).map(Event::subject).toList();
+    List<String> oldJobIds = listEarlierJobIds(event).stream().skip(1).toList();
+    checkPromise(
+        oldSnapshots.containsAll(plan.snapshots())
+            && plan.jobs().stream()
+                .filter(submissionsByJob::containsKey)
+                .allMatch(oldJobIds::contains),
+        Promise.P4,
+        "a prune selected data that it must keep",
+        event);
+  }
+
+  /**
+   * The actor submits one job between rounds. The log has no other job of it, and has the last two,
+   * unless a timed fault may have destroyed more than two disks between them.
+   */
+  private void checkAuditEvents(Event event) {
+    List<Event> submissions = listEarlierCalls(event, Operation.SUBMIT);
+    long previousNanos = submissions.get(Math.min(1, submissions.size() - 1)).startNanos();
+    boolean hasTimedFault =
+        events.stream()
+            .filter(fault -> fault.operation() == Operation.FAULT)
+            .filter(
+                fault -> fault.startNanos() > previousNanos && fault.endNanos() < event.endNanos())
+            .anyMatch(fault -> FaultKind.valueOf(fault.subject()).isTimed());
+    List<String> jobIds = listEarlierJobIds(event);
+    List<String> loggedIds =
+        Stream.of(event.hasSucceeded() ? event.decodeReply(AuditEvent[].class) : new AuditEvent[0])
+            .filter(logged -> logged.outcome().equals("OK"))
+            .map(logged -> logged.detail().split(" ", -1)[0])
+            .toList();
+    checkPromise(
+        jobIds.containsAll(loggedIds)
+            && jobIds.stream().limit(hasTimedFault ? 1 : 2).allMatch(loggedIds::contains),
+        Promise.P2,
+        "the audit log has the jobs " + loggedIds + " of " + jobIds,
+        event);
+  }
+
+  /** Returns the successful calls of the same actor before {@code call}, the latest first. */
+  private List<Event> listEarlierCalls(Event call, Operation operation) {
+    return selectSuccesses(events, operation).reversed().stream()
+        .filter(event -> event.actor().equals(call.actor()) && event.endNanos() < call.startNanos())
+        .toList();
+  }
+
+  private List<String> listEarlierJobIds(Event call) {
+    return listEarlierCalls(call, Operation.SUBMIT).stream()
+        .map(submission -> submission.decodeReply(Job.class).jobId())
+        .toList();
   }
 
   private boolean isInAudit(Event event) {

@@ -1,34 +1,55 @@
 package io.deltaspan.faults;
 
+import io.deltaspan.api.AuditEvent;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ExportRequest;
+import io.deltaspan.api.FlowRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.MstRequest;
+import io.deltaspan.api.PruneRequest;
+import io.deltaspan.api.ServerExport;
+import io.deltaspan.api.SnapRequest;
+import io.deltaspan.api.SnappedPoints;
 import io.deltaspan.api.SsspRequest;
+import io.deltaspan.cli.launcher.Polling;
+import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.faults.Event.Operation;
+import io.deltaspan.faults.Event.PointRead;
 import io.deltaspan.faults.Event.Query;
-import io.deltaspan.testing.TestGraph;
+import io.deltaspan.tables.TableFormat;
+import io.deltaspan.tables.TableJoiner;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The product's client, with every call recorded in a history. Thread-safe. */
 final class RecordingClient {
   /** A job that is unfinished for this long counts as stalled. */
   private static final Duration JOB_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final Duration AUDIT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_AUDIT_EVENT_COUNT = 10_000;
+
+  private interface Download {
+    void writeTable(OutputStream output) throws IOException;
+  }
 
   private interface Load {
     /** Writes its files into {@code directory}, and returns the complete job. */
@@ -53,17 +74,7 @@ final class RecordingClient {
 
   /** Runs one {@code load} command, which must succeed unless it is refused as busy. */
   Event loadGraph(String name, GraphSpec spec) {
-    TestGraph graph = spec.createGraph();
-    String weightType = graph.weightFormat().float64() ? "float64" : "auto";
-    LoadOptions options = new LoadOptions(name, graph.directed()).withWeightType(weightType);
-    return recordLoad(
-        name,
-        spec,
-        directory -> {
-          Path file = directory.resolve("edges.csv");
-          graph.writeCsv(file);
-          return client.loadFiles(List.of(file), options, ProgressListener.NONE);
-        });
+    return recordLoad(name, spec, directory -> spec.loadGraph(client, name, directory));
   }
 
   /** Derives the graph of {@code spec} from {@code base}; see {@link GraphSpec#formatChanges}. */
@@ -93,12 +104,7 @@ final class RecordingClient {
           try {
             return load.runLoad(directory);
           } finally {
-            try (Stream<Path> files = Files.list(directory)) {
-              for (Path file : files.toList()) {
-                Files.delete(file);
-              }
-            }
-            Files.delete(directory);
+            TemporaryCluster.deleteRecursively(directory);
           }
         });
   }
@@ -129,11 +135,18 @@ final class RecordingClient {
         query,
         () ->
             query.sources().isEmpty()
-                ? client.submitJob("mst", new MstRequest(query.snapshot()), key)
+                ? client.submitJob(
+                    "mst", new MstRequest(query.snapshot()).withTerminals(query.vertices()), key)
                 : client.submitJob(
                     "sssp",
                     new SsspRequest(
-                        query.snapshot(), query.sources(), null, query.noIndex(), query.priority()),
+                            query.snapshot(),
+                            query.sources(),
+                            null,
+                            query.noIndex(),
+                            query.priority())
+                        .withTargets(query.vertices())
+                        .withDirection(query.inbound() ? SsspRequest.Direction.INBOUND : null),
                     key));
   }
 
@@ -185,49 +198,136 @@ final class RecordingClient {
     history.recordCall(actor, Operation.LIST_JOBS, "", "", client::listJobs);
   }
 
-  void readDistance(String jobId, String source, String vertex) {
+  void readDistance(String jobId, PointRead read) {
     history.recordCall(
         actor,
         Operation.GET_DISTANCE,
         jobId,
-        List.of(source, vertex),
-        () -> client.getDistance(jobId, source, vertex));
+        read,
+        () -> client.getDistance(jobId, read.source(), read.vertex(), read.listAttributes()));
   }
 
-  void readPath(String jobId, String source, String vertex) {
+  void readPath(String jobId, PointRead read) {
     history.recordCall(
         actor,
         Operation.GET_PATH,
         jobId,
-        List.of(source, vertex),
-        () -> client.getPath(jobId, source, vertex));
-  }
-
-  void exportTargets(String jobId, List<String> targets, boolean nearest) {
-    recordExport(
-        nearest ? Operation.EXPORT_NEAREST : Operation.EXPORT_TABLE,
-        jobId,
-        targets,
-        new ExportRequest(null, targets, null, nearest, null, null));
+        read,
+        () -> client.getPath(jobId, read.source(), read.vertex(), read.listAttributes()));
   }
 
   /** Exports the rows of {@code sources}, or the forest if there are none. */
   void exportResult(String jobId, List<String> sources) {
-    ExportRequest request = new ExportRequest(sources.isEmpty() ? null : sources, null, null, null);
-    recordExport(Operation.EXPORT, jobId, sources, request);
+    exportRows(jobId, new ExportRequest(sources.isEmpty() ? null : sources, null, null, null));
   }
 
-  private void recordExport(
-      Operation operation, String jobId, List<String> arguments, ExportRequest request) {
+  void exportRows(String jobId, ExportRequest request) {
+    recordDownload(
+        Operation.EXPORT,
+        jobId,
+        request,
+        output -> client.exportResult(jobId, request, output, ProgressListener.NONE));
+  }
+
+  /** {@code demandRows} have the columns source, vertex and demand. */
+  void exportFlows(String jobId, List<String> demandRows) {
+    byte[] table =
+        ("source,vertex,demand\n" + String.join("\n", demandRows) + "\n")
+            .getBytes(StandardCharsets.UTF_8);
+    FlowRequest request = new FlowRequest("demands.csv", "csv");
+    recordDownload(
+        Operation.EXPORT_FLOWS,
+        jobId,
+        demandRows,
+        output -> client.exportFlows(jobId, request, table, output, ProgressListener.NONE));
+  }
+
+  void exportEdges(String name) {
+    ExportRequest request = new ExportRequest(null, null, null, null);
+    recordDownload(
+        Operation.EXPORT_EDGES,
+        name,
+        "",
+        output -> client.exportSnapshot(name, request, output, ProgressListener.NONE));
+  }
+
+  /** Has the nodes write the export {@code name}, and reads and deletes its files. */
+  void exportOnServer(String jobId, String name, ExportRequest request) {
+    recordDownload(
+        Operation.SERVER_EXPORT,
+        jobId,
+        request,
+        output -> {
+          ServerExport export = client.exportOnServer(jobId, name, request, ProgressListener.NONE);
+          Path directory = Path.of(export.directory());
+          Files.copy(directory.resolve("_SUCCESS"), output);
+          TableJoiner joiner = TableFormat.CSV.createJoiner(output);
+          try (Stream<Path> files = Files.list(directory)) {
+            for (Path part :
+                files.filter(file -> file.toString().endsWith(".csv")).sorted().toList()) {
+              joiner.appendTable(Files.readAllBytes(part));
+            }
+          }
+          joiner.finishFile();
+          TemporaryCluster.deleteRecursively(directory);
+        });
+  }
+
+  private void recordDownload(
+      Operation operation, String subject, Object request, Download download) {
     history.recordCall(
         actor,
         operation,
-        jobId,
-        arguments,
+        subject,
+        request,
         () -> {
           ByteArrayOutputStream output = new ByteArrayOutputStream();
-          client.exportResult(jobId, request, output, ProgressListener.NONE);
+          download.writeTable(output);
           return ExportDigest.digestLines(output.toString(StandardCharsets.UTF_8).lines().toList());
+        });
+  }
+
+  void snapPoints(String name, SnapRequest request) {
+    history.recordCall(
+        actor,
+        Operation.SNAP,
+        name,
+        request,
+        () -> new SnappedPoints(client.snapPoints(name, request, ProgressListener.NONE)));
+  }
+
+  /** Submits a job whose kind has the name of {@code operation}, and waits for its completion. */
+  Event runJob(Operation operation, String subject, Object request) {
+    String kind = operation.name().toLowerCase(Locale.ROOT);
+    String key = UUID.randomUUID().toString();
+    return history.recordCall(
+        actor,
+        operation,
+        subject,
+        request,
+        () -> client.awaitCompletion(client.submitJob(kind, request, key), ProgressListener.NONE));
+  }
+
+  /** Plans a prune that keeps this user's latest snapshot and results. */
+  Event planPrune() {
+    PruneRequest request = new PruneRequest(null, null, null, true, null, null, 1);
+    return history.recordCall(actor, Operation.PLAN_PRUNE, "", "", () -> client.planPrune(request));
+  }
+
+  /** Lists the events of {@code user} once one mentions {@code jobId}, or after a timeout. */
+  void listAuditEvents(String user, String jobId) {
+    Supplier<List<AuditEvent>> list =
+        () -> client.listAuditEvents(null, user, MAX_AUDIT_EVENT_COUNT);
+    history.recordCall(
+        actor,
+        Operation.LIST_AUDIT_EVENTS,
+        user,
+        "",
+        () -> {
+          Polling.waitUntil(
+              AUDIT_TIMEOUT,
+              () -> list.get().stream().anyMatch(event -> event.detail().startsWith(jobId + " ")));
+          return list.get();
         });
   }
 }

@@ -1,9 +1,11 @@
 package io.deltaspan.faults;
 
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
 import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Priority;
+import io.deltaspan.faults.Event.PointRead;
 import io.deltaspan.faults.Event.Query;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +63,7 @@ final class Workload {
     for (int maxVertexCount :
         List.of(SMALL_VERTEX_COUNT, MEDIUM_VERTEX_COUNT, 5000, SMALL_VERTEX_COUNT)) {
       sharedGraphs.add(
-          loadGraph(client, new GraphSpec(random.nextLong(), maxVertexCount), random)
+          loadGraph(client, new RandomGraphSpec(random.nextLong(), maxVertexCount), random)
               .orElseThrow());
     }
     depotGraph = loadLargerGraph(client, DEPOT_COUNT + DEPOT_LIST_COUNT, random).orElseThrow();
@@ -70,8 +72,8 @@ final class Workload {
   /** Loads a graph with at least {@code sampleCount} vertices, and samples that many. */
   private Optional<LoadedGraph> loadLargerGraph(
       RecordingClient client, int sampleCount, SplittableRandom random) {
-    GraphSpec spec =
-        Stream.generate(() -> new GraphSpec(random.nextLong(), 2 * sampleCount))
+    RandomGraphSpec spec =
+        Stream.generate(() -> new RandomGraphSpec(random.nextLong(), 2 * sampleCount))
             .filter(candidate -> candidate.createGraph().listVertexIds().length >= sampleCount)
             .findFirst()
             .orElseThrow();
@@ -94,7 +96,7 @@ final class Workload {
           deleteGraph(client, ownGraphs.removeFirst());
         }
         int maxVertexCount = random.nextInt(6) == 0 ? MEDIUM_VERTEX_COUNT : SMALL_VERTEX_COUNT;
-        loadGraph(client, new GraphSpec(random.nextLong(), maxVertexCount), random)
+        loadGraph(client, new RandomGraphSpec(random.nextLong(), maxVertexCount), random)
             .ifPresent(ownGraphs::add);
       } else if (choice < 55) {
         boolean useOwnGraph = !ownGraphs.isEmpty() && random.nextBoolean();
@@ -138,14 +140,15 @@ final class Workload {
   void runDerivingClient(RecordingClient client, boolean rewires, SplittableRandom random) {
     long seed = random.nextLong();
     int maxVertexCount = rewires ? MEDIUM_VERTEX_COUNT : 5000;
-    LoadedGraph base = loadGraph(client, new GraphSpec(seed, maxVertexCount), random).orElse(null);
+    LoadedGraph base =
+        loadGraph(client, new RandomGraphSpec(seed, maxVertexCount), random).orElse(null);
     int derivedCount = 0;
     for (int rowCount = 1;
         base != null && pauseClient(random.nextLong(4L * BASE_PAUSE_MILLIS));
         rowCount++) {
       String name = createName("graph");
       GraphSpec spec =
-          new GraphSpec(
+          new RandomGraphSpec(
               seed, maxVertexCount, rewires ? 0 : rowCount, rewires ? derivedCount + 1 : 0);
       if (!client.deriveGraph(name, base.name(), spec).hasSucceeded()) {
         continue;
@@ -163,10 +166,11 @@ final class Workload {
       deleteGraph(client, base);
       if (job.isPresent() && client.awaitCompletion(job.get().jobId())) {
         String jobId = job.get().jobId();
-        client.readPath(jobId, vertexIds.getFirst(), chooseSkewed(vertexIds, random));
+        client.readPath(
+            jobId, new PointRead(vertexIds.getFirst(), chooseSkewed(vertexIds, random), false));
         List<String> targets = vertexIds.reversed().stream().limit(20).toList();
-        client.exportTargets(jobId, targets, false);
-        client.exportTargets(jobId, targets, true);
+        client.exportRows(jobId, new ExportRequest(null, targets, null, false, null, null));
+        client.exportRows(jobId, new ExportRequest(null, targets, null, true, null, null));
       }
       base = graph;
     }
@@ -208,6 +212,13 @@ final class Workload {
     Threads.runInParallel(Collections.nCopies(4, task));
   }
 
+  /** Runs a small job, and lists the audit events of the client, whose actor is its user. */
+  void probeAuditLog(RecordingClient client) {
+    LoadedGraph graph = sharedGraphs.getFirst();
+    submitJob(client, createName("key"), new Query(graph.name(), List.of(), false), graph)
+        .ifPresent(job -> client.listAuditEvents(client.getActor(), job.jobId()));
+  }
+
   void stopClients() {
     stopped = true;
   }
@@ -228,7 +239,6 @@ final class Workload {
     }
     Threads.runInParallel(tasks);
     listJobs(job -> true).forEach(job -> readResult(client, job, random));
-    client.listJobs();
   }
 
   /** Reads up to {@code jobCount} results at once, and submits a job on each shared snapshot. */
@@ -252,7 +262,7 @@ final class Workload {
   }
 
   /** Returns false as soon as the clients are stopped. */
-  private boolean pauseClient(long millis) {
+  boolean pauseClient(long millis) {
     return !Polling.waitUntil(Duration.ofMillis(millis), () -> stopped);
   }
 
@@ -326,8 +336,10 @@ final class Workload {
     if (!job.query().sources().isEmpty()) {
       client.readDistance(
           job.jobId(),
-          chooseSkewed(job.query().sources(), random),
-          chooseSkewed(job.graph().sampleVertexIds(), random));
+          new PointRead(
+              chooseSkewed(job.query().sources(), random),
+              chooseSkewed(job.graph().sampleVertexIds(), random),
+              false));
     }
   }
 
@@ -359,11 +371,11 @@ final class Workload {
     return liveJobs.stream().filter(filter).toList();
   }
 
-  private String createName(String prefix) {
+  String createName(String prefix) {
     return prefix + "-" + nameCounter.incrementAndGet();
   }
 
-  private static <T> T chooseSkewed(List<T> items, SplittableRandom random) {
+  static <T> T chooseSkewed(List<T> items, SplittableRandom random) {
     return items.get((int) (items.size() * Math.pow(random.nextDouble(), 2)));
   }
 }

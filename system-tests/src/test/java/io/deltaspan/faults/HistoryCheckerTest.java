@@ -2,15 +2,19 @@ package io.deltaspan.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.api.AuditEvent;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.PrunePlan;
 import io.deltaspan.api.ShortestPath;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.Priority;
 import io.deltaspan.faults.Event.Operation;
+import io.deltaspan.faults.Event.PointRead;
 import io.deltaspan.faults.Event.Query;
 import io.deltaspan.faults.HistoryChecker.Promise;
 import io.deltaspan.testing.TestGraph;
@@ -25,13 +29,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plants violations of each promise in a correct history. */
 class HistoryCheckerTest {
-  private static final GraphSpec SPEC = new GraphSpec(7, 50);
+  private static final GraphSpec SPEC = new RandomGraphSpec(7, 50);
   private static final TestGraph GRAPH = SPEC.createGraph();
   private static final GraphOracle ORACLE = new GraphOracle(GRAPH);
   private static final String SOURCE = Long.toString(GRAPH.edges().sources()[0]);
   private static final List<String> SOURCES = List.of(SOURCE);
   private static final Query QUERY = new Query("graph", SOURCES, false);
-  private static final ExportDigest DIGEST = ORACLE.computeExport(SOURCES);
+  private static final ResultOracle RESULT = new ResultOracle(new Oracles(), SPEC, QUERY);
+  private static final PointRead POINT = new PointRead(SOURCE, SOURCE, false);
+  private static final ExportRequest ROWS = new ExportRequest(SOURCES, null, null, null);
+  private static final ExportDigest DIGEST =
+      ExportDigest.digestLines(ORACLE.listExportLines(SOURCES));
 
   private final List<Event> events = new ArrayList<>();
 
@@ -43,7 +51,7 @@ class HistoryCheckerTest {
     addEvent(Operation.SUBMIT, "key", QUERY, ErrorCode.UNAVAILABLE);
     addEvent(Operation.RECOVERY, "", "", "");
     addEvent(Operation.SUBMIT, "key", QUERY, createJob("1", "queued"));
-    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.CONFLICT);
+    addEvent(Operation.EXPORT, "1", ROWS, ErrorCode.CONFLICT);
     addEvent(Operation.GET_JOB, "1", "", createJob("1", "running"));
     recordAudit();
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
@@ -53,12 +61,8 @@ class HistoryCheckerTest {
     addEvent(Operation.AUDIT, "", "", "");
     addEvent(Operation.GET_SNAPSHOT, "graph", "", createSnapshot(GRAPH.edges().getEdgeCount()));
     addEvent(Operation.GET_JOB, "1", "", createJob("1", "complete"));
-    addEvent(Operation.EXPORT, "1", SOURCES, DIGEST);
-    addEvent(
-        Operation.GET_DISTANCE,
-        "1",
-        List.of(SOURCE, SOURCE),
-        ORACLE.computeDistance(SOURCE, SOURCE));
+    addEvent(Operation.EXPORT, "1", ROWS, DIGEST);
+    addEvent(Operation.GET_DISTANCE, "1", POINT, RESULT.computeDistance(POINT));
   }
 
   @Test
@@ -141,18 +145,20 @@ class HistoryCheckerTest {
 
   @Test
   void detectsWrongRoute() {
-    List<String> endpoints = List.of(SOURCE, SOURCE);
-    addEvent(Operation.GET_PATH, "1", endpoints, ORACLE.computePath(SOURCE, SOURCE));
+    addEvent(Operation.GET_PATH, "1", POINT, RESULT.computePath(POINT));
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
-    addEvent(Operation.GET_PATH, "1", endpoints, new ShortestPath(SOURCE, SOURCE, null, List.of()));
+    addEvent(Operation.GET_PATH, "1", POINT, new ShortestPath(SOURCE, SOURCE, null, List.of()));
     assertViolation(Promise.P3, "route");
   }
 
   @Test
   void detectsWrongTable() {
-    addEvent(Operation.EXPORT_TABLE, "1", SOURCES, ORACLE.computeTable(SOURCES, SOURCES, false));
+    ExportRequest table = new ExportRequest(null, SOURCES, null, null);
+    List<String> lines = List.of("source,vertex,distance", SOURCE + "," + SOURCE + ",0");
+    addEvent(Operation.EXPORT, "1", table, ExportDigest.digestLines(lines));
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
-    addEvent(Operation.EXPORT_NEAREST, "1", SOURCES, ORACLE.computeTable(SOURCES, List.of(), true));
+    ExportRequest nearest = table.withChanges(request -> request.nearest = true);
+    addEvent(Operation.EXPORT, "1", nearest, ExportDigest.digestLines(lines.subList(0, 1)));
     assertViolation(Promise.P3, "export differs");
   }
 
@@ -181,14 +187,13 @@ class HistoryCheckerTest {
 
   @Test
   void detectsWrongDistance() {
-    addEvent(
-        Operation.GET_DISTANCE, "1", List.of(SOURCE, SOURCE), new Distance(SOURCE, SOURCE, "1"));
+    addEvent(Operation.GET_DISTANCE, "1", POINT, new Distance(SOURCE, SOURCE, "1"));
     assertViolation(Promise.P3, "expected");
   }
 
   @Test
   void detectsWrongForestEdge() {
-    ExportDigest expected = ORACLE.computeExport(List.of());
+    ExportDigest expected = ExportDigest.digestLines(ORACLE.listExportLines(List.of()));
     addEvent(
         Operation.SUBMIT,
         "other key",
@@ -199,7 +204,7 @@ class HistoryCheckerTest {
     addEvent(
         Operation.EXPORT,
         "2",
-        List.of(),
+        new ExportRequest(null, null, null, null),
         new ExportDigest(expected.lineCount(), expected.lineSetHash() + 1, expected.contentHash()));
     assertViolation(Promise.P3, "export differs");
   }
@@ -216,7 +221,7 @@ class HistoryCheckerTest {
     addEvent(
         Operation.EXPORT,
         "1",
-        SOURCES,
+        ROWS,
         new ExportDigest(DIGEST.lineCount(), DIGEST.lineSetHash(), DIGEST.contentHash() + 1));
     assertViolation(Promise.P4, "earlier");
   }
@@ -230,7 +235,7 @@ class HistoryCheckerTest {
   @Test
   void detectsPartialResult() {
     addEvent(Operation.SUBMIT, "other key", QUERY, createJob("2", "queued"));
-    addEvent(Operation.EXPORT, "2", SOURCES, DIGEST);
+    addEvent(Operation.EXPORT, "2", ROWS, DIGEST);
     addEvent(Operation.GET_JOB, "2", "", createJob("2", "running"));
     addEvent(Operation.GET_JOB, "2", "", createJob("2", "complete"));
     assertViolation(Promise.P4, "not complete");
@@ -238,7 +243,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsLostResult() {
-    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.DATA_LOST);
+    addEvent(Operation.EXPORT, "1", ROWS, ErrorCode.DATA_LOST);
     assertViolation(Promise.P4, "unexpected error");
   }
 
@@ -252,9 +257,13 @@ class HistoryCheckerTest {
   @Test
   void allowsErrorsButNoShortResultAfterExcessLoss() {
     addEvent(Operation.EXCESS_LOSS, "", "", "");
-    addEvent(Operation.EXPORT, "1", SOURCES, ErrorCode.DATA_LOST);
+    addEvent(Operation.EXPORT, "1", ROWS, ErrorCode.DATA_LOST);
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
-    addEvent(Operation.EXPORT, "1", List.of(SOURCE, SOURCE), DIGEST);
+    addEvent(
+        Operation.EXPORT,
+        "1",
+        new ExportRequest(List.of(SOURCE, SOURCE), null, null, null),
+        DIGEST);
     assertViolation(Promise.P3, "export differs");
   }
 
@@ -265,6 +274,49 @@ class HistoryCheckerTest {
     assertThat(HistoryChecker.findViolations(events)).isEmpty();
     addEvent(Operation.GET_JOB, "1", "", createJob("1", "complete"));
     assertViolation(Promise.P2, "reappeared");
+  }
+
+  @Test
+  void requiresARestoredJobAndItsBytes() {
+    addEvent(Operation.DELETE_JOB, "1", "", "");
+    addEvent(Operation.RESTORE, "graph", "", "");
+    recordAudit();
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    addEvent(Operation.GET_JOB, "1", "", ErrorCode.NOT_FOUND);
+    assertViolation(Promise.P2, "missing");
+    events.removeLast();
+    addEvent(
+        Operation.EXPORT, "1", ROWS, new ExportDigest(DIGEST.lineCount(), DIGEST.lineSetHash(), 0));
+    assertViolation(Promise.P4, "earlier");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BACKUP", "VERIFY_BACKUP", "RESTORE"})
+  void detectsFailedBackupJob(Operation operation) {
+    addEvent(operation, "", "", ErrorCode.DATA_LOST);
+    assertViolation(Promise.P2, "backup failed");
+  }
+
+  @Test
+  void detectsPruneOfTheLatestData() {
+    addEvent(Operation.PLAN_PRUNE, "", "", new PrunePlan(List.of("1"), List.of(), List.of()));
+    assertViolation(Promise.P4, "must keep");
+    events.removeLast();
+    addEvent(Operation.PLAN_PRUNE, "", "", new PrunePlan(List.of(), List.of("graph"), List.of()));
+    assertViolation(Promise.P4, "must keep");
+  }
+
+  @Test
+  void detectsMissingAndUnknownAuditEvents() {
+    AuditEvent submission = new AuditEvent("a", "", "client", "", "", "OK", "1 graph");
+    AuditEvent unknown = new AuditEvent("b", "", "client", "", "", "OK", "9 graph");
+    addEvent(Operation.LIST_AUDIT_EVENTS, "client", "", List.of(submission));
+    assertThat(HistoryChecker.findViolations(events)).isEmpty();
+    for (List<AuditEvent> log : List.of(List.<AuditEvent>of(), List.of(submission, unknown))) {
+      events.removeLast();
+      addEvent(Operation.LIST_AUDIT_EVENTS, "client", "", log);
+      assertViolation(Promise.P2, "audit log");
+    }
   }
 
   @Test

@@ -38,7 +38,7 @@ class RebuiltCopyTest {
       detachNodes(original).requireFailure(2, "another node is using the data directory");
 
       detachNodes(copy).requireSuccess();
-      rebuildAtNewAddresses(copy);
+      assertThat(rebuildAtNewAddresses(copy).logAddresses()).hasSize(5);
       assertThat(copy.exportLines(job)).isEqualTo(expectedLines);
       copy.run("job", "show", laterJob.jobId()).requireFailure(2, "does not exist");
       copy.run("job", "delete", job.jobId()).requireSuccess();
@@ -77,7 +77,7 @@ class RebuiltCopyTest {
   }
 
   /** Starts the stopped nodes on other ports, and waits until they are one resumed cluster. */
-  private static void rebuildAtNewAddresses(ProcessCluster cluster) throws IOException {
+  private static CatalogRebuild rebuildAtNewAddresses(ProcessCluster cluster) throws IOException {
     cluster.startAtNewAddresses();
     waitUntil(
         "all logs are found",
@@ -86,9 +86,11 @@ class RebuiltCopyTest {
           return plan.exitCode() == 0
               && plan.decodeJson(CatalogRebuild.class).logAddresses().size() >= 5;
         });
-    cluster.run("cluster", "rebuild").requireSuccess();
+    CatalogRebuild rebuild =
+        cluster.run("cluster", "rebuild", "--json").decodeJson(CatalogRebuild.class);
     cluster.run("cluster", "resume").requireSuccess();
     awaitFullRedundancy(cluster);
+    return rebuild;
   }
 
   private static List<ClusterStatus.Node> awaitFullRedundancy(ProcessCluster cluster) {

@@ -48,6 +48,7 @@ class SecondConfirmationTest {
             "the node refuses to recover",
             () -> contentOf(node.getLogFile().toFile()).contains("respond, but count as absent"));
       }
+      cluster.run("cluster", "status").requireFailure(4);
       launcher.startNode(nodes.getLast());
       confirmRecovery(cluster);
       waitUntil(

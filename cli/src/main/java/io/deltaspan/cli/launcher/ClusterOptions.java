@@ -75,6 +75,11 @@ public final class ClusterOptions {
     return this;
   }
 
+  public ClusterOptions setBasePort(@Nullable Integer value) {
+    basePort = value;
+    return this;
+  }
+
   public ClusterOptions setHeapBytes(long value) {
     heapBytes = value;
     return this;
