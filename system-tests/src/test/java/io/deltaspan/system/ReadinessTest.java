@@ -37,7 +37,7 @@ class ReadinessTest {
         () -> fetchStatus(node, "/v1/ready") == expectedStatus);
   }
 
-  private static int fetchStatus(LocalNode node, String path) {
+  static int fetchStatus(LocalNode node, String path) {
     try {
       HttpURLConnection connection =
           (HttpURLConnection)

@@ -48,7 +48,9 @@ class SecondConfirmationTest {
             "the node refuses to recover",
             () -> contentOf(node.getLogFile().toFile()).contains("respond, but count as absent"));
       }
-      cluster.run("cluster", "status").requireFailure(4);
+      assertThat(nodes.subList(0, 4))
+          .as("nodes without a leader")
+          .allMatch(node -> ReadinessTest.fetchStatus(node, "/v1/ready") == 503);
       launcher.startNode(nodes.getLast());
       confirmRecovery(cluster);
       waitUntil(
