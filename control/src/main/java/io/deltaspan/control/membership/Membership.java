@@ -517,10 +517,13 @@ public final class Membership {
             Math::max);
       }
     }
+    Duration stageAge = fences.getLongestCollectiveAge(context.getNanos());
     int targetScale =
-        Math.max(
-            TimeoutScale.computeScale(members.values(), isBuilding),
-            TimeoutScale.computeDelayScale(delaysByMachine.values()));
+        Collections.max(
+            List.of(
+                TimeoutScale.computeScale(members.values(), isBuilding),
+                TimeoutScale.computeDelayScale(delaysByMachine.values()),
+                TimeoutScale.computeStageAgeScale(stageAge)));
     if (timeoutScale.approachTarget(targetScale, clockNanos)) {
       // A probe interval of the previous scale could exceed the new timeout.
       peers.values().forEach(peer -> peer.nextProbeNanos = 0);

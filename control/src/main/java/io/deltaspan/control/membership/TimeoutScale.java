@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * The factor of all failure timeouts: the largest of what the most oversubscribed machine, the
- * number of machines and their measured scheduling delay need. Not thread-safe.
+ * number of machines, their measured scheduling delay and the uncommitted work need. Not
+ * thread-safe.
  *
  * <p>Among hundreds of machines some link is always stalled for seconds, above all while a load
  * saturates every link. A false alarm then costs minutes of work, so a build waits longer than a
@@ -22,6 +23,9 @@ final class TimeoutScale {
   private static final int MACHINES_PER_STEP_WHILE_BUILDING = 50;
   private static final int MAX_SCALE = 16;
   private static final long DELAY_MILLIS_PER_STEP = 250;
+
+  private static final Duration STAGE_AGE_PER_STEP = Duration.ofSeconds(20);
+  private static final int MAX_STAGE_AGE_SCALE = 4;
 
   private int scale = 1;
   private long changedAtNanos;
@@ -56,6 +60,14 @@ final class TimeoutScale {
             .findFirst()
             .orElse(0L);
     return Math.clamp(1 + medianMillis / DELAY_MILLIS_PER_STEP, 1, MAX_SCALE);
+  }
+
+  /**
+   * A false alarm repeats the whole collective stage, so the wait for a silent machine grows with
+   * {@code stageAge}, by at most a fifth of it (journal/scheduling-delay.md).
+   */
+  static int computeStageAgeScale(Duration stageAge) {
+    return Math.clamp(1 + stageAge.dividedBy(STAGE_AGE_PER_STEP), 1, MAX_STAGE_AGE_SCALE);
   }
 
   /**

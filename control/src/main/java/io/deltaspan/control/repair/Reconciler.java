@@ -315,7 +315,7 @@ public final class Reconciler {
     tableLock.writeLock().lock();
     try {
       context.commitCommand(new Command.MoveGroups(moves));
-      LOG.info("completed the moves of {} placement groups", moves.size());
+      LOG.debug("completed the moves of {} placement groups", moves.size());
     } finally {
       inDoubt.forEach(this::recheckMove);
       tableLock.writeLock().unlock();

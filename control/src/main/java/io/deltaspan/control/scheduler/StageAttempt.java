@@ -267,6 +267,7 @@ public final class StageAttempt {
       finishTasks(coordinator, assignment);
       return false;
     }
+    services.fences().recordCollectiveStart(artifactId, continuedId, context.getNanos());
     CollectiveRun run = new CollectiveRun(services, assignment, plan, this::isOpen);
     progressSource = run::findProgress;
     hasStalled = run::hasStalled;

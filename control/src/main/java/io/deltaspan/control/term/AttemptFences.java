@@ -3,6 +3,7 @@ package io.deltaspan.control.term;
 import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.Fence;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ public final class AttemptFences {
 
   /** The task stages of earlier leaders, which continue until an attempt adopts them. */
   private final Set<Long> inheritedIds = new TreeSet<>();
+
+  /** When each running collective stage started, by its id. */
+  private final Map<Long, Long> collectiveStartNanos = new TreeMap<>();
 
   private long sequence;
 
@@ -54,8 +58,24 @@ public final class AttemptFences {
     sequence++;
   }
 
+  /** The stage's workers may continue those of {@code committedId}, whose work is safe. */
+  public synchronized void recordCollectiveStart(long artifactId, long committedId, long nowNanos) {
+    collectiveStartNanos.remove(committedId);
+    collectiveStartNanos.put(artifactId, nowNanos);
+  }
+
+  /** Returns the age of the oldest collective stage, which a fault would repeat, or zero. */
+  public synchronized Duration getLongestCollectiveAge(long nowNanos) {
+    return Duration.ofNanos(
+        collectiveStartNanos.values().stream()
+            .mapToLong(startNanos -> nowNanos - startNanos)
+            .max()
+            .orElse(0));
+  }
+
   public synchronized void removeAttempt(long artifactId) {
     layerCounts.remove(artifactId);
+    collectiveStartNanos.remove(artifactId);
     sequence++;
   }
 

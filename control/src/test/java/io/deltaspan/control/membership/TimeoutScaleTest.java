@@ -2,6 +2,7 @@ package io.deltaspan.control.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,13 @@ class TimeoutScaleTest {
     List<Member> members =
         IntStream.range(0, machineCount).mapToObj(TestMembers::createOnOwnMachine).toList();
     assertThat(TimeoutScale.computeScale(members, isBuilding)).isEqualTo(expectedScale);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "19,1", "20,2", "59,3", "60,4", "3600,4"})
+  void growsWithTheAgeOfACollectiveStage(int ageSeconds, int expectedScale) {
+    assertThat(TimeoutScale.computeStageAgeScale(Duration.ofSeconds(ageSeconds)))
+        .isEqualTo(expectedScale);
   }
 
   @Test
