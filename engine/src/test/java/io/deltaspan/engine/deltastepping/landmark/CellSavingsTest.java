@@ -75,7 +75,7 @@ class CellSavingsTest {
 
     static void main() {
       SplittableRandom random = new SplittableRandom(1);
-      for (int trial = 0; trial < 300; trial++) {
+      for (int trial = 0; trial < 600; trial++) {
         verifyColumn(random.nextInt(new int[] {4, 300, 3000}[trial % 3]), random);
       }
       System.out.println("checked");
@@ -84,21 +84,23 @@ class CellSavingsTest {
     /** The detached vertices have row 0, whose saving is 0, as is that of the padding. */
     private static void verifyColumn(int count, SplittableRandom random) {
       int rowCount = 2 + random.nextInt(count + 1);
-      int[] rows = random.ints(count, 0, rowCount).toArray();
+      boolean areAllDetached = random.nextInt(11) == 0;
+      int[] rows = random.ints(count, 0, areAllDetached ? 1 : rowCount).toArray();
+      int offset = random.nextInt(CEILING, 2 * CEILING);
       int[] savings = random.ints(rowCount + 1L, 0, 1 << random.nextInt(30)).toArray();
       savings[0] = 0;
       savings[rowCount] = 0;
       long[] potentials = new long[count];
       long[] distances = new long[count];
       for (int vertex = 0; vertex < count; vertex++) {
-        boolean isDetached = rows[vertex] == 0 && random.nextBoolean();
-        potentials[vertex] = isDetached ? DETACHED : random.nextInt(CEILING);
+        boolean isDetached = rows[vertex] == 0 && (areAllDetached || random.nextBoolean());
+        potentials[vertex] = isDetached ? DETACHED : random.nextInt((1 << 30) - offset);
         distances[vertex] =
-            isDetached ? UNREACHABLE : CEILING + potentials[vertex] - savings[rows[vertex]];
+            isDetached ? UNREACHABLE : offset + potentials[vertex] - savings[rows[vertex]];
       }
 
       CellSavings cell = new CellSavings(rows, rowCount, potentials, DETACHED);
-      CellSavings.Summarizer summarizer = cell.new Summarizer(CEILING, false, CEILING);
+      CellSavings.Summarizer summarizer = cell.new Summarizer(offset, false, CEILING);
       for (int first = 0; first < cell.rows.length; first += CHUNK_LENGTH) {
         summarizer.addChunk(
             first,

@@ -94,6 +94,30 @@ class LandmarkSearchTest {
   }
 
   @Test
+  void storesSmallSavingsInFewBits() {
+    TestGraph graph = createSmallWorld(1, 3, 8000, false);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 2, 60, 1);
+    long[] vertexIds = graph.listVertexIds();
+    long[] sourceIds = Arrays.copyOfRange(vertexIds, 4000, 4128);
+    SourceBatchRequest request =
+        new SourceBatchRequest(TestJobs.findAddresses(snapshot, sourceIds), 0, null, 0);
+    AssignedSnapshot assigned = snapshot.assignCells(1);
+    MemoryArtifact batch = new MemoryArtifact();
+    assertThat(
+            TestWorkers.runWorkers(
+                    1, 0, batch, worker -> TestJobs.runPlainBatch(worker, assigned, request))
+                .getFirst()
+                .sources())
+        .hasSize(sourceIds.length);
+
+    double bitCount = 0;
+    for (int cell = 0; cell < batch.getPartCount(); cell++) {
+      bitCount += (double) Byte.SIZE * batch.readPart(cell).length;
+    }
+    assertThat(bitCount / sourceIds.length / vertexIds.length).isLessThan(3.5);
+  }
+
+  @Test
   void relaxesFewerArcsThanSeparateSearches() {
     TestGraph graph = createSmallWorld(1, 255, false);
     TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 7, 60, 1);

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the kernels with scalar code, on entries of which many are infinite or equal. */
+/** Compares the kernels with scalar code, on entries of which many are infinite or nearly equal. */
 class ContractionKernelsTest {
   private static final int STRIDE = 128;
   private static final int ROW_COUNT = 9;
@@ -56,40 +56,48 @@ class ContractionKernelsTest {
       int[] units = drawEntries(rows.length, infinity);
       long[] sets = random.longs(ROW_COUNT * (long) SET_LENGTH).toArray();
       int margin = trial % 2 * infinity / 8;
+      int word = random.nextInt(STRIDE / Long.SIZE);
+      int start = word * Long.SIZE;
+      int pivot = 2 * random.nextInt(2);
+      int pivotRow = start + pivot * STRIDE;
+      long targets = sets[pivot * SET_LENGTH + word];
       int[] expected = matrix.clone();
       long[] expectedSets = new long[rows.length * SET_LENGTH];
       int pairCount = 0;
       int newCount = 0;
       for (int index = 0; index < rows.length; index++) {
         for (int column = 0; column < Long.SIZE; column++) {
-          int entry = rows[index] * STRIDE + column;
-          int sum = Math.min(infinity, units[index] + matrix[column]);
-          long target = sets[0] & 1L << column;
+          int entry = start + rows[index] * STRIDE + column;
+          int sum = Math.min(infinity, units[index] + matrix[pivotRow + column]);
+          long target = targets & 1L << column;
           pairCount += sum <= matrix[entry] ? Long.bitCount(target) : 0;
-          expectedSets[index * SET_LENGTH] |= sum - margin <= matrix[entry] ? target : 0;
+          expectedSets[index * SET_LENGTH + word] |= sum - margin <= matrix[entry] ? target : 0;
           expected[entry] = Math.min(sum, matrix[entry]);
         }
         newCount +=
-            Long.bitCount(expectedSets[index * SET_LENGTH] & ~sets[rows[index] * SET_LENGTH]);
+            Long.bitCount(
+                expectedSets[index * SET_LENGTH + word] & ~sets[rows[index] * SET_LENGTH + word]);
       }
       long[] output = new long[expectedSets.length];
       short[] shorts = narrowEntries(matrix);
       if (infinity == Short.MAX_VALUE) {
         assertThat(
-                ContractionKernels.countUnbeaten(shorts, 0, STRIDE, 0, sets[0], rows, units, 0, 4))
+                ContractionKernels.countUnbeaten(
+                    shorts, start, STRIDE, pivotRow, targets, rows, units, 0, 4))
             .isEqualTo(pairCount);
         assertThat(
                 ContractionKernels.relaxNeighbors(
-                    shorts, 0, STRIDE, 0, 0, sets, rows, units, 4, margin, output))
+                    shorts, start, STRIDE, pivot, word, sets, rows, units, 4, margin, output))
             .isEqualTo(newCount);
         assertThat(shorts).isEqualTo(narrowEntries(expected));
       } else {
         assertThat(
-                ContractionKernels.countUnbeaten(matrix, 0, STRIDE, 0, sets[0], rows, units, 0, 4))
+                ContractionKernels.countUnbeaten(
+                    matrix, start, STRIDE, pivotRow, targets, rows, units, 0, 4))
             .isEqualTo(pairCount);
         assertThat(
                 ContractionKernels.relaxNeighbors(
-                    matrix, 0, STRIDE, 0, 0, sets, rows, units, 4, margin, output))
+                    matrix, start, STRIDE, pivot, word, sets, rows, units, 4, margin, output))
             .isEqualTo(newCount);
         assertThat(matrix).isEqualTo(expected);
       }
@@ -98,7 +106,10 @@ class ContractionKernelsTest {
   }
 
   private int[] drawEntries(int count, int infinity) {
-    return random.ints(count, 0, 10).map(step -> Math.min(infinity, infinity / 7 * step)).toArray();
+    return random
+        .ints(count, 0, 10)
+        .map(step -> Math.min(infinity, infinity / 7 * step + random.nextInt(2)))
+        .toArray();
   }
 
   private static short[] narrowEntries(int[] entries) {
