@@ -40,6 +40,9 @@ public final class TaskExecutor implements AutoCloseable {
   /** A task yields to those of its own priority only if they are this many times shorter. */
   private static final int SHORTER_FACTOR = 4;
 
+  /** A task of each priority, and then a read. Each has a thread with its own buffers. */
+  private static final int MAX_NESTING_DEPTH = 4;
+
   /** A stage is long once it has used this time per thread (journal/what-if-load.md). */
   private static final long LONG_STAGE_NANOS = 500_000_000;
 
@@ -264,10 +267,11 @@ public final class TaskExecutor implements AutoCloseable {
 
   /**
    * Suspends the calling task while shorter or more important ones, whose turn it is, use its
-   * processor. They run on another thread, which has its own thread-local buffers, and never yield.
+   * processor. They run on another thread, which has its own thread-local buffers, and may yield in turn.
    */
   public void yieldThread() {
-    if (Thread.currentThread() instanceof TaskThread thread
+    if (Thread.currentThread() instanceof RunThread thread
+        && thread.depth < MAX_NESTING_DEPTH
         && thread.run != null
         && nanoClock.getAsLong() - thread.run.resumedNanos >= SLICE_NANOS) {
       Run<?> suspended = thread.run;
@@ -278,7 +282,8 @@ public final class TaskExecutor implements AutoCloseable {
         for (Run<?> next = takePreemptingRun(suspended);
             next != null;
             next = takePreemptingRun(suspended)) {
-          CompletableFuture.runAsync(next::execute, thread.substitute).join();
+          Run<?> preempting = next;
+          CompletableFuture.runAsync(() -> RunThread.executeRun(preempting), thread.substitute).join();
         }
       } while (pauseRun(suspended, deadlineNanos));
       suspended.resumedNanos = nanoClock.getAsLong();
@@ -429,15 +434,18 @@ public final class TaskExecutor implements AutoCloseable {
     }
   }
 
-  private final class TaskThread extends Thread {
+  /** A thread whose task can yield, unless it is the last of {@link #MAX_NESTING_DEPTH}. */
+  private static class RunThread extends Thread {
     /** Runs the tasks to which this thread's task yields. Its thread ends when it is idle. */
     final Executor substitute;
 
+    final int depth;
     @Nullable Run<?> run;
 
-    TaskThread(String name) {
-      super(name);
+    RunThread(@Nullable Runnable target, String name, int depth) {
+      super(target, name);
       setDaemon(true);
+      this.depth = depth;
       substitute =
           new ThreadPoolExecutor(
               0,
@@ -445,7 +453,23 @@ public final class TaskExecutor implements AutoCloseable {
               10,
               TimeUnit.SECONDS,
               new LinkedBlockingQueue<>(),
-              Thread.ofPlatform().name(name + "-substitute").daemon().factory());
+              worker -> new RunThread(worker, name + "-substitute", depth + 1));
+    }
+
+    static void executeRun(Run<?> run) {
+      RunThread thread = (RunThread) Thread.currentThread();
+      thread.run = run;
+      try {
+        run.execute();
+      } finally {
+        thread.run = null;
+      }
+    }
+  }
+
+  private final class TaskThread extends RunThread {
+    TaskThread(String name) {
+      super(null, name, 1);
     }
 
     @Override

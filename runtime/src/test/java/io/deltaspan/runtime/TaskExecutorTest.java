@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +132,30 @@ class TaskExecutorTest {
         .join();
     runAllTasks();
     assertThat(order).containsExactly("short", "short", "long", "large");
+  }
+
+  @Test
+  void preemptingTaskYieldsInTurn() {
+    TaskExecutor.Queue normal = executor.createQueue(Priority.NORMAL);
+    Supplier<Boolean> longTask =
+        () -> {
+          submitTasks("read", Priority.NORMAL, 1, 1);
+          clock.addAndGet(1_000_000_000);
+          executor.yieldThread();
+          return order.add("normal");
+        };
+    executor
+        .createQueue(Priority.LOW)
+        .submitTask(
+            0,
+            () -> {
+              results.add(normal.submitTask(0, longTask));
+              clock.addAndGet(1_000_000_000);
+              executor.yieldThread();
+              return order.add("low");
+            })
+        .join();
+    assertThat(order).containsExactly("read", "normal", "low");
   }
 
   @Test
