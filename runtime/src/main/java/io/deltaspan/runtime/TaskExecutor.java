@@ -267,7 +267,8 @@ public final class TaskExecutor implements AutoCloseable {
 
   /**
    * Suspends the calling task while shorter or more important ones, whose turn it is, use its
-   * processor. They run on another thread, which has its own thread-local buffers, and may yield in turn.
+   * processor. They run on another thread, which has its own thread-local buffers, and may yield in
+   * turn.
    */
   public void yieldThread() {
     if (Thread.currentThread() instanceof RunThread thread
@@ -283,7 +284,8 @@ public final class TaskExecutor implements AutoCloseable {
             next != null;
             next = takePreemptingRun(suspended)) {
           Run<?> preempting = next;
-          CompletableFuture.runAsync(() -> RunThread.executeRun(preempting), thread.substitute).join();
+          CompletableFuture.runAsync(() -> RunThread.executeRun(preempting), thread.substitute)
+              .join();
         }
       } while (pauseRun(suspended, deadlineNanos));
       suspended.resumedNanos = nanoClock.getAsLong();

@@ -76,15 +76,19 @@ record FaultCampaign(
       SplittableRandom clientRandom = random.split();
       tasks.add(() -> workload.runClient(client, clientIndex, clientRandom));
     }
-    RecordingClient waveClient = createClient.apply("waves", "waves");
-    SplittableRandom waveRandom = random.split();
-    tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
-    RecordingClient derivingClient = createClient.apply("deriver", "deriver");
-    tasks.add(() -> workload.runDerivingClient(derivingClient, false, new SplittableRandom(~seed)));
-    RecordingClient rewiringClient = createClient.apply("rewirer", "rewirer");
-    tasks.add(() -> workload.runDerivingClient(rewiringClient, true, new SplittableRandom(-seed)));
-    RecordingClient burstClient = createClient.apply("burst", "burst");
-    tasks.add(() -> workload.runBurst(burstClient));
+    if (clientCount > 0) {
+      RecordingClient waveClient = createClient.apply("waves", "waves");
+      SplittableRandom waveRandom = random.split();
+      tasks.add(() -> workload.runMultiWaveClient(waveClient, waveRandom));
+      RecordingClient derivingClient = createClient.apply("deriver", "deriver");
+      tasks.add(
+          () -> workload.runDerivingClient(derivingClient, false, new SplittableRandom(~seed)));
+      RecordingClient rewiringClient = createClient.apply("rewirer", "rewirer");
+      tasks.add(
+          () -> workload.runDerivingClient(rewiringClient, true, new SplittableRandom(-seed)));
+      RecordingClient burstClient = createClient.apply("burst", "burst");
+      tasks.add(() -> workload.runBurst(burstClient));
+    }
     RecordingClient keeper = createClient.apply("keeper", "keeper");
     Runnable growCatalog = () -> workload.keepResults(keeper, keptJobCount);
     WorkingDay day = new WorkingDay(workload);

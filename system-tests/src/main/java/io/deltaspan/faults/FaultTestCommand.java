@@ -36,7 +36,9 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--minutes", description = "Starts no round after this time.")
   double minutes = 120;
 
-  @Option(names = "--clients", description = "Concurrent clients.")
+  @Option(
+      names = "--clients",
+      description = "Clients of random graphs; 0 leaves only the working day.")
   int clientCount = 40;
 
   @Option(
