@@ -3,6 +3,7 @@ package io.deltaspan.runtime;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
@@ -49,6 +50,18 @@ public interface Exchange {
     }
   }
 
+  /** Local work that fills a worker's wait for the others. It must not send. */
+  @FunctionalInterface
+  interface IdleTask {
+    IdleTask NONE = _ -> {};
+
+    /**
+     * Works until nothing is left or {@code isWaiting}, which runs the superstep's {@link
+     * FrameHandler}, returns false. It is called again after further frames.
+     */
+    void runWhile(BooleanSupplier isWaiting);
+  }
+
   /** This worker's totals. Records that a worker sends to itself are not counted. */
   record Counters(long superstepCount, long bytesSent, long bytesReceived, long frameCount) {}
 
@@ -62,6 +75,12 @@ public interface Exchange {
    * private copy of the reduction, after {@code handler} has seen every record sent to this worker.
    */
   long[] runSuperstep(Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer);
+
+  /** Also runs {@code idleTask}, any number of times, between {@code producer} and the barrier. */
+  default long[] runSuperstep(
+      Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer, IdleTask idleTask) {
+    return runSuperstep(producer, handler, reducer);
+  }
 
   /** Runs one superstep without a reduction. */
   default void exchangeRecords(Consumer<Outbox> producer, FrameHandler handler) {

@@ -27,6 +27,8 @@ public enum Optimization {
   /** Lets an idle worker relax later buckets. Without it the worker waits at the barrier. */
   LOOKAHEAD,
 
+  /** Lets a worker scan lanes while it waits at a barrier. Without it all wait for the slowest. */
+  BARRIER_OVERLAP,
   /** Lets Δ follow the measured re-relaxation. Without it the first Δ is used throughout. */
   ADAPTIVE_DELTA,
 

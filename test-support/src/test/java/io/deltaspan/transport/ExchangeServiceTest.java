@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -71,6 +72,40 @@ class ExchangeServiceTest {
               });
       assertThat(sums).containsOnly((long) recordCount);
       assertThat(leaf.countConnections()).isBetween(gridCount + 1, gridCount + 2);
+    }
+  }
+
+  /** Rank 1 reaches the barrier only after rank 0's idle task has received its frame. */
+  @Test
+  void runsTheIdleTaskAndItsFramesUntilTheBarrierOpens() {
+    CompletableFuture<Boolean> received = new CompletableFuture<>();
+    try (EndpointCluster cluster = new EndpointCluster(2, 1, false)) {
+      List<Long> sums =
+          cluster.runWorkers(
+              1,
+              exchange -> {
+                AtomicInteger frameCount = new AtomicInteger();
+                return exchange
+                    .runSuperstep(
+                        outbox -> {
+                          if (exchange.getRank() == 1) {
+                            outbox.beginRecord(0).putZeros(65_536);
+                            outbox.beginRecord(0).putByte(0);
+                            received.orTimeout(2, TimeUnit.MINUTES).join();
+                          }
+                          return new long[] {1};
+                        },
+                        (_, _) -> frameCount.incrementAndGet(),
+                        Exchange.Reducer.SUM,
+                        isWaiting -> {
+                          while (isWaiting.getAsBoolean()) {
+                            if (frameCount.get() > 0) {
+                              received.complete(true);
+                            }
+                          }
+                        })[0];
+              });
+      assertThat(sums).containsExactly(2L, 2L);
     }
   }
 

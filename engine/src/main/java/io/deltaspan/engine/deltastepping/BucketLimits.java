@@ -31,7 +31,7 @@ public record BucketLimits(
    * For lanes. Larger buckets let a tile's repeated scans hit the cache, and make larger frames.
    */
   public static final BucketLimits LANES =
-      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 96, 1.15);
+      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 288, 1.15);
 
   /** Returns these limits with every share of the graph's arcs at least {@code share}. */
   public BucketLimits raiseShares(double share) {

@@ -5,7 +5,7 @@ import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import java.util.Arrays;
 import java.util.function.DoubleConsumer;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Bulk-synchronous Δ-stepping (Meyer and Sanders, 2003) for any {@link DistanceTable}. All searches
@@ -35,8 +35,9 @@ public final class DeltaStepping {
       WeightFormat format,
       SearchOptions options,
       DoubleConsumer progressListener) {
+    int searchCount = table.getSearchCount();
     return runQueue(
-        exchange, table, format, options, table.getSearchCount(), _ -> {}, progressListener);
+        exchange, table, format, options, searchCount, _ -> searchCount, progressListener);
   }
 
   /**
@@ -44,7 +45,8 @@ public final class DeltaStepping {
    * search i has the position i modulo {@link DistanceTable#getSearchCount}.
    *
    * @param finishListener receives each search in order, once it is finished on all workers, and
-   *     starts the next search in its position
+   *     starts the next search in its position. It returns the number of searches to finish, which
+   *     may only fall
    */
   public static WorkCounters runQueue(
       Exchange exchange,
@@ -52,7 +54,7 @@ public final class DeltaStepping {
       WeightFormat format,
       SearchOptions options,
       int searchCount,
-      IntConsumer finishListener,
+      IntUnaryOperator finishListener,
       DoubleConsumer progressListener) {
     int windowSize = table.getSearchCount();
     BucketSchedule[] schedules = new BucketSchedule[windowSize];
@@ -65,15 +67,21 @@ public final class DeltaStepping {
     long busiestWork = 0;
     long totalWork = 0;
     long reachedArcCount = 0;
-    for (int finishedCount = 0; finishedCount < searchCount; ) {
+    SuperstepReport next = new SuperstepReport(windowSize);
+    long lastBusiestWork = 0;
+    for (int finishedCount = 0, endCount = searchCount; finishedCount < endCount; ) {
+      SuperstepReport local = next;
+      SuperstepReport early = new SuperstepReport(windowSize);
       long[] reduction =
           exchange.runSuperstep(
-              outbox -> {
-                SuperstepReport local = new SuperstepReport(windowSize);
-                return local.encode(table.relaxBuckets(outbox, schedules, budget, local));
-              },
+              outbox -> local.encode(table.relaxBuckets(outbox, schedules, budget, local)),
               (_, records) -> table.receiveUpdates(records),
-              reducer);
+              reducer,
+              budget.overlapsBarriers
+                  ? isWaiting -> table.relaxAhead(schedules, budget, early, isWaiting)
+                  : Exchange.IdleTask.NONE);
+      early.markEarlyWork(local);
+      next = early;
       SuperstepReport report = new SuperstepReport(windowSize, reduction);
       table.applyHubUpdates(report.getHubUpdates());
       for (int position = 0; position < windowSize; position++) {
@@ -84,21 +92,22 @@ public final class DeltaStepping {
         reachedArcCount += report.getReachedArcCount(position);
       }
       for (;
-          finishedCount < searchCount && schedules[finishedCount % windowSize].isFinished();
+          finishedCount < endCount && schedules[finishedCount % windowSize].isFinished();
           finishedCount++) {
-        finishListener.accept(finishedCount);
-        if (finishedCount + windowSize < searchCount) {
+        endCount = finishListener.applyAsInt(finishedCount);
+        if (finishedCount + windowSize < endCount) {
           schedules[finishedCount % windowSize] =
               new BucketSchedule(format, options, table.getBucketLimits());
         }
       }
       budget.updateLimits(report);
-      busiestWork += report.getBusiestWork();
+      busiestWork += report.getPreviousBusiestWork();
+      lastBusiestWork = report.getBusiestWork();
       totalWork += report.getTotalWork();
       double reachedCount = reachedArcCount / Math.max(1.0, (double) arcCount);
       progressListener.accept(Math.min(1, Math.max(finishedCount, reachedCount) / searchCount));
     }
-    return WorkCounters.ofWork(busiestWork, totalWork, exchange.getWorkerCount())
+    return WorkCounters.ofWork(busiestWork + lastBusiestWork, totalWork, exchange.getWorkerCount())
         .withRelaxations(totalWork, reachedArcCount);
   }
 }

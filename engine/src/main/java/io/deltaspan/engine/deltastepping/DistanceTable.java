@@ -3,6 +3,7 @@ package io.deltaspan.engine.deltastepping;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * One worker's tentative distances in a {@link DeltaStepping} run, and their relaxation. A table
@@ -36,6 +37,16 @@ public interface DistanceTable {
       BucketSchedule[] schedules,
       WorkBudget budget,
       SuperstepReport report);
+
+  /**
+   * Relaxes more while {@code isWaiting} for the barrier that follows {@link #relaxBuckets}. The
+   * updates and {@code nextReport} belong to the next superstep.
+   */
+  default void relaxAhead(
+      BucketSchedule[] schedules,
+      WorkBudget budget,
+      SuperstepReport nextReport,
+      BooleanSupplier isWaiting) {}
 
   /** Applies one frame of updates. Under back pressure this runs within {@link #relaxBuckets}. */
   void receiveUpdates(ByteReader records);

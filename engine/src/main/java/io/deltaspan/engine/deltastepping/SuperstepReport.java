@@ -13,7 +13,9 @@ import java.util.Arrays;
 public final class SuperstepReport {
   private static final int TOTAL_WORK = 0;
   private static final int BUSIEST_WORK = 1;
-  private static final int HEADER_LENGTH = 2;
+  private static final int EARLY_WORK = 2;
+  private static final int PREVIOUS_BUSIEST_WORK = 3;
+  private static final int HEADER_LENGTH = 4;
 
   private static final int MINIMUM = 0;
   private static final int LARGEST_DISTANCE = 1;
@@ -76,6 +78,25 @@ public final class SuperstepReport {
     words[BUSIEST_WORK] += scannedArcCount;
   }
 
+  /**
+   * Records that the work so far was done at the barrier of {@code previous}, also this worker's.
+   */
+  void markEarlyWork(SuperstepReport previous) {
+    words[EARLY_WORK] = getTotalWork();
+    words[PREVIOUS_BUSIEST_WORK] =
+        previous.getTotalWork() - previous.getEarlyWork() + getTotalWork();
+    words[BUSIEST_WORK] = 0;
+  }
+
+  /** Returns the most work of one worker from the previous superstep's start to its release. */
+  long getPreviousBusiestWork() {
+    return words[PREVIOUS_BUSIEST_WORK];
+  }
+
+  long getEarlyWork() {
+    return words[EARLY_WORK];
+  }
+
   /** Returns the operand of the barrier. */
   long[] encode(long[] hubUpdates) {
     long[] operand = Arrays.copyOf(words, firstHubWord + hubUpdates.length);
@@ -87,6 +108,9 @@ public final class SuperstepReport {
     int firstHubWord = getSourceOffset(sourceCount);
     return (left, right) -> {
       left[TOTAL_WORK] += right[TOTAL_WORK];
+      left[EARLY_WORK] += right[EARLY_WORK];
+      left[PREVIOUS_BUSIEST_WORK] =
+          Math.max(left[PREVIOUS_BUSIEST_WORK], right[PREVIOUS_BUSIEST_WORK]);
       left[BUSIEST_WORK] = Math.max(left[BUSIEST_WORK], right[BUSIEST_WORK]);
       for (int offset = HEADER_LENGTH; offset < firstHubWord; offset += SOURCE_LENGTH) {
         left[offset + MINIMUM] = Math.min(left[offset + MINIMUM], right[offset + MINIMUM]);

@@ -20,6 +20,15 @@ public final class WorkBudget {
   /** About 0.2 s of scanning, which keeps the progress current. */
   private static final long MAX_ARC_LIMIT = 1 << 24;
 
+  /** A search of fewer than this many smallest budgets per worker has no waits worth filling. */
+  private static final int MIN_OVERLAP_BUDGET_COUNT = 10;
+
+  /**
+   * Whether a worker goes on while it waits at a barrier. That work counts against the next budget,
+   * which then only sets how long a superstep of the slowest worker lasts.
+   */
+  final boolean overlapsBarriers;
+
   private final SearchOptions options;
   private final double meanWorkFactor;
   private final long minArcLimit;
@@ -45,7 +54,10 @@ public final class WorkBudget {
     double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
     // Many searches balance the workers by themselves.
     double share = Math.min(limits.budgetShare() * searchCount, MAX_SEARCH_SHARE);
-    minArcLimit = (long) Math.max(barrierArcCount, share * (double) largestArcCount);
+    minArcLimit = Math.max(1, (long) Math.max(barrierArcCount, share * (double) largestArcCount));
+    overlapsBarriers =
+        options.optimizations().contains(Optimization.BARRIER_OVERLAP)
+            && largestArcCount / MIN_OVERLAP_BUDGET_COUNT >= options.minArcBudget();
     largestShare = (double) largestArcCount / Math.max(1.0, (double) arcCount);
   }
 
@@ -70,7 +82,7 @@ public final class WorkBudget {
   /** Moves on after a superstep. */
   void updateLimits(SuperstepReport report) {
     if (options.optimizations().contains(Optimization.WORK_BUDGET)) {
-      double meanWork = (double) report.getTotalWork() * largestShare;
+      double meanWork = (double) (report.getTotalWork() - report.getEarlyWork()) * largestShare;
       arcLimit = Math.min(Math.max(minArcLimit, (long) (meanWorkFactor * meanWork)), MAX_ARC_LIMIT);
     }
     // Capped at the busiest worker's work, so that the lookahead does not lengthen the superstep.

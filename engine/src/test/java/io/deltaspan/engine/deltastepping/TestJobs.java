@@ -128,16 +128,27 @@ public final class TestJobs {
               .getFirst();
       assertThat(batch.getPartCount()).isEqualTo(snapshot.layout().countCells());
       assertThat(output.sources()).isNotEmpty();
-      for (int source = 0; source < output.sources().size(); source++) {
-        long[] expected = oracle.computeDistances(sourceIds[first + source]);
-        assertThat(readDistances(snapshot, batch, source, oracle.getVertexIds()))
-            .as("distances from %d", sourceIds[first + source])
-            .isEqualTo(expected);
-        verifyTotals(graph.weightFormat(), output.sources().get(source), expected);
-      }
+      verifyBatch(
+          oracle, snapshot, Arrays.copyOfRange(sourceIds, first, sourceIds.length), batch, output);
       counters = counters.add(output.counters());
     }
     return counters;
+  }
+
+  /** Checks the distances and totals of a batch, which has a prefix of {@code sourceIds}. */
+  public static void verifyBatch(
+      SequentialDijkstra oracle,
+      TestSnapshot snapshot,
+      long[] sourceIds,
+      MemoryArtifact batch,
+      SourceBatchOutput output) {
+    for (int source = 0; source < output.sources().size(); source++) {
+      long[] expected = oracle.computeDistances(sourceIds[source]);
+      assertThat(readDistances(snapshot, batch, source, oracle.getVertexIds()))
+          .as("distances from %d", sourceIds[source])
+          .isEqualTo(expected);
+      verifyTotals(snapshot.layout().weightFormat(), output.sources().get(source), expected);
+    }
   }
 
   /** Runs a {@link CellTable}, and stores the rounded distances by source and cell in output. */

@@ -48,7 +48,15 @@ public final class SourceBatchPart {
   public record Column(long[] distances, int checksum) {}
 
   /** One source's column in an encoded part. */
-  public record ColumnReference(byte[] part, int sourceIndex) {}
+  public record ColumnReference(byte[] part, int sourceIndex) {
+    private int findStart() {
+      return readOffset(part, sourceIndex);
+    }
+
+    private int findEnd() {
+      return readOffset(part, sourceIndex + 1);
+    }
+  }
 
   private final int sourceCount;
   private final ByteWriter header = new ByteWriter();
@@ -164,15 +172,23 @@ public final class SourceBatchPart {
 
   /** Returns one part with {@code columns}, whose parts have no reference. */
   public static byte[] joinColumns(byte[] preamble, List<ColumnReference> columns, byte[] trailer) {
-    SourceBatchPart joined = createWithPreamble(columns.size(), preamble);
+    ByteWriter header = new ByteWriter().putByte(FORMAT_VERSION).putInt(columns.size());
+    int offset = getColumnsPosition(columns.size()) + preamble.length;
+    header.putInt(offset);
     for (ColumnReference column : columns) {
-      int start = readOffset(column.part(), column.sourceIndex());
-      int end = readOffset(column.part(), column.sourceIndex() + 1);
-      joined.minima.putLong(readMinimum(column.part(), column.sourceIndex()));
-      joined.columns.putBytes(column.part(), start, end - start);
-      joined.appendOffset();
+      offset = Math.addExact(offset, column.findEnd() - column.findStart());
+      header.putInt(offset);
     }
-    return joined.toByteArray(trailer);
+    columns.forEach(column -> header.putLong(readMinimum(column.part(), column.sourceIndex())));
+    // A part may have hundreds of megabytes, so it is allocated once.
+    ByteWriter output =
+        new ByteWriter(offset + trailer.length)
+            .putBytes(header.getArray(), 0, header.getSize())
+            .putBytes(preamble, 0, preamble.length);
+    for (ColumnReference column : columns) {
+      output.putBytes(column.part(), column.findStart(), column.findEnd() - column.findStart());
+    }
+    return output.putBytes(trailer, 0, trailer.length).getArray();
   }
 
   /** Returns each source's smallest distance in the cell; queries skip cells by it. */

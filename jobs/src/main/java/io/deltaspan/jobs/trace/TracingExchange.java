@@ -24,7 +24,10 @@ public final class TracingExchange implements Exchange {
   private Counters previousCounters;
   private long previousEndNanos = System.nanoTime();
   private long producerEndNanos;
-  private long handlerNanos;
+
+  /** The busy time after the producer's end. */
+  private long overlappedNanos;
+
   private long pendingWork;
   private long pendingRepeatedWork;
   private long totalWork;
@@ -47,21 +50,33 @@ public final class TracingExchange implements Exchange {
   @Override
   public long[] runSuperstep(
       Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer) {
+    return runSuperstep(producer, handler, reducer, IdleTask.NONE);
+  }
+
+  @Override
+  public long[] runSuperstep(
+      Function<Outbox, long[]> producer, FrameHandler handler, Reducer reducer, IdleTask idleTask) {
     pause.run();
     long[] reduction =
         delegate.runSuperstep(
             outbox -> {
               long[] operand = producer.apply(outbox);
               producerEndNanos = System.nanoTime();
-              handlerNanos = 0;
+              overlappedNanos = 0;
               return operand;
             },
             (senderRank, records) -> {
               long startNanos = System.nanoTime();
               handler.handleFrame(senderRank, records);
-              handlerNanos += System.nanoTime() - startNanos;
+              overlappedNanos += System.nanoTime() - startNanos;
             },
-            reducer);
+            reducer,
+            isWaiting -> {
+              // The task's time includes that of the frames which it handles.
+              long baseNanos = overlappedNanos - System.nanoTime();
+              idleTask.runWhile(isWaiting);
+              overlappedNanos = baseNanos + System.nanoTime();
+            });
     addSample();
     if (batch.size() == BATCH_SUPERSTEP_COUNT * TraceField.ALL.size()) {
       reduceBatch(new long[0]);
@@ -78,8 +93,8 @@ public final class TracingExchange implements Exchange {
 
   private void addSample() {
     long endNanos = System.nanoTime();
-    long busyMicros = (producerEndNanos - previousEndNanos + handlerNanos) / NANOS_PER_MICRO;
-    long waitMicros = (endNanos - producerEndNanos - handlerNanos) / NANOS_PER_MICRO;
+    long busyMicros = (producerEndNanos - previousEndNanos + overlappedNanos) / NANOS_PER_MICRO;
+    long waitMicros = (endNanos - producerEndNanos - overlappedNanos) / NANOS_PER_MICRO;
     Counters counters = delegate.getCounters();
     for (TraceField field : TraceField.ALL) {
       batch.add(

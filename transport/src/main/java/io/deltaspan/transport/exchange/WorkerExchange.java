@@ -132,6 +132,15 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
   @Override
   public long[] runSuperstep(
       Function<Outbox, long[]> producer, FrameHandler frameHandler, Reducer reducer) {
+    return runSuperstep(producer, frameHandler, reducer, IdleTask.NONE);
+  }
+
+  @Override
+  public long[] runSuperstep(
+      Function<Outbox, long[]> producer,
+      FrameHandler frameHandler,
+      Reducer reducer,
+      IdleTask idleTask) {
     group.checkSuperstep(superstep);
     handler = frameHandler;
     isSendingAllowed = true;
@@ -145,6 +154,7 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     barrier.addWorkerArrival(
         superstep, threadIndex, new Contribution(operand, sentFrames.drainPairs()), reducer);
     while (!isReleased()) {
+      idleTask.runWhile(this::pollBarrier);
       awaitMessages(this::isReleased);
     }
     Release release = barrier.getLatestRelease();
@@ -156,6 +166,12 @@ final class WorkerExchange implements Exchange, Exchange.Outbox {
     handler = NO_HANDLER;
     superstep++;
     return release.reduction().clone();
+  }
+
+  /** Handles the frames that have arrived, and returns whether the barrier is still closed. */
+  private boolean pollBarrier() {
+    handleMessages();
+    return !isReleased();
   }
 
   private boolean isReleased() {

@@ -6,18 +6,17 @@ import static io.deltaspan.format.result.SavingReference.UNARY_LEVEL_COUNT;
 import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.batch.ColumnSummary;
-import io.deltaspan.engine.batch.SourceBatchTotals;
 import io.deltaspan.engine.deltastepping.multisource.SourceBlock;
 import io.deltaspan.engine.deltastepping.multisource.rows.LanePacker;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
+import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SavingReference;
 import io.deltaspan.format.result.SourceBatchPart;
-import io.deltaspan.runtime.Worker;
+import io.deltaspan.runtime.Exchange;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -27,15 +26,13 @@ import java.util.Map;
 final class LandmarkEncoder {
   private static final int MASK_COUNT = CHUNK_LENGTH / Long.SIZE;
 
-  final SourceBatchTotals totals;
-
-  private final Worker worker;
+  private final Exchange exchange;
+  private final PlainBatchWriter writer;
   private final Map<Integer, CellSavings> cells;
   private final long[] sourceOffsets;
   private final long detachedOffset;
   private final long ceiling;
   private final boolean isFloat64;
-  private final Map<Integer, SourceBatchPart> openParts = new HashMap<>();
 
   /** By lane. */
   private final ByteWriter[] columns = new ByteWriter[Long.SIZE];
@@ -50,23 +47,27 @@ final class LandmarkEncoder {
   private final byte[] packedLanes = new byte[lowerLanes.length];
 
   LandmarkEncoder(
-      Worker worker,
+      Exchange exchange,
+      PlainBatchWriter writer,
       Map<Integer, CellSavings> cells,
       long[] sourceOffsets,
       long detachedOffset,
       long ceiling,
       WeightFormat format) {
-    this.worker = worker;
+    this.exchange = exchange;
+    this.writer = writer;
     this.cells = cells;
     this.sourceOffsets = sourceOffsets;
     this.detachedOffset = detachedOffset;
     this.ceiling = ceiling;
     isFloat64 = format.float64();
-    totals = new SourceBatchTotals(format, sourceOffsets.length);
+    // A reference takes more space than one column of distances.
+    if (sourceOffsets.length > 1) {
+      cells.forEach((index, cell) -> writer.setPreamble(index, cell.reference::toByteArray));
+    }
     Arrays.setAll(columns, _ -> new ByteWriter());
   }
 
-  /** Takes the blocks in the order of their sources, and writes the parts after the last. */
   void appendBlock(SourceBlock block) {
     RowFormat format = block.store.format;
     // Each row of this store has the lanes of one source in 64 slots.
@@ -79,7 +80,7 @@ final class LandmarkEncoder {
 
   private void appendCell(
       SourceBlock block, int cellIndex, CellSavings cell, RowStore tile, LanePacker[] packers) {
-    worker.getExchange().checkAborted();
+    exchange.checkAborted();
     int[] sources = block.sources;
     CellSavings.Summarizer[] summarizers = new CellSavings.Summarizer[sources.length];
     for (int lane = 0; lane < sources.length; lane++) {
@@ -98,19 +99,10 @@ final class LandmarkEncoder {
       }
     }
 
-    // A reference takes more space than one column of distances.
-    SourceBatchPart part =
-        openParts.computeIfAbsent(
-            cellIndex,
-            _ ->
-                SourceBatchPart.createWithPreamble(
-                    sourceOffsets.length,
-                    sourceOffsets.length == 1 ? new byte[0] : cell.reference.toByteArray()));
     for (int lane = 0; lane < sources.length; lane++) {
+      SourceBatchPart part = new SourceBatchPart(1);
       appendColumn(part, sources[lane], cell.reference, summarizers[lane], columns[lane]);
-    }
-    if (sources[sources.length - 1] == sourceOffsets.length - 1) {
-      worker.writePart(cellIndex, openParts.remove(cellIndex).toByteArray());
+      writer.addColumn(cellIndex, sources[lane], part.toByteArray());
     }
   }
 
@@ -165,13 +157,13 @@ final class LandmarkEncoder {
     if (summary == null) {
       long[] distances =
           reference.readDistances(new ByteReader(column.getArray(), 0, column.getSize()));
-      summary = totals.addDistances(source, distances, distances.length);
+      summary = writer.totals.addDistances(source, distances, distances.length);
       if (sourceOffsets.length == 1) {
         part.appendColumn(distances, distances.length, summary.checksum(), summary.minimum());
         return;
       }
     } else {
-      totals.addAggregate(
+      writer.totals.addAggregate(
           source,
           summary.reachedCount(),
           summary.maximum(),

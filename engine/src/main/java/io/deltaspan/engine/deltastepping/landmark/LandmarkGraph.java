@@ -93,7 +93,11 @@ record LandmarkGraph(
   long getMemoryBytes() {
     return rows.getMemoryBytes()
         + cells.values().stream()
-            .mapToLong(cell -> 2L * Long.BYTES * cell.potentials().length)
+            .mapToLong(
+                cell ->
+                    (cell.offsets() == cell.potentials() ? 1L : 2L)
+                        * Long.BYTES
+                        * cell.potentials().length)
             .sum();
   }
 

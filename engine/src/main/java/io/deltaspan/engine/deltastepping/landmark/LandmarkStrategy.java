@@ -9,6 +9,7 @@ import io.deltaspan.engine.deltastepping.multisource.MultiSourceBatch;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceGraph;
 import io.deltaspan.engine.deltastepping.multisource.MultiSourceSearch;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.single.PlainBatchWriter;
 import io.deltaspan.engine.deltastepping.single.PlainStrategy;
 import io.deltaspan.engine.graph.GraphShape;
 import io.deltaspan.engine.strategy.SearchMethod;
@@ -190,7 +191,7 @@ public final class LandmarkStrategy extends PlainStrategy {
             - Long.numberOfLeadingZeros(ceiling) / Byte.SIZE * Byte.SIZE;
     long slotCount = cells.values().stream().mapToLong(cell -> cell.rows.length).sum();
     MultiSourceBatch batch =
-        MultiSourceBatch.planBatch(
+        new MultiSourceBatch(
             worker,
             request,
             rows,
@@ -200,29 +201,27 @@ public final class LandmarkStrategy extends PlainStrategy {
             cells.values().stream()
                 .mapToInt(cell -> (int) Math.ceilDiv((long) cell.rows.length * bitCount, Long.SIZE))
                 .toArray(),
-            ESTIMATED_NANOS_PER_SLOT * (double) slotCount);
-    if (batch.width() == 0) {
+            ESTIMATED_NANOS_PER_SLOT * (double) slotCount,
+            true);
+    if (batch.maxWidth == 0) {
       return Optional.empty();
     }
-
-    MultiSourceSearch search = createSearch.apply(rows, batch.width());
-    addSeeds(search, graph, Arrays.copyOf(addresses, batch.width()), seeds, source -> source);
+    long[] batchAddresses = Arrays.copyOf(addresses, batch.maxWidth);
+    MultiSourceSearch search = createSearch.apply(rows, batch.maxWidth);
+    addSeeds(search, graph, batchAddresses, seeds, source -> source);
+    PlainBatchWriter writer = new PlainBatchWriter(worker, format, batchAddresses);
     LandmarkEncoder encoder =
         new LandmarkEncoder(
-            worker,
+            exchange,
+            writer,
             cells,
-            Arrays.copyOf(offsets, batch.width()),
+            Arrays.copyOf(offsets, batch.maxWidth),
             graph.detachedOffset(),
             ceiling,
             format);
-    return search
-        .streamBlocks(
-            batch.windowBytes(),
-            encoder::appendBlock,
-            share -> worker.reportProgress("search", share))
-        .map(
-            work ->
-                new SourceBatchOutput(encoder.totals.collectTotals(exchange), work.add(setupWork)));
+    return batch
+        .runSearch(search, encoder::appendBlock, writer)
+        .map(output -> output.addCounters(setupWork));
   }
 
   /** Starts each of this worker's {@code addresses} with its element of {@code seeds}. */

@@ -63,9 +63,12 @@ final class MultiSourceBlock {
         * (format.countRowBytes() + RowQueue.BYTES_PER_ROW);
   }
 
-  /** Returns the memory of the copy of a cell that {@link SourceBlock#visitColumns} makes. */
+  /**
+   * Returns the memory of the copy of a cell that {@link SourceBlock#visitColumns} makes. Rows with
+   * potentials are encoded without it.
+   */
   static long estimateVisitBytes(MultiSourceGraph graph, RowFormat format) {
-    return graph.totals.maxCellSize() * format.countRowBytes();
+    return graph.hasPotentials() ? 0 : graph.totals.maxCellSize() * format.countRowBytes();
   }
 
   /** Prepares the block for new sources. */

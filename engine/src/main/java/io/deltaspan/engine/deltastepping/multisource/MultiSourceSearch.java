@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,6 +46,19 @@ public final class MultiSourceSearch implements SourceBatchSearch {
    */
   private static final long MIN_WASTED_SCAN_COUNT = 1 << 20;
 
+  /** Ends a search early. */
+  @FunctionalInterface
+  interface SourceLimiter {
+    /**
+     * Collective: returns the most sources to finish, after a block that others follow.
+     *
+     * @param startedCount includes the {@code finishedCount} sources
+     * @param searchedShare the share of all sources' work that is done
+     * @param windowBytes the memory of the blocks
+     */
+    long findLimit(int finishedCount, int startedCount, double searchedShare, long windowBytes);
+  }
+
   private record Seed(int row, long[] distance) {}
 
   private final Exchange exchange;
@@ -59,7 +73,13 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   private SearchOptions options = SearchOptions.withInitialDelta(0);
   private long ceiling;
   private int maxLaneCount;
+  private SourceLimiter limiter = (_, _, _, _) -> Long.MAX_VALUE;
+
+  /** The number of sources that the {@link #limiter} has left. */
+  private int sourceCount;
+
   private int finishedCount;
+  private double searchedShare;
   private boolean isSaturated;
 
   /** {@code sourceAddresses} only order the lanes; equal ones keep the order of the sources. */
@@ -72,6 +92,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
     this.graph = graph;
     this.weightFormat = weightFormat;
     order = sortSources(sourceAddresses);
+    sourceCount = order.length;
     maxLaneCount = getPreferredLaneCount(graph);
     seedsOfSource = Stream.<List<Seed>>generate(ArrayList::new).limit(order.length).toList();
   }
@@ -122,6 +143,15 @@ public final class MultiSourceSearch implements SourceBatchSearch {
 
   void setLaneCount(int laneCount) {
     maxLaneCount = laneCount;
+  }
+
+  /** The finished sources are the first by address. */
+  void setLimiter(SourceLimiter newLimiter) {
+    limiter = newLimiter;
+  }
+
+  int getFinishedCount() {
+    return finishedCount;
   }
 
   public void setOptions(SearchOptions newOptions) {
@@ -188,9 +218,9 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             Reductions.maxValue(
                 exchange, Math.max(graph.minLaneBits, RowFormat.countLaneBits(ceiling)));
     WorkCounters work = WorkCounters.ZERO;
-    while (finishedCount < order.length) {
+    while (finishedCount < sourceCount) {
       RowFormat format = selectFormat(laneBits, memoryBytes);
-      int blockCount = Math.ceilDiv(order.length - finishedCount, format.laneCount());
+      int blockCount = Math.ceilDiv(sourceCount - finishedCount, format.laneCount());
       long windowSize =
           retainsBlocks
               ? blockCount
@@ -235,7 +265,7 @@ public final class MultiSourceSearch implements SourceBatchSearch {
 
   /** Halves the lanes until a block fits {@code memoryBytes} and one array. */
   private RowFormat selectFormat(int minLaneBits, long memoryBytes) {
-    int laneCount = Math.min(maxLaneCount, order.length - finishedCount);
+    int laneCount = Math.min(maxLaneCount, sourceCount - finishedCount);
     while (true) {
       RowFormat format = RowFormat.select(weightFormat.toDistanceLayout(), laneCount, minLaneBits);
       boolean fits =
@@ -258,24 +288,25 @@ public final class MultiSourceSearch implements SourceBatchSearch {
       DoubleConsumer progressListener) {
     int firstIndex = finishedCount;
     int laneCount = format.laneCount();
-    int blockCount = Math.ceilDiv(order.length - firstIndex, laneCount);
+    int endIndex = sourceCount;
+    IntSupplier countBlocks = () -> Math.ceilDiv(sourceCount - firstIndex, laneCount);
     int windowSize = table.getSearchCount();
     IntFunction<int[]> listSources =
         block ->
             Arrays.copyOfRange(
                 order,
                 firstIndex + block * laneCount,
-                Math.min(order.length, firstIndex + (block + 1) * laneCount));
+                Math.min(endIndex, firstIndex + (block + 1) * laneCount));
     for (int block = 0; block < windowSize; block++) {
       startBlock(table, block, listSources.apply(block));
     }
     isSaturated = false;
-    IntConsumer finishListener =
+    IntUnaryOperator finishListener =
         lastBlock -> {
           // If no block waits for a position, one barrier checks all of them.
-          if (table.isCancelled || (retainsBlocks && lastBlock < blockCount - 1)) {
+          if (table.isCancelled || (retainsBlocks && lastBlock < countBlocks.getAsInt() - 1)) {
             table.oldestPosition = (lastBlock + 1) % windowSize;
-            return;
+            return countBlocks.getAsInt();
           }
           int firstBlock = retainsBlocks ? 0 : lastBlock;
           if (!graph.hasPotentials() && format.laneBits() < Long.SIZE) {
@@ -292,10 +323,12 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             consumer.accept(table.finishBlock(position, sources));
             finishedCount += sources.length;
             table.oldestPosition = (position + 1) % windowSize;
-            if (block + windowSize < blockCount) {
+            limitSources(format, windowSize);
+            if (block + windowSize < countBlocks.getAsInt()) {
               startBlock(table, position, listSources.apply(block + windowSize));
             }
           }
+          return countBlocks.getAsInt();
         };
     WorkCounters work =
         DeltaStepping.runQueue(
@@ -303,18 +336,36 @@ public final class MultiSourceSearch implements SourceBatchSearch {
             table,
             weightFormat,
             options,
-            blockCount,
+            countBlocks.getAsInt(),
             finishListener,
             share -> {
               if (!table.isCancelled) {
-                progressListener.accept(
-                    Math.min(1, (firstIndex + share * (order.length - firstIndex)) / order.length));
+                searchedShare = (firstIndex + share * (endIndex - firstIndex)) / order.length;
+                progressListener.accept(Math.min(1, searchedShare));
               }
             });
     // With potentials most rows are reached over the landmark, and never scanned.
     long reachedArcCount =
-        graph.hasPotentials() ? blockCount * graph.totals.arcCount() : table.reachedArcCount;
+        graph.hasPotentials()
+            ? countBlocks.getAsInt() * graph.totals.arcCount()
+            : table.reachedArcCount;
     return work.withRelaxations(0, (isSaturated ? 0 : reachedArcCount) - work.reachedArcCount());
+  }
+
+  /** Collective: applies the limit once the next block to start would exceed it. */
+  private void limitSources(RowFormat format, int windowSize) {
+    if (finishedCount < sourceCount) {
+      int laneCount = format.laneCount();
+      int startedCount = Math.min(sourceCount, finishedCount + (windowSize - 1) * laneCount);
+      long windowBytes =
+          windowSize * MultiSourceBlock.estimateBytes(graph, format)
+              + MultiSourceBlock.estimateVisitBytes(graph, format);
+      long limit = limiter.findLimit(finishedCount, startedCount, searchedShare, windowBytes);
+      if (limit < Math.min(sourceCount, startedCount + laneCount)) {
+        sourceCount =
+            finishedCount + (int) Math.max(0, limit - finishedCount) / laneCount * laneCount;
+      }
+    }
   }
 
   private void startBlock(MultiSourceTable table, int position, int[] sources) {

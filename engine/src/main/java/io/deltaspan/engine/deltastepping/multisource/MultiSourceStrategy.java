@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Searches the whole snapshot with a {@link MultiSourceSearch}. It declines if one source does not
@@ -107,7 +108,7 @@ public final class MultiSourceStrategy extends PlainStrategy {
     }
     int wordCount = GraphShape.countWords(layout);
     MultiSourceBatch batch =
-        MultiSourceBatch.planBatch(
+        new MultiSourceBatch(
             worker,
             request,
             graph,
@@ -119,20 +120,21 @@ public final class MultiSourceStrategy extends PlainStrategy {
             MultiSourceCosts.forSnapshot(layout)
                     .estimatePartitionedNanos(MultiSourceBatch.MIN_WIDTH)
                 / MultiSourceBatch.MIN_WIDTH
-                / exchange.getWorkerCount());
-    if (batch.width() == 0) {
+                / exchange.getWorkerCount(),
+            IntStream.range(1, request.sourceAddresses().length)
+                .allMatch(
+                    index ->
+                        request.sourceAddresses()[index - 1] <= request.sourceAddresses()[index]));
+    if (batch.maxWidth == 0) {
       return Optional.empty();
     }
-    long[] addresses = Arrays.copyOf(request.sourceAddresses(), batch.width());
+    long[] addresses = Arrays.copyOf(request.sourceAddresses(), batch.maxWidth);
     MultiSourceSearch search =
         MultiSourceSearch.startAtVertices(exchange, graph, layout.weightFormat(), addresses);
     search.setOptions(SearchOptions.withInitialDelta(request.delta()));
     PlainBatchWriter writer = new PlainBatchWriter(worker, layout.weightFormat(), addresses);
-    return search
-        .streamBlocks(
-            batch.windowBytes(),
-            block -> block.visitColumns(writer::appendColumn, exchange),
-            share -> worker.reportProgress("search", share))
-        .map(writer::collectOutput);
+    return batch
+        .runSearch(search, block -> block.visitColumns(writer::appendColumn, exchange), writer)
+        .map(output -> output.addCounters(WorkCounters.collectTraffic(exchange)));
   }
 }

@@ -12,6 +12,7 @@ import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * A {@link DistanceTable} whose searches are blocks of sources. The sources of a block are the
@@ -30,6 +31,9 @@ final class MultiSourceTable implements DistanceTable {
 
   /** A barrier costs each worker as much as this many scans, so no Δ should save fewer. */
   private static final double BARRIER_SCAN_COUNT = 1000;
+
+  /** Bounds the updates that wait for the next superstep. */
+  private static final int MAX_EARLY_UPDATE_BYTES = 4 << 20;
 
   final MultiSourceBlock[] blocks;
   final RelaxationList list;
@@ -50,6 +54,7 @@ final class MultiSourceTable implements DistanceTable {
   private final MultiSourceGraph graph;
 
   private final TileScanner scanner;
+  private final BufferedOutbox earlyUpdates = new BufferedOutbox();
   private final long[] tileBudgets;
   private final double scansPerArc;
 
@@ -113,6 +118,7 @@ final class MultiSourceTable implements DistanceTable {
   /** Returns the block at {@code position}, prepared for new sources. */
   MultiSourceBlock startBlock(int position) {
     blocks[position].reset();
+    resetLimits(blocks[position]);
     scannedArcCounts[position] = 0;
     return blocks[position];
   }
@@ -149,21 +155,9 @@ final class MultiSourceTable implements DistanceTable {
       BucketSchedule[] schedules,
       WorkBudget budget,
       SuperstepReport report) {
-    for (MultiSourceBlock block : blocks) {
-      System.arraycopy(tileBudgets, 0, block.tileBudgets, 0, tileBudgets.length);
-      block.superstepArcCount = 0;
-      block.sentMinimum = UNREACHABLE;
-    }
-    for (int pass = 0; pass < budget.getPassCount() && !isCancelled; pass++) {
-      for (int age = 0; age < blocks.length; age++) {
-        int position = (oldestPosition + age) % blocks.length;
-        BucketSchedule schedule = schedules[position];
-        if (!schedule.isFinished()) {
-          long threshold = Math.min(capacity, budget.getThreshold(pass, schedule));
-          long arcCount = budget.getArcLimit(pass) - report.getTotalWork();
-          visitBlock(outbox, position, threshold, arcCount, schedule.getArcLimit(), report);
-        }
-      }
+    earlyUpdates.moveRecords(outbox);
+    for (int pass = 0; pass < budget.getPassCount(); pass++) {
+      relaxPass(outbox, schedules, budget, pass, budget.getArcLimit(pass), report, () -> true);
     }
     for (int position = 0; position < blocks.length && !isCancelled; position++) {
       MultiSourceBlock block = blocks[position];
@@ -175,7 +169,50 @@ final class MultiSourceTable implements DistanceTable {
     Arrays.setAll(
         arcCounts,
         index -> index < blocks.length ? blocks[index].superstepArcCount : ownReachedArcCount);
+    Arrays.stream(blocks).forEach(this::resetLimits);
     return arcCounts;
+  }
+
+  private void resetLimits(MultiSourceBlock block) {
+    System.arraycopy(tileBudgets, 0, block.tileBudgets, 0, tileBudgets.length);
+    block.superstepArcCount = 0;
+    block.sentMinimum = UNREACHABLE;
+  }
+
+  @Override
+  public void relaxAhead(
+      BucketSchedule[] schedules,
+      WorkBudget budget,
+      SuperstepReport nextReport,
+      BooleanSupplier isWaiting) {
+    BooleanSupplier continues =
+        () -> earlyUpdates.getSizeBytes() < MAX_EARLY_UPDATE_BYTES && isWaiting.getAsBoolean();
+    // With potentials, most rows beyond the open buckets improve again.
+    int passCount = graph.hasPotentials() ? 1 : budget.getPassCount();
+    for (int pass = 0; pass < passCount; pass++) {
+      relaxPass(earlyUpdates, schedules, budget, pass, Long.MAX_VALUE, nextReport, continues);
+    }
+  }
+
+  /** Visits the blocks, the oldest first, until {@code report} has {@code maxArcCount} arcs. */
+  private void relaxPass(
+      Exchange.Outbox outbox,
+      BucketSchedule[] schedules,
+      WorkBudget budget,
+      int pass,
+      long maxArcCount,
+      SuperstepReport report,
+      BooleanSupplier continues) {
+    for (int age = 0; age < blocks.length && !isCancelled && continues.getAsBoolean(); age++) {
+      int position = (oldestPosition + age) % blocks.length;
+      BucketSchedule schedule = schedules[position];
+      if (!schedule.isFinished()) {
+        long threshold = Math.min(capacity, budget.getThreshold(pass, schedule));
+        long arcCount = maxArcCount - report.getTotalWork();
+        visitBlock(
+            outbox, position, threshold, arcCount, schedule.getArcLimit(), report, continues);
+      }
+    }
   }
 
   /**
@@ -188,16 +225,17 @@ final class MultiSourceTable implements DistanceTable {
       long threshold,
       long maxArcCount,
       long blockArcLimit,
-      SuperstepReport report) {
+      SuperstepReport report,
+      BooleanSupplier continues) {
     MultiSourceBlock block = blocks[position];
     RowQueue queue = block.queue;
     long startCount = block.superstepArcCount;
     long arcLimit = startCount + Math.min(maxArcCount, blockArcLimit - startCount);
-    long largestPriority = scanner.scanTiles(outbox, block, position, threshold, arcLimit);
+    long largestPriority =
+        scanner.scanTiles(outbox, block, position, threshold, arcLimit, continues);
     long arcCount = block.superstepArcCount - startCount;
     report.addVisit(
         position, largestPriority, arcCount, queue.lateArcCount, arcCount - queue.lateArcCount);
-    exchange.recordWork(arcCount, arcCount - queue.reachedArcCount);
     ownReachedArcCount += queue.reachedArcCount;
     queue.lateArcCount = 0;
     queue.reachedArcCount = 0;

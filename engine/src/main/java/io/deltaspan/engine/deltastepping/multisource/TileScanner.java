@@ -5,6 +5,7 @@ import static io.deltaspan.engine.deltastepping.multisource.RowNumbering.TILE_LE
 import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.function.BooleanSupplier;
 
 /**
  * Scans the due rows of a block, one tile at a time, so that repeated scans find them in the cache.
@@ -53,7 +54,12 @@ final class TileScanner {
    * arcLimit} arcs in this superstep. Returns about the largest priority that it has scanned.
    */
   long scanTiles(
-      Exchange.Outbox outbox, MultiSourceBlock block, int position, long threshold, long arcLimit) {
+      Exchange.Outbox outbox,
+      MultiSourceBlock block,
+      int position,
+      long threshold,
+      long arcLimit,
+      BooleanSupplier continues) {
     long[] minima = block.queue.tileMinima;
     long largestPriority = 0;
     while (block.superstepArcCount < arcLimit) {
@@ -69,10 +75,17 @@ final class TileScanner {
       IntArrays.unstableSort(
           dueTiles, 0, count, (left, right) -> Long.compare(minima[left], minima[right]));
       for (int index = 0; index < count && block.superstepArcCount < arcLimit; index++) {
+        long startCount = block.superstepArcCount;
+        long startReachedCount = block.queue.reachedArcCount;
         largestPriority =
             Math.max(largestPriority, scanTile(block, dueTiles[index], threshold, arcLimit));
+        long arcCount = block.superstepArcCount - startCount;
+        exchange.recordWork(arcCount, arcCount - (block.queue.reachedArcCount - startReachedCount));
         updates.sendRows(outbox, block, position);
         exchange.checkAborted();
+        if (!continues.getAsBoolean()) {
+          return largestPriority;
+        }
       }
     }
     return largestPriority;

@@ -24,7 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.DoubleConsumer;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,7 @@ public final class CellTable implements DistanceTable, SourceBatchSearch {
     for (int source = 0; source < states.length; source++) {
       addSource(source, sourceAddresses[source]);
     }
-    IntConsumer finishListener =
+    IntUnaryOperator finishListener =
         source -> {
           int position = source % states.length;
           boolean hasSuccessor = source + states.length < sourceAddresses.length;
@@ -126,6 +126,7 @@ public final class CellTable implements DistanceTable, SourceBatchSearch {
             addSource(position, sourceAddresses[source + states.length]);
           }
           oldestSource = (position + 1) % states.length;
+          return sourceAddresses.length;
         };
     return DeltaStepping.runQueue(
         exchange, this, format, options, sourceAddresses.length, finishListener, progressListener);

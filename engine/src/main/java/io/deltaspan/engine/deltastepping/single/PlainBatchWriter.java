@@ -8,25 +8,29 @@ import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.result.SourceBatchPart;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.WorkCounters;
 import io.deltaspan.runtime.Worker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /**
  * Stores one worker's distances of a plain batch, as a {@link SourceBatchPart} per cell, and sums
  * them.
  */
 public final class PlainBatchWriter {
+  public final SourceBatchTotals totals;
+
   private final Worker worker;
   private final DistanceLayout arithmetic;
   private final long[] sourceAddresses;
-  private final SourceBatchTotals totals;
   private final Map<Integer, SortedMap<Integer, byte[]>> columnsOfCell = new HashMap<>();
+  private final Map<Integer, Supplier<byte[]>> preambleOfCell = new HashMap<>();
 
   public PlainBatchWriter(Worker worker, WeightFormat format, long[] sourceAddresses) {
     this.worker = worker;
@@ -69,16 +73,51 @@ public final class PlainBatchWriter {
         columnsOfCell.computeIfAbsent(cellIndex, _ -> new TreeMap<>());
     columns.put(source, column);
     if (columns.size() == sourceAddresses.length) {
-      columnsOfCell.remove(cellIndex);
-      worker.writePart(
-          cellIndex, SourceBatchPart.concatenate(List.copyOf(columns.values()), new byte[0]));
+      writePart(cellIndex);
     }
+  }
+
+  /** Sets what precedes the columns of a cell. */
+  public void setPreamble(int cellIndex, Supplier<byte[]> preamble) {
+    preambleOfCell.put(cellIndex, preamble);
+  }
+
+  private void writePart(int cellIndex) {
+    worker.writePart(
+        cellIndex,
+        SourceBatchPart.concatenate(
+            preambleOfCell.getOrDefault(cellIndex, () -> new byte[0]).get(),
+            List.copyOf(Objects.requireNonNull(columnsOfCell.remove(cellIndex)).values()),
+            new byte[0]));
+  }
+
+  /** Returns the size of the columns that are not written yet. */
+  public long countBufferedBytes() {
+    return streamPartSizes().sum();
+  }
+
+  public long findLargestPartBytes() {
+    return streamPartSizes().max().orElse(0);
+  }
+
+  private LongStream streamPartSizes() {
+    return columnsOfCell.values().stream()
+        .mapToLong(columns -> columns.values().stream().mapToLong(column -> column.length).sum());
+  }
+
+  /**
+   * Collective: writes the remaining parts, which have the first {@code sourceCount} sources, and
+   * returns the totals of those.
+   */
+  public List<SourceTotals> finishBatch(int sourceCount) {
+    List.copyOf(columnsOfCell.keySet()).forEach(this::writePart);
+    return totals.collectTotals(worker.getExchange()).subList(0, sourceCount);
   }
 
   /** Collective: returns the batch's totals, and {@code work} with the traffic added. */
   public SourceBatchOutput collectOutput(WorkCounters work) {
-    Exchange exchange = worker.getExchange();
-    List<SourceTotals> sources = totals.collectTotals(exchange);
-    return new SourceBatchOutput(sources, work.add(WorkCounters.collectTraffic(exchange)));
+    List<SourceTotals> sources = finishBatch(sourceAddresses.length);
+    return new SourceBatchOutput(
+        sources, work.add(WorkCounters.collectTraffic(worker.getExchange())));
   }
 }

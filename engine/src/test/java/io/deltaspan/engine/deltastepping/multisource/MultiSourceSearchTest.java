@@ -312,14 +312,7 @@ class MultiSourceSearchTest {
                         .orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(sourceIds.length);
-    SequentialDijkstra oracle = new SequentialDijkstra(graph);
-    for (int source = 0; source < sourceIds.length; source++) {
-      long[] expected = oracle.computeDistances(sourceIds[source]);
-      assertThat(TestJobs.readDistances(snapshot, batch, source, oracle.getVertexIds()))
-          .as("distances from %d", sourceIds[source])
-          .isEqualTo(expected);
-      TestJobs.verifyTotals(graph.weightFormat(), output.sources().get(source), expected);
-    }
+    TestJobs.verifyBatch(new SequentialDijkstra(graph), snapshot, sourceIds, batch, output);
     return output.counters();
   }
 }
