@@ -22,3 +22,11 @@ These jobs take a second, so a restart costs them nothing, and waiting for a pau
 
 **Cost.** Ten wake-ups a second per node. While most machines pause for 250 ms, a silent machine is noticed after 8 s instead of 4. A killed one is still noticed at once.
 A pause of one machine alone for over 4 s still restarts a collective stage.
+
+## Pauses of one machine
+
+On 40 machines, three of five attempts at loads of scale 30 ended in false alarms after 41, 51 and 88 s: one exclusion and two elections. No machine had paused. Before each election,
+the leader's process had used five cores in the kernel for 1.5 s and sent nothing, which suggests a garbage collection that touched new huge pages while the page cache filled the memory.
+
+**Question for separate machines.** Does touching the heap at the start remove those pauses and that kernel time, and what does it add to a start? One host has free memory and pages that
+were touched before. Eight machines load and refresh `transport-28`, and every second one touches its heap.
