@@ -143,7 +143,9 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   }
 
   private boolean isInGracePeriod() {
-    return getTimeSinceLeaderContact().compareTo(settings.getGracePeriod()) < 0;
+    Duration gracePeriod = settings.getGracePeriod();
+    return gracePeriod.isPositive()
+        && getTimeSinceLeaderContact().compareTo(settings.electionTimeout().plus(gracePeriod)) < 0;
   }
 
   Duration getTimeSinceLeaderContact() {
