@@ -30,3 +30,17 @@ the leader's process had used five cores in the kernel for 1.5 s and sent nothin
 
 **Question for separate machines.** Does touching the heap at the start remove those pauses and that kernel time, and what does it add to a start? One host has free memory and pages that
 were touched before. Eight machines load and refresh `transport-28`, and every second one touches its heap.
+
+| One load, index and depot run; four machines each | Heap grows | **Heap touched at the start** |
+|---|---|---|
+| Longest collection, s | 0.63, 0.34, 0.97, 0.33 | 0.09, 0.09, 0.18, 0.09 |
+| All collections, s | 4.0, 4.2, 4.7, 3.8 | 0.8, 0.7, 0.7, 0.7 |
+| Kernel time, core-seconds | 146, 149, 141, 148 | 96, 104, 87, 106 |
+| Start, s | 2.7, 2.5, 2.5, 2.5 | 11.4, 11.3, 8.7, 10.3 |
+
+The refresh was not run, since the load had answered the question. The guess about the page cache was wrong: there was no compaction, and the virtual machine's first touch of a page costs 3 s per GB by itself.
+A node now touches its heap if it has the default size and serves other machines. Nodes that share a host do not, since they rarely need all of theirs.
+
+**The timeouts also follow the work at stake.** A collective stage adds one to the scale for each 20 s of its age, up to 4, so the wait for a silent machine grows by at most a fifth of what a false alarm would repeat.
+The first test of this, which paused the leader for 2.5 s, gained nothing. It showed that followers waited for one election timeout less than the scale says, so a scale of 2 had no effect; that is corrected.
+Letting a new leader adopt a collective stage, as it does a task stage, would remove the case. It was not built.

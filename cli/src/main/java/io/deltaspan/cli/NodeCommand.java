@@ -139,7 +139,10 @@ final class NodeCommand extends BaseCommand implements Callable<Integer> {
     NodeResources resources = NodeResources.divideHost(1).override(heapBytes, threadCount);
     NodeConfig config = createConfig(resources);
     if (printJavaOptions) {
-      commandSpec.commandLine().getOut().println(String.join(" ", resources.listJavaOptions()));
+      boolean isDedicated = heapBytes == null && !HostAndPort.parse(listenAddress).isLoopback();
+      List<String> options =
+          isDedicated ? resources.listDedicatedJavaOptions() : resources.listJavaOptions();
+      commandSpec.commandLine().getOut().println(String.join(" ", options));
     } else if (checkCredentials) {
       var _ = ClusterCredentials.read(config.credentialsFile());
     } else {

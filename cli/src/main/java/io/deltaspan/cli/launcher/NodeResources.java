@@ -117,6 +117,17 @@ public record NodeResources(long heapBytes, int threadCount) {
     return (long) (BUDGET_FRACTION * heapBytes);
   }
 
+  /**
+   * A node that has its machine to itself touches its whole heap at the start. Page faults would
+   * otherwise make its collections five times as long (journal/scheduling-delay.md).
+   */
+  public List<String> listDedicatedJavaOptions() {
+    return Stream.concat(
+            Stream.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch"),
+            listJavaOptions().stream())
+        .toList();
+  }
+
   public List<String> listJavaOptions() {
     List<String> overrides =
         Stream.of(System.getenv().getOrDefault(OPTIONS_VARIABLE, "").split("\\s+"))
