@@ -66,3 +66,19 @@ nearly idle for 2 to 3 of every 13 s. Staggering them was not tried.
 **The questions.** One host shows the processor time of `kronecker`, `raster` and `float` up to scale 26. It cannot show whether their searches still fit and finish at scale 30, where
 a raster's top graph is four times as large and a power-law search sends 200 GB. Forty machines of 8 cores are the fewest that hold the power-law result. And do 1,000 nodes still take
 2.5 times as long as 25 on the same 25 machines? One host has no memory for both the nodes and `transport-26`.
+
+**The answers, at 73319927 with seed 8821.** These were the least even machines so far: during the first load, a quarter lost more time to their hosts than they computed.
+
+| On 40 machines | Seconds | |
+|---|---|---|
+| `raster-30`: load; index | 238; 76 | One [false alarm](scheduling-delay.md#pauses-of-one-machine) cost 41 s |
+| Its 500 depots | Cancelled at 43% after 315 | The planner expected 16 s. Workers computed 4% of the time, and otherwise waited at the barriers of the search over 11 million boundary vertices |
+| `kronecker-30`: load | Cancelled after 305 | Two elections each repeated its second stage. `float-30` was not reached |
+
+| `transport-26` on 25 machines, seconds | 25 nodes | 1,000 nodes |
+|---|---|---|
+| Load and index | 52 | 226, with two elections |
+| Five depot runs, with equal summaries | 2.3, 1.4, 1.7, 1.1, 1.1 | 82, 23, 10, 6.3, 6.1 |
+
+So 1,000 nodes take 5.6 times as long when warm, against 2.5 in 0.1.0: the 25 became faster, and the 1,000 slower. Their first runs are the compilers' work. A node with 67,000 vertices skips the warm-up, sweeps three cells per run,
+and needs four runs to compile its vector code. In the fifth, 129 groups of the third level took 43 ms each, but the last ended 2 s after the median, and each lower level waited for it: 40 processes share 8 cores and the host's neighbors.
