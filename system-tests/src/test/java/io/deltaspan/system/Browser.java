@@ -64,6 +64,21 @@ final class Browser implements AutoCloseable {
     return driver.findElements(By.cssSelector(selector)).size();
   }
 
+  void waitForElementCount(String selector, int expectedCount) {
+    waitUntil(
+        "the page has " + expectedCount + " of " + selector,
+        () -> countElements(selector) == expectedCount);
+  }
+
+  /** Finds and reads in one script, since a refresh may replace the element in between. */
+  String readAttribute(String selector, String name) {
+    return (String)
+        driver.executeScript(
+            "return document.querySelector(arguments[0]).getAttribute(arguments[1])",
+            selector,
+            name);
+  }
+
   /** Finds and clicks in one script, since a refresh may replace the element in between. */
   void clickElement(String selector) {
     driver.executeScript("document.querySelector(arguments[0]).click()", selector);

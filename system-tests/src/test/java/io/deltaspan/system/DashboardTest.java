@@ -59,12 +59,12 @@ class DashboardTest {
     browser.waitForText("Sign in");
     browser.typeText("#token", "wrong\n");
     browser.waitForText("token is not valid");
-    assertThat(browser.countElements(".panel:not([hidden])")).isEqualTo(1);
+    browser.waitForElementCount(".panel:not([hidden])", 1);
 
     browser.typeText("#token", token + "\n");
     browser.waitForText("viewer");
     browser.waitForText("5 of 5");
-    assertThat(browser.countElements(".machine")).isEqualTo(5);
+    browser.waitForElementCount(".machine", 5);
 
     cluster.run("token", "revoke", "viewer").requireSuccess();
     browser.waitForText("revoked");
@@ -86,7 +86,7 @@ class DashboardTest {
     assertThat(browser.countElements("main img, #markup")).isZero();
 
     browser.typeText("input[type=search]", "MST markup");
-    assertThat(browser.countElements("td a")).isEqualTo(1);
+    browser.waitForElementCount("td a", 1);
     browser.clickElement("td a");
     browser.waitForText("total weight " + job.summary().totalWeight());
     assertThat(browser.readText())
@@ -112,7 +112,7 @@ class DashboardTest {
     browser.driver.get(url);
     browser.driver.get(origin + "/#/jobs/" + job.jobId());
     browser.waitForText("Re-relaxation");
-    assertThat(browser.countElements(".chart")).isEqualTo(7);
+    browser.waitForElementCount(".chart", 7);
     Number imbalance =
         (Number)
             browser.driver.executeScript(
@@ -142,7 +142,7 @@ class DashboardTest {
     browser.driver.get(url);
     browser.driver.get(origin + "/#/jobs/" + job.jobId());
     browser.waitForText("do not apply");
-    assertThat(browser.countElements(".chart")).isEqualTo(2);
+    browser.waitForElementCount(".chart", 2);
     assertThat(browser.readText()).doesNotContain("NaN", "0.00×", "Barrier wait");
 
     cluster.run("job", "delete", job.jobId()).requireSuccess();
@@ -233,7 +233,7 @@ class DashboardTest {
     browser.driver.get(url);
     browser.waitForText(found[0].error().message());
     browser.typeText("input[type=search]", word);
-    assertThat(browser.countElements("td a")).isEqualTo(1);
+    browser.waitForElementCount("td a", 1);
     assertThat(
             browser.driver.executeScript(
                 "const cell = document.querySelector('.failure').closest('td'); return cell.scrollWidth <= cell.clientWidth"))
@@ -242,7 +242,7 @@ class DashboardTest {
     browser.waitForText("submitted by");
     browser.driver.navigate().back();
     browser.waitForText("Machines up");
-    assertThat(browser.countElements("td a")).isEqualTo(1);
+    browser.waitForElementCount("td a", 1);
   }
 
   @Test
@@ -280,6 +280,7 @@ class DashboardTest {
     browser.typeText("#lookup [name=vertex]", "7\n");
     browser.waitForText("vertex 7");
     // The view is 0.72° wide, so this is the 11th vertex from the east.
+    // Unlike its content, the map element is never replaced.
     WebElement map = browser.driver.findElement(By.cssSelector(".map"));
     new Actions(browser.driver)
         .moveToElement(map, map.getSize().width * 20 / 72, 0)
@@ -289,14 +290,7 @@ class DashboardTest {
         "From 9007199254740961 to 9007199254740971: distance 20, km 5, over 10 edges");
     waitUntil(
         "the route is drawn",
-        () ->
-            browser
-                    .driver
-                    .findElement(By.cssSelector(".route"))
-                    .getDomAttribute("d")
-                    .split("M", -1)
-                    .length
-                == 11);
+        () -> browser.readAttribute(".route", "d").split("M", -1).length == 11);
 
     browser.driver.executeCdpCommand(
         "Browser.setDownloadBehavior",
@@ -363,12 +357,12 @@ class DashboardTest {
           .filter(node -> !node.getDataDirectory().equals(servingNode.getDataDirectory()))
           .forEach(LocalNode::kill);
       browser.waitForText("The cluster has no leader");
-      assertThat(browser.countElements("#page.stale")).isEqualTo(1);
+      browser.waitForElementCount("#page.stale", 1);
       assertThat(browser.readText())
           .containsPattern("Last updated \\d+ s ago")
           .contains("Other nodes")
           .doesNotContain("Exception", "accepting jobs");
-      assertThat(browser.countElements("#error a")).isEqualTo(2);
+      browser.waitForElementCount("#error a", 2);
       // The manual's alert for a lost leader depends on a failing scrape.
       assertThat(
               own.sendAsRoot(
@@ -389,7 +383,7 @@ class DashboardTest {
       assertThat(new ProcessBuilder("kill", "-STOP", "" + serving.pid()).start().waitFor())
           .isZero();
       browser.waitForText("does not answer");
-      assertThat(browser.countElements("#page.stale")).isEqualTo(1);
+      browser.waitForElementCount("#page.stale", 1);
     }
   }
 
@@ -411,8 +405,8 @@ class DashboardTest {
                 """,
                 MARKUP);
     assertThat(height.intValue()).isBetween(100, 500);
-    assertThat(browser.countElements(".machine")).isEqualTo(400);
-    assertThat(browser.countElements(".machine[data-state=down]")).isEqualTo(1);
+    browser.waitForElementCount(".machine", 400);
+    browser.waitForElementCount(".machine[data-state=down]", 1);
     assertThat(browser.readText()).contains(MARKUP + "\t407\tdown");
   }
 }
