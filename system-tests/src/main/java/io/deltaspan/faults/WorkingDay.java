@@ -13,6 +13,7 @@ import io.deltaspan.faults.NetworkSpec.Shape;
 import io.deltaspan.faults.NetworkSpec.Weights;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -41,7 +42,7 @@ final class WorkingDay {
   private static final int KEPT_WHAT_IF_COUNT = 2;
   private static final int READ_SEED_COUNT = 4;
   private static final List<EditKind> WHAT_IF_KINDS =
-      List.of(EditKind.values()).subList(0, EditKind.REFRESH.ordinal());
+      List.copyOf(EnumSet.complementOf(EnumSet.of(EditKind.REFRESH)));
 
   /** Whoever needs a base holds its read lock; its deletion takes the write lock for good. */
   record Snapshot(String name, NetworkSpec spec, ReadWriteLock lock) {}
@@ -79,14 +80,14 @@ final class WorkingDay {
                 random.nextLong(),
                 side,
                 Shape.PORTS,
-                Weights.values()[random.nextInt(2)],
+                chooseItem(List.of(Weights.INTEGER, Weights.DECIMAL), random),
                 directed,
                 List.of()),
             new NetworkSpec(
                 random.nextLong(),
                 Math.min(side, MAX_SMALL_SIDE),
-                Shape.values()[random.nextInt(3)],
-                Weights.values()[random.nextInt(3)],
+                chooseItem(List.of(Shape.values()), random),
+                chooseItem(List.of(Weights.values()), random),
                 !directed,
                 List.of()));
     List<Runnable> tasks = new ArrayList<>();
@@ -147,7 +148,7 @@ final class WorkingDay {
       if (!baseRun.snapshot().lock().readLock().tryLock()) {
         continue;
       }
-      EditKind kind = WHAT_IF_KINDS.get(random.nextInt(WHAT_IF_KINDS.size()));
+      EditKind kind = chooseItem(WHAT_IF_KINDS, random);
       Optional<Snapshot> snapshot = deriveSnapshot(client, baseRun.snapshot(), kind, random);
       baseRun.snapshot().lock().readLock().unlock();
       if (extendsChain && random.nextInt(4) == 0) {
@@ -371,6 +372,10 @@ final class WorkingDay {
     if (!client.deleteSnapshot(name).hasError(ErrorCode.CONFLICT)) {
       liveSnapshots.removeIf(snapshot -> snapshot.name().equals(name));
     }
+  }
+
+  private static <T> T chooseItem(List<T> items, SplittableRandom random) {
+    return items.get(random.nextInt(items.size()));
   }
 
   static List<String> listTargets(NetworkSpec spec) {
