@@ -107,12 +107,13 @@ final class HistoryChecker {
     boolean isKept =
         checkLifetimes(snapshotEvents, load.subject(), Operation.DELETE_SNAPSHOT, Promise.P1);
     List<Event> reads = selectSuccesses(snapshotEvents, Operation.GET_SNAPSHOT);
+    GraphOracle oracle = oracles.getGraph(spec, false);
     for (Event read : reads) {
       Snapshot snapshot = read.decodeReply(Snapshot.class);
       boolean unchanged =
           snapshot.createdAt().equals(reads.getFirst().decodeReply(Snapshot.class).createdAt());
       checkPromise(
-          unchanged && oracles.getGraph(spec, false).matchesSnapshot(snapshot),
+          unchanged && oracle.matchesSnapshot(snapshot),
           Promise.P1,
           "the snapshot differs from the loaded graph",
           read);
@@ -122,14 +123,14 @@ final class HistoryChecker {
           ExportDigest.digestLines(oracles.getNetwork(spec).listEdgeLines()), Promise.P1, read);
     }
     for (Event read : selectSuccesses(snapshotEvents, Operation.SNAP)) {
+      Network network = oracles.getNetwork(spec);
       SnapRequest points = read.decodeRequest(SnapRequest.class);
       List<SnappedPoints.Point> expected =
           IntStream.range(0, points.longitudes().size())
               .mapToObj(
                   index ->
-                      oracles
-                          .getNetwork(spec)
-                          .snapPoint(points.longitudes().get(index), points.latitudes().get(index)))
+                      network.snapPoint(
+                          points.longitudes().get(index), points.latitudes().get(index)))
               .toList();
       checkPromise(
           expected.equals(read.decodeReply(SnappedPoints.class).points()),

@@ -4,15 +4,17 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.testing.TestGraph;
 
-/** Creates oracles on demand, since those of a long history exceed the heap. Thread-safe. */
+/**
+ * Shares oracles only while they are in use, since those of a history exceed the heap. Thread-safe.
+ */
 final class Oracles {
   private record GraphKey(GraphSpec spec, boolean reversed) {}
 
   private final LoadingCache<NetworkSpec, Network> networks =
-      Caffeine.newBuilder().softValues().build(Network::new);
+      Caffeine.newBuilder().weakValues().build(Network::new);
   private final LoadingCache<GraphKey, GraphOracle> graphs =
       Caffeine.newBuilder()
-          .softValues()
+          .weakValues()
           .build(
               key -> {
                 TestGraph graph = key.spec().createGraph();

@@ -38,6 +38,7 @@ final class ResultOracle {
   private final GraphOracle graph;
   private final WeightFormat format;
   private final @Nullable SequentialTerminalForest terminalForest;
+  private @Nullable Network network;
 
   ResultOracle(Oracles oracles, GraphSpec spec, Query query) {
     this.oracles = oracles;
@@ -107,7 +108,7 @@ final class ResultOracle {
     BigDecimal sum = BigDecimal.ZERO;
     for (Step step : query.inbound() ? steps.reversed() : steps) {
       length = length.add(format.toExactDecimal(step.weight()));
-      sum = hasSum ? sum.add(oracles.getNetwork(spec).getAttribute(step.edgeId())) : sum;
+      sum = hasSum ? sum.add(getNetwork().getAttribute(step.edgeId())) : sum;
       edges.add(
           new ShortestPath.Edge(
               Long.toString(step.edgeId()),
@@ -118,6 +119,13 @@ final class ResultOracle {
               hasSum ? Map.of(Network.ATTRIBUTE, WeightFormat.INTEGER.formatSum(sum)) : null));
     }
     return edges;
+  }
+
+  private Network getNetwork() {
+    if (network == null) {
+      network = oracles.getNetwork(spec);
+    }
+    return network;
   }
 
   private String formatSum(Row row) {
