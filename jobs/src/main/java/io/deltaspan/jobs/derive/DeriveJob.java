@@ -36,7 +36,6 @@ import io.deltaspan.jobs.load.LoadSpec;
 import io.deltaspan.jobs.stage.CellAssigner;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.LoadDetail;
-import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.schema.ColumnRole;
 import java.util.Arrays;
@@ -127,7 +126,7 @@ public final class DeriveJob extends LoadJob {
 
   private @Nullable ChangeSurvey surveyChange(
       SubmissionServices services, CommittedStage base, LoadRequest request) {
-    LoadDetail detail = StageOutput.decodeDetail(base, LoadDetail.class);
+    LoadDetail detail = LoadDetail.decode(base);
     return surveyor
         .surveyChange(
             openBase(
@@ -229,7 +228,7 @@ public final class DeriveJob extends LoadJob {
     LoadRequest request = Objects.requireNonNull(spec.files());
     InputDigester digester = new InputDigester(worker.getExchange(), request, node);
     CommittedStage stage = Objects.requireNonNull(findLayeredBase(context.getSnapshot()));
-    LoadDetail detail = StageOutput.decodeDetail(stage, LoadDetail.class);
+    LoadDetail detail = LoadDetail.decode(stage);
     long[] cellCosts =
         spec.survey() == null
             ? Arrays.stream(detail.layout().cellEdgeCounts())

@@ -1,5 +1,9 @@
 package io.deltaspan.query.result;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.deltaspan.common.PackedJson;
+import io.deltaspan.control.model.CommittedStage;
 import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.format.snapshot.SnapshotColumns;
 import io.deltaspan.format.snapshot.SnapshotLayers;
@@ -9,6 +13,7 @@ import io.deltaspan.ingest.input.InputSchema;
 import io.deltaspan.ingest.input.LoadFingerprint;
 import io.deltaspan.ingest.legacy.UnrecordedSchema;
 import io.deltaspan.tables.schema.ColumnRole;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,6 +38,14 @@ public record LoadDetail(
     @Nullable Derivation derivation,
     @Nullable InputSchema schema,
     SnapshotColumns columns) {
+  /** A detail has two numbers per cell, and each step of a what-if needs it. */
+  private static final Cache<PackedJson, LoadDetail> DECODED =
+      Caffeine.newBuilder()
+          .maximumSize(32)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .softValues()
+          .executor(Runnable::run)
+          .build();
 
   /**
    * What a derived snapshot keeps of its history.
@@ -102,7 +115,12 @@ public record LoadDetail(
   }
 
   public static LoadDetail decode(SnapshotRecord snapshot) {
-    return StageOutput.decodeDetail(snapshot.load(), LoadDetail.class);
+    return decode(snapshot.load());
+  }
+
+  /** The result is shared, so the caller must not change its arrays. */
+  public static LoadDetail decode(CommittedStage load) {
+    return DECODED.get(load.output(), _ -> StageOutput.decodeDetail(load, LoadDetail.class));
   }
 
   public static SnapshotLayout decodeLayout(SnapshotRecord snapshot) {

@@ -1,7 +1,5 @@
 package io.deltaspan.query.result;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.deltaspan.common.ByteWriter;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -99,12 +97,6 @@ public final class VertexResolver {
   private final ScatterGather.Service<Lookup, long[]> resolving;
   private final ScatterGather.Service<Lookup, String[]> nameReading;
 
-  /**
-   * By the artifact id of the snapshot. A {@link LoadDetail} has two numbers per cell, so it is
-   * slow to decode.
-   */
-  private final Cache<Long, LoadDetail> details = Caffeine.newBuilder().maximumSize(16).build();
-
   public VertexResolver(
       ScatterGather replicaNodes, ArtifactReader artifacts, ReadResources resources) {
     this.replicaNodes = replicaNodes;
@@ -135,16 +127,12 @@ public final class VertexResolver {
         .toArray(String[]::new);
   }
 
-  private LoadDetail decodeDetail(SnapshotRecord snapshot) {
-    return details.get(snapshot.load().artifactId(), _ -> LoadDetail.decode(snapshot));
-  }
-
   /**
    * Returns the snapshot's text ids, or null if {@code CellTopology.vertexIds} holds the ids
    * themselves.
    */
   public @Nullable NameSource openNames(SnapshotRecord snapshot) {
-    TextIds textIds = decodeDetail(snapshot).textIds();
+    TextIds textIds = LoadDetail.decode(snapshot).textIds();
     return textIds == null
         ? null
         : new NameSource(artifacts.openArtifact(snapshot.load().artifactId()), textIds);
@@ -231,7 +219,7 @@ public final class VertexResolver {
   }
 
   private long[] findAddresses(SnapshotRecord snapshot, List<String> texts, boolean usesCache) {
-    LoadDetail detail = decodeDetail(snapshot);
+    LoadDetail detail = LoadDetail.decode(snapshot);
     TextIds textIds = detail.textIds();
     long[] keys = new long[texts.size()];
     BitSet invalid = new BitSet();
@@ -317,7 +305,7 @@ public final class VertexResolver {
   }
 
   private long[] computeKeys(SnapshotRecord snapshot, String role, List<String> texts) {
-    TextIds textIds = decodeDetail(snapshot).textIds();
+    TextIds textIds = LoadDetail.decode(snapshot).textIds();
     return texts.stream()
         .mapToLong(
             text -> textIds == null ? UserValues.parseId(role, text) : textIds.computeKey(text))

@@ -35,7 +35,7 @@ public final class CatalogViews {
   private static Snapshot describeSnapshot(
       SnapshotRecord snapshot, ControlPlane control, int workerCount) {
     IndexState state = IndexState.readState(snapshot, control);
-    LoadDetail detail = StageOutput.decodeDetail(snapshot.load(), LoadDetail.class);
+    LoadDetail detail = LoadDetail.decode(snapshot);
     SnapshotLayout layout = detail.layout();
     WeightFormat format = layout.weightFormat();
     return new Snapshot(
