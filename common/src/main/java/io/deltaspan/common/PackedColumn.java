@@ -48,6 +48,24 @@ public final class PackedColumn {
         });
   }
 
+  /** Repacks an ascending {@link PatchedColumn}, whose gaps have no random access. */
+  public static PackedColumn packAscending(ByteReader input) {
+    long[] previous = {input.getLong()};
+    PatchedView gaps = new PatchedView(input);
+    PatchedView.BlockReader reader = gaps.new BlockReader();
+    return packBlocks(
+        gaps.getLength(),
+        (block, start, length) -> {
+          var _ = reader.unpackBlock(start / BLOCK_LENGTH, block);
+          long value = previous[0];
+          for (int index = 0; index < length; index++) {
+            value += block[index];
+            block[index] = value;
+          }
+          previous[0] = value;
+        });
+  }
+
   private static PackedColumn packBlocks(int count, PatchedColumn.BlockSource source) {
     ByteWriter output = new ByteWriter(3 * count).putVarLong(count);
     long[] block = new long[BLOCK_LENGTH];

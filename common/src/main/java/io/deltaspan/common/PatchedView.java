@@ -12,7 +12,12 @@ public final class PatchedView {
 
     /** Unpacks a block of 256 values, or the shorter last one, and returns its length. */
     public int unpackBlock(int block, long[] output) {
-      codec.readBlock(content.copyAt(blockPositions[block]), output, 0, getBlockLength(block));
+      return unpackBlock(block, output, 0);
+    }
+
+    /** Like the other form, to {@code output} from {@code offset}. */
+    public int unpackBlock(int block, long[] output, int offset) {
+      codec.readBlock(content.copyAt(blockPositions[block]), output, offset, getBlockLength(block));
       return getBlockLength(block);
     }
   }

@@ -40,12 +40,9 @@ class WrongResultTest {
     replaceLatestParts(
         1,
         parts -> {
-          BitSet edges = ForestPart.decode(parts.getLast());
-          assertThat(edges.cardinality()).isEqualTo(2);
-          int treeEdgeIndex = edges.nextSetBit(0);
-          edges.set(edges.nextClearBit(0));
-          edges.clear(treeEdgeIndex);
-          return ForestPart.encode(edges);
+          assertThat(parts.getLast())
+              .isEqualTo(ForestPart.encodeByPosition(BitSet.valueOf(new long[] {0b011})));
+          return ForestPart.encodeByPosition(BitSet.valueOf(new long[] {0b110}));
         });
 
     assertThat(cluster.exportLines(tree)).hasSize(3).contains("2,0,2,3");

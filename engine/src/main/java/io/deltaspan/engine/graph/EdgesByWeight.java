@@ -12,7 +12,7 @@ import java.util.Arrays;
 /**
  * The edges of a cell in ascending order of (weight, edge id), read in place. It takes about a
  * third of the memory of {@link CellArcs}. An edge is addressed by its index in that order, which
- * is also its bit in a stored forest. An edge with a weight for each direction is ordered by the
+ * is also its bit in a decoded forest. An edge with a weight for each direction is ordered by the
  * smaller.
  */
 public final class EdgesByWeight {
@@ -33,6 +33,20 @@ public final class EdgesByWeight {
   public static EdgesByWeight load(SnapshotReader snapshot, int cellIndex) {
     return snapshot.loadView(
         cellIndex, KEY, () -> read(snapshot, cellIndex), EdgesByWeight::getMemoryBytes);
+  }
+
+  /** Packs the edges at the indexes {@code order}. The result has no vertex ids. */
+  public static EdgesByWeight packEdges(
+      CellLayout layout, int[] sources, int[] targets, long[] weights, long[] edgeIds, int[] order) {
+    return new EdgesByWeight(
+        new PackedCell(
+            layout,
+            PackedColumn.packValues(new long[0]),
+            PackedColumn.packPermuted(sources, order),
+            PackedColumn.packPermuted(targets, order),
+            PackedColumn.packPermuted(weights, order),
+            PackedColumn.packPermuted(edgeIds, order),
+            null));
   }
 
   public CellLayout getLayout() {

@@ -16,6 +16,11 @@ import java.util.SplittableRandom;
  * <em>giant</em>, whose root must never be linked again.
  */
 final class DistributedSets {
+  /** The bits of a link's state: it is no longer a root; its neighbor has named it in turn. */
+  static final int LINKED = 1;
+
+  static final int MUTUAL = 2;
+
   private static final int SLICE_LENGTH = 1 << 19;
   private static final long NO_GIANT = Long.MAX_VALUE;
 
@@ -37,11 +42,8 @@ final class DistributedSets {
 
   private final long[] parents;
 
-  /**
-   * The indexes that are no longer roots, by the round in which they were linked, until they are in
-   * the giant.
-   */
-  private final IntArrayList linked;
+  /** The indexes that {@link #linkComponents} has linked, by round, until they are in the giant. */
+  private final IntArrayList linked = new IntArrayList();
 
   private final IntArrayList roundStarts = new IntArrayList();
   private final LabelCache recentQueries = new LabelCache();
@@ -58,13 +60,24 @@ final class DistributedSets {
     int[] indexCounts = new int[exchange.getWorkerCount()];
     Arrays.fill(indexCounts, firstVertexIndex);
     firstLabels = new long[snapshot.layout().countCells()];
+    int[] vertexCounts = snapshot.layout().cellVertexCounts();
     for (int cell = 0; cell < firstLabels.length; cell++) {
       int rank = snapshot.rankOfCell()[cell];
-      firstLabels[cell] = packLabel(indexCounts[rank], rank);
-      indexCounts[rank] += snapshot.layout().cellVertexCounts()[cell];
+      if (rank != WarmUpForest.NO_RANK) {
+        firstLabels[cell] = packLabel(indexCounts[rank], rank);
+        indexCounts[rank] += vertexCounts[cell];
+      }
     }
-    parents = new long[indexCounts[exchange.getRank()]];
-    linked = new IntArrayList(parents.length);
+    // The cells outside a warm-up's sample share the indexes that follow.
+    int sharedCount = 0;
+    for (int cell = 0; cell < firstLabels.length; cell++) {
+      if (snapshot.rankOfCell()[cell] == WarmUpForest.NO_RANK) {
+        int rank = cell % indexCounts.length;
+        firstLabels[cell] = packLabel(indexCounts[rank], rank);
+        sharedCount = Math.max(sharedCount, vertexCounts[cell]);
+      }
+    }
+    parents = new long[indexCounts[exchange.getRank()] + sharedCount];
     for (int index = 0; index < parents.length; index++) {
       parents[index] = getOwnLabel(index);
     }
@@ -114,7 +127,7 @@ final class DistributedSets {
   }
 
   /**
-   * Collective: makes a component the giant if it is large enough. The paths must be compressed.
+   * Collective: makes a component the giant if it is large enough, after {@link #compressComponents}.
    */
   void selectGiant() {
     if (hasGiant()) {
@@ -124,6 +137,7 @@ final class DistributedSets {
         new long[Math.min(parents.length, Math.ceilDiv(SAMPLE_COUNT, exchange.getWorkerCount()))];
     SplittableRandom random = new SplittableRandom(exchange.getRank());
     Arrays.setAll(own, _ -> parents[random.nextInt(parents.length)]);
+    var _ = findParents(own, 0, own.length, 1);
     long[] roots = Collectives.gatherSorted(exchange, own);
     int runLength = (int) (MIN_GIANT_SHARE * roots.length);
     for (int sample = runLength; sample < roots.length; sample++) {
@@ -162,13 +176,14 @@ final class DistributedSets {
 
   /**
    * Collective: replaces {@code count} labels from {@code start}, {@code step} apart, by parents.
+   * Returns whether any worker had a label.
    */
-  void findParents(long[] labels, int start, int count, int step) {
-    Collectives.forEachSlice(
-        exchange,
-        count,
-        SLICE_LENGTH,
-        (from, to) -> querySlice(labels, start + step * from, to - from, step));
+  boolean findParents(long[] labels, int start, int count, int step) {
+    long maxCount = Reductions.maxValue(exchange, count);
+    for (int offset = 0; offset < maxCount; offset += SLICE_LENGTH) {
+      querySlice(labels, start + step * offset, Math.clamp(count - (long) offset, 0, SLICE_LENGTH), step);
+    }
+    return maxCount > 0;
   }
 
   private void querySlice(long[] labels, int start, int count, int step) {
@@ -202,73 +217,96 @@ final class DistributedSets {
   /**
    * Collective: links each of this worker's first {@code count} roots in {@code indexes} to its
    * element of {@code neighbors}, and then to the root of its tree. Of two that name each other,
-   * one stays a root.
+   * one stays a root. Returns each one's state.
    */
-  void linkRoots(int[] indexes, long[] neighbors, int count) {
+  byte[] linkVertices(int[] indexes, long[] neighbors, int count) {
     for (int slot = 0; slot < count; slot++) {
       parents[indexes[slot]] = neighbors[slot];
     }
     long[] ancestors = Arrays.copyOf(neighbors, count);
-    findParents(ancestors, 0, count, 1);
-    roundStarts.add(linked.size());
+    var _ = findParents(ancestors, 0, count, 1);
+    byte[] states = new byte[count];
     int[] pending = new int[count];
     int pendingCount = 0;
     for (int slot = 0; slot < count; slot++) {
       int index = indexes[slot];
       long label = getOwnLabel(index);
-      if (ancestors[slot] != label) {
-        parents[index] = ancestors[slot];
-        ancestors[pendingCount] = ancestors[slot];
-        pending[pendingCount] = index;
-        // A neighbor that is its own parent is a root that was not linked.
-        pendingCount += (int) (-(ancestors[slot] ^ neighbors[slot]) >>> 63);
-        linked.add(index);
-      } else if (LabelOwners.isPreferredRoot(label, neighbors[slot])) {
-        parents[index] = label;
-      } else {
-        linked.add(index);
-      }
+      long neighbor = neighbors[slot];
+      long ancestor = ancestors[slot];
+      long mutualMask = ((ancestor ^ label) - 1) >> 63;
+      long rootMask = mutualMask & LabelOwners.testPreferredRoot(label, neighbor);
+      parents[index] = ancestor ^ ((ancestor ^ neighbor) & (mutualMask ^ rootMask));
+      states[slot] = (byte) ((MUTUAL & mutualMask) | (LINKED & ~rootMask));
+      ancestors[pendingCount] = ancestor;
+      pending[pendingCount] = index;
+      // A neighbor that is its own parent is a root that was not linked.
+      pendingCount += (int) ((-(ancestor ^ neighbor) & ~mutualMask) >>> 63);
     }
-    jumpPointers(pending, ancestors, pendingCount);
+    while (findParents(ancestors, 0, pendingCount, 1)) {
+      pendingCount = adoptAncestors(pending, ancestors, pendingCount);
+    }
+    return states;
   }
 
-  private void jumpPointers(int[] pending, long[] ancestors, int count) {
-    for (int pendingCount = count; Reductions.matchAny(exchange, pendingCount > 0); ) {
-      findParents(ancestors, 0, pendingCount, 1);
-      int keptCount = 0;
-      for (int slot = 0; slot < pendingCount; slot++) {
-        int index = pending[slot];
-        long ancestor = ancestors[slot];
-        pending[keptCount] = index;
-        ancestors[keptCount] = ancestor;
-        keptCount += (int) (-(parents[index] ^ ancestor) >>> 63);
-        parents[index] = ancestor;
-      }
-      pendingCount = keptCount;
+  /** Keeps the pending indexes whose parent changes, and returns their number. */
+  private int adoptAncestors(int[] pending, long[] ancestors, int count) {
+    int keptCount = 0;
+    for (int slot = 0; slot < count; slot++) {
+      int index = pending[slot];
+      long ancestor = ancestors[slot];
+      pending[keptCount] = index;
+      ancestors[keptCount] = ancestor;
+      keptCount += (int) (-(parents[index] ^ ancestor) >>> 63);
+      parents[index] = ancestor;
     }
+    return keptCount;
   }
 
-  /** Collective: makes every parent a root. A round's parents were linked in later rounds only. */
-  void compressPaths() {
+  /** Collective: like {@link #linkVertices}, in the rounds after it. */
+  byte[] linkComponents(int[] indexes, long[] neighbors, int count) {
+    byte[] states = linkVertices(indexes, neighbors, count);
+    int end = linked.size();
+    roundStarts.add(end);
+    linked.size(end + count);
+    int[] linkedIndexes = linked.elements();
+    for (int slot = 0; slot < count; slot++) {
+      linkedIndexes[end] = indexes[slot];
+      end += states[slot] & LINKED;
+    }
+    linked.size(end);
+    return states;
+  }
+
+  /**
+   * Collective: makes a root the parent of all that {@link #linkComponents} has linked. A round's
+   * parents were linked in later rounds only.
+   */
+  void compressComponents() {
+    int[] indexes = linked.elements();
     for (int round = roundStarts.size() - 2; round >= 0; round--) {
       int start = roundStarts.getInt(round);
       long[] roots = new long[roundStarts.getInt(round + 1) - start];
-      int[] indexes = linked.elements();
       for (int slot = 0; slot < roots.length; slot++) {
         roots[slot] = parents[indexes[start + slot]];
       }
-      findParents(roots, 0, roots.length, 1);
+      var _ = findParents(roots, 0, roots.length, 1);
       for (int slot = 0; slot < roots.length; slot++) {
         parents[indexes[start + slot]] = roots[slot];
       }
     }
     roundStarts.size(Math.min(1, roundStarts.size()));
-    int[] indexes = linked.elements();
-    int keptCount = 0;
-    for (int slot = 0; slot < linked.size(); slot++) {
-      indexes[keptCount] = indexes[slot];
-      keptCount += (int) testOutsideGiant(parents[indexes[slot]]);
+    if (hasGiant()) {
+      int keptCount = 0;
+      for (int slot = 0; slot < linked.size(); slot++) {
+        indexes[keptCount] = indexes[slot];
+        keptCount += (int) testOutsideGiant(parents[indexes[slot]]);
+      }
+      linked.size(keptCount);
     }
-    linked.size(keptCount);
+  }
+
+  /** Collective: makes every parent a root, after {@link #compressComponents}. */
+  void compressVertices() {
+    var _ = findParents(parents, 0, parents.length, 1);
   }
 }

@@ -36,46 +36,6 @@ final class EdgeBlock {
     length = keptCount;
   }
 
-  /** Keeps the edges whose source is below {@code end}, without a branch. */
-  void keepSourcesBelow(int end) {
-    int keptCount = 0;
-    for (int index = 0; index < length; index++) {
-      int source = sources[index];
-      sources[keptCount] = source;
-      targets[keptCount] = targets[index];
-      edges[keptCount] = edges[index];
-      keptCount += (source - end) >>> 31;
-    }
-    length = keptCount;
-  }
-
-  /** Keeps the edges whose source is in a bitmap, without a branch. */
-  void keepSourcesIn(long[] bits) {
-    int keptCount = 0;
-    for (int index = 0; index < length; index++) {
-      int source = sources[index];
-      sources[keptCount] = source;
-      targets[keptCount] = targets[index];
-      edges[keptCount] = edges[index];
-      keptCount += (int) (bits[source >> 6] >>> source) & 1;
-    }
-    length = keptCount;
-  }
-
-  /** Keeps the edges with an end in a bitmap, in which ends above {@code maxEnd} count as that. */
-  void keepEdgesAt(long[] bits, int maxEnd) {
-    int keptCount = 0;
-    for (int index = 0; index < length; index++) {
-      int source = DisjointSets.clampElement(sources[index], maxEnd);
-      int target = DisjointSets.clampElement(targets[index], maxEnd);
-      sources[keptCount] = sources[index];
-      targets[keptCount] = targets[index];
-      edges[keptCount] = edges[index];
-      keptCount += (int) (bits[source >> 6] >>> source | bits[target >> 6] >>> target) & 1;
-    }
-    length = keptCount;
-  }
-
   /** Keeps the edges with both ends in {@code [start, end)}, without a branch. */
   void keepEdgesWithin(int start, int end) {
     int keptCount = 0;

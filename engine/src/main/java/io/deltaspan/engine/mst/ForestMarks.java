@@ -18,7 +18,7 @@ final class ForestMarks {
   ForestMarks(SnapshotLayout layout, int[] cellIndexes) {
     this.cellIndexes = cellIndexes;
     bitmaps = new BitSet[cellIndexes.length];
-    Arrays.setAll(bitmaps, slot -> new BitSet(layout.cellEdgeCounts()[cellIndexes[slot]]));
+    Arrays.setAll(bitmaps, _ -> new BitSet());
     totalWeight = new ExactSum(layout.weightFormat());
   }
 
@@ -30,13 +30,30 @@ final class ForestMarks {
   /** Adds an edge that is not yet in the forest. */
   void markEdge(long origin, long weight) {
     bitmaps[(int) (origin >>> 32)].set((int) origin);
+    countEdge(weight);
+  }
+
+  /** Adds an edge to the totals only. */
+  void countEdge(long weight) {
     totalWeight.add(weight);
     edgeCount++;
   }
 
+  /**
+   * Writes a cell whose marks are indexes of its reduced edges, and adds its contracted edges to
+   * the totals.
+   */
+  void writeReducedCell(int slot, ReducedCell cell, PartSink sink) {
+    totalWeight.add(cell.forestWeight());
+    edgeCount += cell.forestPositions().cardinality();
+    sink.writePart(
+        cellIndexes[slot], ForestPart.encodeByPosition(cell.collectPositions(bitmaps[slot])));
+  }
+
+  /** Writes cells whose marks are indexes in the order of all their edges by weight. */
   void writeParts(PartSink sink) {
     for (int slot = 0; slot < bitmaps.length; slot++) {
-      sink.writePart(cellIndexes[slot], ForestPart.encode(bitmaps[slot]));
+      sink.writePart(cellIndexes[slot], ForestPart.encodeByWeight(bitmaps[slot]));
     }
   }
 

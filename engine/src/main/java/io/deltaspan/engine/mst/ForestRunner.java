@@ -21,7 +21,7 @@ import java.util.Map;
  * edge directions ignored.
  *
  * <p>Each worker first decides most edges of its cells without communication ({@link
- * CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided edges stay on
+ * CellReducer}, then {@link CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided edges stay on
  * that worker. In each {@link BoruvkaRound} it sends one candidate per component to the component's
  * {@link LabelOwners owner}; the owners find the roots by pointer jumping with deduplicated
  * queries, and reply with new labels. So an owner receives at most one record per worker and
@@ -51,6 +51,7 @@ public final class ForestRunner {
   private final int[] cellIndexes;
   private final ForestMarks marks;
   private final RoundLog rounds;
+  private final CellReducer reducer;
   private final PassLimits limits;
   private final MergedLabels merges;
 
@@ -65,7 +66,8 @@ public final class ForestRunner {
     cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     marks = new ForestMarks(snapshot.layout(), cellIndexes);
     rounds = new RoundLog(exchange);
-    limits = new PassLimits(worker, snapshot, cellIndexes);
+    reducer = new CellReducer(snapshot);
+    limits = new PassLimits(worker, snapshot.layout(), cellIndexes, this::readCell);
     merges = new MergedLabels(exchange);
   }
 
@@ -83,17 +85,12 @@ public final class ForestRunner {
   }
 
   private ForestOutput computeForest() {
-    double fittingShare =
-        FilterBoruvka.computeFittingShare(
-            snapshot.layout(), cellIndexes, worker.getMemoryBudgetBytes());
-    if (options.prefersFilter(snapshot.layout())
-        && !Reductions.matchAny(exchange, fittingShare < MIN_FILTER_PASS_SHARE)) {
-      new FilterBoruvka(exchange, snapshot, options, this::readCell, marks, rounds)
-          .runPasses(snapshot.layout(), limits, fittingShare, worker);
+    double fittingShare = options.prefersFilter(snapshot.layout()) ? agreeOnFittingShare() : 0;
+    if (fittingShare >= MIN_FILTER_PASS_SHARE) {
+      new FilterBoruvka(worker, snapshot, options, marks, rounds).computeForest(fittingShare);
     } else {
       runPasses();
     }
-    marks.writeParts(worker::writePart);
     List<BigDecimal> totals =
         DecimalSums.sumAcrossWorkers(
             exchange, List.of(BigDecimal.valueOf(marks.getEdgeCount()), marks.getTotalWeight()));
@@ -106,15 +103,28 @@ public final class ForestRunner {
         null);
   }
 
+  /** Collective: returns the share of its edges that every worker's scan has memory for. */
+  private double agreeOnFittingShare() {
+    double share =
+        FilterBoruvka.computeFittingShare(
+            snapshot.layout(), cellIndexes, worker.getMemoryBudgetBytes());
+    // The bits of non-negative doubles ascend with their values.
+    return Double.longBitsToDouble(
+        Reductions.minValue(exchange, Double.doubleToLongBits(Math.max(0, share))));
+  }
+
   private void runPasses() {
     HubLevels levels =
         options.isEnabled(Optimization.HUB_LEVELS) && HubLevels.isWorthwhile(snapshot.layout())
-            ? HubLevels.searchHubs(exchange, snapshot, cellIndexes)
+            ? HubLevels.searchHubs(exchange, snapshot.layout(), cellIndexes.length, this::readCell)
             : HubLevels.createEmpty();
     do {
       limits.startPass();
       runPass(levels);
     } while (!limits.isLastPass());
+    for (int slot = 0; slot < cellIndexes.length; slot++) {
+      marks.writeReducedCell(slot, reducer.loadCell(cellIndexes[slot]), worker::writePart);
+    }
   }
 
   private void runPass(HubLevels levels) {
@@ -160,7 +170,7 @@ public final class ForestRunner {
 
   private EdgesByWeight readCell(int slot) {
     exchange.checkAborted();
-    return EdgesByWeight.load(snapshot.openReader(), cellIndexes[slot]);
+    return reducer.loadCell(cellIndexes[slot]).edges();
   }
 
   /** Collective: runs rounds until few enough components remain for the base case. */

@@ -1,6 +1,5 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.snapshot.SnapshotLayout;
 import io.deltaspan.runtime.Exchange;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -47,16 +47,15 @@ final class HubLevels {
   }
 
   /** Collective. The snapshot must have a hub. */
-  static HubLevels searchHubs(Exchange exchange, AssignedSnapshot snapshot, int[] cellIndexes) {
+  static HubLevels searchHubs(Exchange exchange, SnapshotLayout layout, int slotCount, IntFunction<EdgesByWeight> cellReader) {
     HubLevels levels = new HubLevels();
-    int hubCount = snapshot.layout().hubCount();
+    int hubCount = layout.hubCount();
     List<LongArrayList> edgesByLevel =
         Stream.generate(LongArrayList::new).limit(LEVEL_COUNT).toList();
-    for (int cellIndex : cellIndexes) {
-      exchange.checkAborted();
-      EdgesByWeight cell = EdgesByWeight.load(snapshot.openReader(), cellIndex);
+    for (int slot = 0; slot < slotCount; slot++) {
+      EdgesByWeight cell = cellReader.apply(slot);
       levels.sampleEdges(
-          cell, Math.ceilDiv(hubCount, snapshot.layout().countCells()), edgesByLevel);
+          cell, Math.ceilDiv(hubCount, layout.countCells()), edgesByLevel);
     }
     levels.limits = exchange.allReduce(levels.limits, HubLevels::selectHeavierLimits);
     long[] connected = new long[Math.ceilDiv(hubCount, Long.SIZE)];

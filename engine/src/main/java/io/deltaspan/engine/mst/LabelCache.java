@@ -27,6 +27,11 @@ final class LabelCache {
     return cached;
   }
 
+  /** Replaces the value of the label of the last {@link #putIfAbsent}. */
+  void replaceValue(long label, int value) {
+    values[findSlot(label)] = value;
+  }
+
   private static int findSlot(long label) {
     return (int) ((label * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
   }

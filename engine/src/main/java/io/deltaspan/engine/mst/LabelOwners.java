@@ -51,7 +51,15 @@ final class LabelOwners {
    * owners' hash, so that the surviving labels stay spread over the workers.
    */
   static boolean isPreferredRoot(long label, long otherLabel) {
-    return Hashing.mixBits(~label) < Hashing.mixBits(~otherLabel);
+    return testPreferredRoot(label, otherLabel) != 0;
+  }
+
+  /** Like {@link #isPreferredRoot}, but returns -1 or 0, without a branch. */
+  static long testPreferredRoot(long label, long otherLabel) {
+    long hash = Hashing.mixBits(~label);
+    long otherHash = Hashing.mixBits(~otherLabel);
+    long difference = hash - otherHash;
+    return (difference ^ ((hash ^ otherHash) & (difference ^ hash))) >> 63;
   }
 
   int getOwnerRank(long label) {

@@ -1,154 +1,228 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.graph.EdgesByWeight;
-import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.common.ByteReader;
 import io.deltaspan.runtime.Exchange;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/**
- * The edges of one pass of {@link FilterBoruvka} that join different components, by cell and
- * weight, each on one worker.
- *
- * <p>A cell knows the roots of its own vertices, and asks for those of its ghosts. It ignores a cut
- * edge whose own end is in the giant component, without a query: if the other end is not, the other
- * cell keeps its copy.
- */
+/** The {@link ScannedEdges} of one pass that still join different components, and their rounds. */
 final class PassEdges {
-  /** Marks, in {@link #origins}, a secondary copy whose ghost's root is not known yet. */
-  private static final long SECONDARY = Long.MIN_VALUE;
+  private static final int BATCH_LENGTH = 256;
 
-  /** The roots of the ends of edge e at 2e and 2e + 1. */
-  long[] ends = new long[0];
+  /** The words of a candidate. Its token is the sender's rank and index of the scanned edge. */
+  private static final int WEIGHT = 0;
 
-  /** From {@link ForestMarks#packOrigin}. */
-  long[] origins = new long[0];
-
-  int count;
+  private static final int EDGE_ID = 1;
+  private static final int NEIGHBOR = 2;
+  private static final int TOKEN = 3;
+  private static final int WORD_COUNT = 4;
 
   private final Exchange exchange;
-  private final EdgesByWeight[] cells;
   private final DistributedSets sets;
-  private final EdgeBlock block = new EdgeBlock();
+  private final ScannedEdges scanned;
+  private final boolean combinesCandidates;
+  private final LabelCache proposed = new LabelCache();
 
-  /** The roots of all cells' hubs and mirrors at the start of the pass. */
-  private final long[] hubRoots;
+  /** The roots of the ends of edge e at 2e and 2e + 1. */
+  private long[] ends = new long[0];
 
-  /** The roots of one cell's owned vertices and mirrors. */
-  private long[] localRoots = new long[0];
+  /** Each edge's index in {@link #scanned}. */
+  private int[] scannedIndexes = new int[0];
 
-  /** A bit for each of them, which is set if it is not in the giant component, and a last 0. */
-  private long[] outsideBits = new long[0];
+  private int count;
 
-  PassEdges(Exchange exchange, EdgesByWeight[] cells, DistributedSets sets) {
+  /** By index in {@link #sets}: 1 more than the slot of its candidate in this round, or 0. */
+  private final int[] slotNumbers;
+
+  /** By slot, a component's index and the lightest candidate that it has received. */
+  private int[] offeredIndexes = new int[0];
+
+  private long[] lightest = new long[0];
+  private int offeredCount;
+
+  private final long[] batch = new long[BATCH_LENGTH * WORD_COUNT];
+  private final int[] batchIndexes = new int[BATCH_LENGTH];
+  private final int[] batchSlots = new int[BATCH_LENGTH];
+
+  PassEdges(
+      Exchange exchange, DistributedSets sets, ScannedEdges scanned, boolean combinesCandidates) {
     this.exchange = exchange;
-    this.cells = cells;
     this.sets = sets;
-    hubRoots =
-        Arrays.stream(cells)
-            .flatMapToInt(cell -> Arrays.stream(cell.getLayout().hubIndexes()))
-            .mapToLong(sets::getHubLabel)
-            .toArray();
+    this.scanned = scanned;
+    this.combinesCandidates = combinesCandidates;
+    slotNumbers = new int[sets.countIndexes()];
   }
 
-  /** Collective: collects the edges up to the limit. The paths of the sets must be compressed. */
-  void collectEdges(PassLimits limits) {
-    sets.findParents(hubRoots, 0, hubRoots.length, 1);
-    for (int slot = 0, firstHubRoot = 0; slot < cells.length; slot++) {
-      exchange.checkAborted();
-      CellLayout layout = cells[slot].getLayout();
-      int next = limits.getScannedCount(slot);
-      int end = limits.advanceCell(slot, cells[slot]);
-      boolean hasOutsideVertex = loadRoots(layout, firstHubRoot);
-      firstHubRoot += layout.hubIndexes().length;
-      while (hasOutsideVertex && next < end) {
-        next = block.unpackEdges(cells[slot], next, end);
-        if (sets.hasGiant()) {
-          block.keepEdgesAt(outsideBits, layout.getFirstGhost());
-        } else {
-          block.keepSourcesBelow(layout.getFirstGhost());
-        }
-        appendEdges(slot, layout);
-      }
+  int getCount() {
+    return count;
+  }
+
+  /** Starts a pass with the scanned edges above {@code lower} and up to {@code upper}. */
+  void selectEdges(EdgeLimit lower, EdgeLimit upper) {
+    scannedIndexes = IntArrays.ensureCapacity(scannedIndexes, scanned.count, 0);
+    count = 0;
+    for (int edge = 0; edge < scanned.count; edge++) {
+      long weight = scanned.weights[edge];
+      long edgeId = scanned.edgeIds[edge];
+      scannedIndexes[count] = edge;
+      count +=
+          (upper.testEdge(weight, edgeId) - lower.testEdge(weight, edgeId))
+              & (int) (-(scanned.ends[2 * edge] ^ scanned.ends[2 * edge + 1]) >>> 63);
     }
-    sets.findParents(ends, 1, count, 2);
+    ends = LongArrays.ensureCapacity(ends, 2 * count, 0);
     for (int edge = 0; edge < count; edge++) {
-      // The primary copy stands for an edge between two other components.
-      if (origins[edge] < 0 && !sets.isGiant(ends[2 * edge + 1])) {
-        ends[2 * edge + 1] = ends[2 * edge];
-      }
-      origins[edge] &= ~SECONDARY;
+      ends[2 * edge] = scanned.ends[2 * scannedIndexes[edge]];
+      ends[2 * edge + 1] = scanned.ends[2 * scannedIndexes[edge] + 1];
     }
-    dropLoops();
-  }
-
-  /** Returns whether the cell has a vertex or mirror outside the giant component. */
-  private boolean loadRoots(CellLayout layout, int firstHubRoot) {
-    int firstGhost = layout.getFirstGhost();
-    if (localRoots.length <= firstGhost) {
-      localRoots = new long[firstGhost + 1];
-      outsideBits = new long[firstGhost / Long.SIZE + 1];
-    }
-    sets.copyParents(layout, localRoots);
-    System.arraycopy(
-        hubRoots, firstHubRoot, localRoots, layout.firstHub(), layout.hubIndexes().length);
-    long anyBits = 0;
-    for (int word = 0; word <= firstGhost / Long.SIZE; word++) {
-      long bits = 0;
-      for (int vertex = word * Long.SIZE, end = Math.min(firstGhost, vertex + Long.SIZE);
-          vertex < end;
-          vertex++) {
-        bits |= sets.testOutsideGiant(localRoots[vertex]) << vertex;
-      }
-      outsideBits[word] = bits;
-      anyBits |= bits;
-    }
-    return anyBits != 0;
-  }
-
-  /** Appends the root of each edge's lower end, and the root or the label of its higher one. */
-  private void appendEdges(int slot, CellLayout layout) {
-    if (count + block.length > origins.length) {
-      origins = Arrays.copyOf(origins, Math.max(count + block.length, count / 2 * 3));
-      ends = Arrays.copyOf(ends, Math.multiplyExact(2, origins.length));
-    }
-    int firstGhost = layout.getFirstGhost();
-    int keptCount = 0;
-    for (int index = 0; index < block.length; index++) {
-      int source = block.sources[index];
-      int lower = DisjointSets.clampElement(source, block.targets[index]);
-      int higher = source + block.targets[index] - lower;
-      long root = localRoots[lower];
-      // An edge within the cell and within a component needs no query.
-      long difference =
-          (root ^ localRoots[DisjointSets.clampElement(higher, firstGhost)])
-              | (firstGhost - 1 - higher) >>> 31;
-      ends[2 * (count + keptCount)] = root;
-      origins[count + keptCount] =
-          ForestMarks.packOrigin(slot, block.edges[index])
-              | ((firstGhost - 1L - source) & SECONDARY);
-      block.targets[keptCount] = higher;
-      keptCount += (int) (-difference >>> 63);
-    }
-    sets.findLabels(layout, block.targets, keptCount, ends, 2 * count + 1, 2);
-    count += keptCount;
   }
 
   /** Collective: replaces the ends by their parents, and drops the edges within a component. */
   void updateEnds() {
-    sets.findParents(ends, 0, 2 * count, 1);
-    dropLoops();
-  }
-
-  private void dropLoops() {
+    var _ = sets.findParents(ends, 0, 2 * count, 1);
     int keptCount = 0;
     for (int edge = 0; edge < count; edge++) {
       long first = ends[2 * edge];
       long second = ends[2 * edge + 1];
       ends[2 * keptCount] = first;
       ends[2 * keptCount + 1] = second;
-      origins[keptCount] = origins[edge];
+      scannedIndexes[keptCount] = scannedIndexes[edge];
       keptCount += (int) (-(first ^ second) >>> 63);
     }
     count = keptCount;
+  }
+
+  /**
+   * Collective: links every component but the giant along its lightest edge, and selects that edge.
+   * Returns false if no worker had an edge.
+   */
+  boolean mergeComponents(SelectedEdges selected, ForestMarks marks) {
+    offeredCount = 0;
+    if (exchange.runSuperstep(this::sendCandidates, this::receiveCandidates, Exchange.Reducer.SUM)[0]
+        == 0) {
+      return false;
+    }
+    long[] neighbors = new long[offeredCount];
+    for (int slot = 0; slot < offeredCount; slot++) {
+      neighbors[slot] = lightest[WORD_COUNT * slot + NEIGHBOR];
+      slotNumbers[offeredIndexes[slot]] = 0;
+    }
+    byte[] states = sets.linkComponents(offeredIndexes, neighbors, offeredCount);
+    exchange.exchangeRecords(
+        outbox -> {
+          for (int slot = 0; slot < offeredCount; slot++) {
+            if ((states[slot] & DistributedSets.LINKED) != 0) {
+              long token = lightest[WORD_COUNT * slot + TOKEN];
+              marks.countEdge(lightest[WORD_COUNT * slot + WEIGHT]);
+              outbox.beginRecord((int) (token >>> 32)).putInt((int) token);
+            }
+          }
+        },
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            selected.selectEdge(scanned.origins[records.getInt()]);
+          }
+        });
+    return true;
+  }
+
+  /** Returns this worker's number of edges. */
+  private long[] sendCandidates(Exchange.Outbox outbox) {
+    boolean[] isCandidate = findCandidates();
+    for (int end = 0; end < isCandidate.length; end++) {
+      if (isCandidate[end]) {
+        int edge = scannedIndexes[end >> 1];
+        outbox
+            .beginRecord(sets.getRank(ends[end]))
+            .putVarLong(sets.getIndex(ends[end]))
+            .putVarLong(scanned.weights[edge])
+            .putVarLong(scanned.edgeIds[edge])
+            .putVarLong(ends[end ^ 1])
+            .putVarLong(edge);
+      }
+    }
+    return new long[] {count};
+  }
+
+  /** Returns by end whether it is outside the giant, and its component's lightest in the cache. */
+  private boolean[] findCandidates() {
+    boolean[] isCandidate = new boolean[2 * count];
+    proposed.clear();
+    for (int end = 0; end < isCandidate.length; end++) {
+      if (sets.isGiant(ends[end])) {
+        continue;
+      }
+      int rival = combinesCandidates ? proposed.putIfAbsent(ends[end], end) : end;
+      if (rival == end) {
+        isCandidate[end] = true;
+      } else if (isLighter(scannedIndexes[end >> 1], scannedIndexes[rival >> 1])) {
+        isCandidate[rival] = false;
+        isCandidate[end] = true;
+        proposed.replaceValue(ends[end], end);
+      }
+    }
+    return isCandidate;
+  }
+
+  private boolean isLighter(int edge, int otherEdge) {
+    return EdgeRun.isLighter(
+        scanned.weights[edge],
+        scanned.edgeIds[edge],
+        scanned.weights[otherEdge],
+        scanned.edgeIds[otherEdge]);
+  }
+
+  /** Decodes a batch before it compares, so that the batch's cache misses overlap. */
+  private void receiveCandidates(int senderRank, ByteReader records) {
+    while (records.hasRemaining()) {
+      int length = 0;
+      for (; length < BATCH_LENGTH && records.hasRemaining(); length++) {
+        batchIndexes[length] = (int) records.getVarLong();
+        batch[WORD_COUNT * length + WEIGHT] = records.getVarLong();
+        batch[WORD_COUNT * length + EDGE_ID] = records.getVarLong();
+        batch[WORD_COUNT * length + NEIGHBOR] = records.getVarLong();
+        batch[WORD_COUNT * length + TOKEN] = (long) senderRank << 32 | records.getVarLong();
+      }
+      assignSlots(length);
+      offerBatch(length);
+    }
+  }
+
+  /** Finds the slot of each candidate's component, and copies the candidate to a new slot. */
+  private void assignSlots(int length) {
+    offeredIndexes = IntArrays.grow(offeredIndexes, offeredCount + length);
+    lightest = LongArrays.grow(lightest, Math.multiplyExact(WORD_COUNT, offeredIndexes.length));
+    // The first loop only loads, since no later load then waits for its result.
+    for (int row = 0; row < length; row++) {
+      batchSlots[row] = slotNumbers[batchIndexes[row]];
+    }
+    int slotCount = offeredCount;
+    for (int row = 0; row < length; row++) {
+      int index = batchIndexes[row];
+      int newMask = (slotNumbers[index] - 1) >> 31;
+      offeredIndexes[slotCount] = index;
+      copyCandidate(row, slotCount);
+      slotCount -= newMask;
+      slotNumbers[index] |= slotCount & newMask;
+      batchSlots[row] = slotNumbers[index] - 1;
+    }
+    offeredCount = slotCount;
+  }
+
+  private void offerBatch(int length) {
+    for (int row = 0; row < length; row++) {
+      int offset = WORD_COUNT * batchSlots[row];
+      long weight = batch[WORD_COUNT * row + WEIGHT];
+      long edgeId = batch[WORD_COUNT * row + EDGE_ID];
+      if (EdgeRun.isLighter(
+          weight, edgeId, lightest[offset + WEIGHT], lightest[offset + EDGE_ID])) {
+        copyCandidate(row, batchSlots[row]);
+      }
+    }
+  }
+
+  private void copyCandidate(int row, int slot) {
+    for (int word = 0; word < WORD_COUNT; word++) {
+      lightest[WORD_COUNT * slot + word] = batch[WORD_COUNT * row + word];
+    }
   }
 }

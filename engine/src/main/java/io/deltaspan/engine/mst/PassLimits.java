@@ -1,13 +1,11 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.EdgesByWeight;
-import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.SnapshotLayout;
-import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 
 /**
  * Divides the edges into passes of ascending (weight, edge id), so that each worker's undecided
@@ -17,11 +15,12 @@ final class PassLimits {
   /** An undecided edge at the peak of the first round: its row, labels, candidates and owners. */
   private static final int BYTES_PER_UNDECIDED_EDGE = 256;
 
-  private static final long[] NO_LIMIT = {Long.MAX_VALUE, Long.MAX_VALUE};
-
   private final Exchange exchange;
-  private final PartSource parts;
-  private final int[] cellIndexes;
+  private final IntFunction<EdgesByWeight> cellReader;
+
+  /** By cell slot, the number of edges before the cell was reduced. */
+  private final int[] storedCounts;
+
   private final long storedEdgeCount;
 
   /** The share of each cell's edges that one pass may scan. */
@@ -30,19 +29,21 @@ final class PassLimits {
   /** By cell slot, the number of edges that the passes have scanned. */
   private final int[] scannedCounts;
 
-  /** The weight and edge id of the heaviest edge of the current pass. */
-  private long[] limit = NO_LIMIT;
+  /** By cell slot, those and the edges that the reduction has removed. */
+  private final long[] completedCounts;
+
+  private EdgeLimit limit = EdgeLimit.ALL_EDGES;
 
   private int passCount;
 
-  PassLimits(Worker worker, AssignedSnapshot snapshot, int[] cellIndexes) {
+  PassLimits(
+      Worker worker, SnapshotLayout layout, int[] cellIndexes, IntFunction<EdgesByWeight> cellReader) {
     exchange = worker.getExchange();
-    parts = snapshot.parts();
-    this.cellIndexes = cellIndexes;
+    this.cellReader = cellReader;
     scannedCounts = new int[cellIndexes.length];
-    SnapshotLayout layout = snapshot.layout();
-    storedEdgeCount =
-        Arrays.stream(cellIndexes).mapToLong(cell -> layout.cellEdgeCounts()[cell]).sum();
+    completedCounts = new long[cellIndexes.length];
+    storedCounts = Arrays.stream(cellIndexes).map(cell -> layout.cellEdgeCounts()[cell]).toArray();
+    storedEdgeCount = Arrays.stream(storedCounts).asLongStream().sum();
     double fittingShare =
         worker.getMemoryBudgetBytes() / 2.0 / BYTES_PER_UNDECIDED_EDGE / (storedEdgeCount + 1);
     passFraction = estimateUndecidedShare(layout) <= fittingShare ? 1 : fittingShare;
@@ -61,37 +62,25 @@ final class PassLimits {
         / (layout.edgeCount() + layout.cutEdgeCount());
   }
 
-  /** Collective: starts a pass whose undecided edges fit in the budget. */
+  /** Collective: selects the highest limit with which every cell's undecided edges fit. */
   void startPass() {
-    startPass(passFraction);
-  }
-
-  /** Collective: selects the highest limit that takes at most {@code fraction} of every cell. */
-  void startPass(double fraction) {
-    long[] proposal = NO_LIMIT;
-    for (int slot = 0; fraction < 1 && slot < cellIndexes.length; slot++) {
-      EdgesByWeight cell = EdgesByWeight.load(SnapshotReader.open(parts), cellIndexes[slot]);
-      int lastEdge = scannedCounts[slot] + (int) (fraction * cell.getEdgeCount());
-      if (lastEdge < cell.getEdgeCount() - 1) {
-        long[] key = {cell.getWeight(lastEdge), cell.getEdgeId(lastEdge)};
-        proposal = selectLighterKey(proposal, key);
+    EdgeLimit proposal = EdgeLimit.ALL_EDGES;
+    for (int slot = 0; passFraction < 1 && slot < scannedCounts.length; slot++) {
+      EdgesByWeight cell = cellReader.apply(slot);
+      int lastEdge = scannedCounts[slot] + (int) (passFraction * storedCounts[slot]);
+      if (lastEdge < cell.getEdgeCount() - 1
+          && proposal.includesEdge(cell.getWeight(lastEdge), cell.getEdgeId(lastEdge))) {
+        proposal = new EdgeLimit(cell.getWeight(lastEdge), cell.getEdgeId(lastEdge));
       }
     }
-    limit = exchange.allReduce(proposal, PassLimits::selectLighterKey);
+    limit = proposal.selectLowest(exchange);
     passCount++;
-  }
-
-  private static long[] selectLighterKey(long[] first, long[] second) {
-    return EdgeRun.isLighter(first[0], first[1], second[0], second[1]) ? first : second;
   }
 
   /** Returns the edge index at which this pass ends in {@code cell}, and counts it as scanned. */
   int advanceCell(int slot, EdgesByWeight cell) {
-    scannedCounts[slot] = cell.countEdgesUpTo(limit[0], limit[1]);
-    return scannedCounts[slot];
-  }
-
-  int getScannedCount(int slot) {
+    scannedCounts[slot] = cell.countEdgesUpTo(limit.weight(), limit.edgeId());
+    completedCounts[slot] = storedCounts[slot] - cell.getEdgeCount() + scannedCounts[slot];
     return scannedCounts[slot];
   }
 
@@ -100,11 +89,11 @@ final class PassLimits {
   }
 
   boolean isLastPass() {
-    return Arrays.equals(limit, NO_LIMIT);
+    return limit.equals(EdgeLimit.ALL_EDGES);
   }
 
   long countScannedEdges() {
-    return Arrays.stream(scannedCounts).asLongStream().sum();
+    return Arrays.stream(completedCounts).sum();
   }
 
   double getProgress() {

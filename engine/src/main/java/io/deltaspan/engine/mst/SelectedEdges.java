@@ -1,12 +1,12 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.graph.Direction;
-import io.deltaspan.engine.graph.EdgesByWeight;
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.format.PartSink;
+import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -15,30 +15,32 @@ import java.util.BitSet;
  * of a cut edge. A forest marks only the primary copy, which is in the cell of the source.
  */
 final class SelectedEdges {
-  private final EdgesByWeight[] cells;
+  private final StoredCell[] cells;
 
-  /** By cell slot. */
-  private final BitSet[] selected;
+  /** By position, the bitmap of a cell's primary copies at twice its slot, and then the others'. */
+  private final long[][] bitmaps;
 
-  SelectedEdges(EdgesByWeight[] cells) {
+  SelectedEdges(StoredCell[] cells) {
     this.cells = cells;
-    selected = new BitSet[cells.length];
-    Arrays.setAll(selected, slot -> new BitSet(cells[slot].getEdgeCount()));
+    bitmaps = new long[2 * cells.length][];
+    Arrays.setAll(bitmaps, index -> new long[cells[index / 2].getRowCount() / Long.SIZE + 1]);
   }
 
-  void selectEdge(int slot, int edge) {
-    selected[slot].set(edge);
+  /** Identifies a row of this worker. The result is negative for a secondary copy. */
+  static long packOrigin(int slot, int position, int source, int firstGhost) {
+    return (long) slot << 32 | position | ((firstGhost - 1L - source) & Long.MIN_VALUE);
   }
 
-  /** Collective: marks the primary copy of each selected edge once. */
-  void markEdges(Exchange exchange, int[] rankOfCell, ForestMarks marks) {
-    int[] slotOfCell = new int[rankOfCell.length];
-    LongArrayList[] edgeIds = new LongArrayList[cells.length];
-    long[][] sourceSets = new long[cells.length][];
-    for (int slot = 0; slot < cells.length; slot++) {
-      slotOfCell[cells[slot].getLayout().cellIndex()] = slot;
-      edgeIds[slot] = new LongArrayList();
-      sourceSets[slot] = new long[cells[slot].getLayout().getLocalCount() / Long.SIZE + 1];
+  void selectEdge(long origin) {
+    int bitmap = Integer.rotateLeft((int) (origin >>> 32), 1);
+    bitmaps[bitmap][(int) origin >> 6] |= 1L << origin;
+  }
+
+  /** Collective: writes the primary copies of the selected edges. */
+  void writeParts(Exchange exchange, int[] rankOfCell, PartSink sink) {
+    LongArrayList[] edgeIdsOfCell = new LongArrayList[rankOfCell.length];
+    for (StoredCell cell : cells) {
+      edgeIdsOfCell[cell.getLayout().cellIndex()] = new LongArrayList();
     }
     exchange.exchangeRecords(
         outbox -> {
@@ -48,69 +50,51 @@ final class SelectedEdges {
         },
         (_, records) -> {
           while (records.hasRemaining()) {
-            int slot = slotOfCell[records.getVarInt()];
-            int source = records.getVarInt();
-            sourceSets[slot][source >> 6] |= 1L << source;
-            edgeIds[slot].add(records.getVarLong());
+            edgeIdsOfCell[records.getVarInt()].add(records.getVarLong());
           }
         });
-    EdgeBlock block = new EdgeBlock();
     for (int slot = 0; slot < cells.length; slot++) {
       exchange.checkAborted();
-      selectByIds(slot, sourceSets[slot], new LongOpenHashSet(edgeIds[slot]), block);
-      BitSet edges = selected[slot];
-      for (int edge = edges.nextSetBit(0); edge >= 0; edge = edges.nextSetBit(edge + 1)) {
-        marks.markEdge(ForestMarks.packOrigin(slot, edge), cells[slot].getWeight(edge));
-      }
+      int cellIndex = cells[slot].getLayout().cellIndex();
+      selectByIds(slot, edgeIdsOfCell[cellIndex].toLongArray());
+      sink.writePart(cellIndex, ForestPart.encodeByPosition(BitSet.valueOf(bitmaps[2 * slot])));
     }
   }
 
-  /** Sends the source's address and the id of each selected secondary copy, and clears it. */
+  /** Sends the source's cell and the id of each selected secondary copy. */
   private void sendSecondaryCopies(int slot, int[] rankOfCell, Exchange.Outbox outbox) {
-    EdgesByWeight cell = cells[slot];
+    StoredCell cell = cells[slot];
     CellLayout layout = cell.getLayout();
-    BitSet edges = selected[slot];
-    int[] copies = new int[edges.cardinality()];
-    int[] ghosts = new int[copies.length];
-    int count = 0;
-    for (int edge = edges.nextSetBit(0); edge >= 0; edge = edges.nextSetBit(edge + 1)) {
-      copies[count] = edge;
-      ghosts[count] = cell.getSource(edge, Direction.FORWARD) - layout.getFirstGhost();
-      count += ~ghosts[count] >>> 31;
+    int[] positions = BitSet.valueOf(bitmaps[2 * slot + 1]).stream().toArray();
+    long[] edgeIds = new long[positions.length];
+    int[] sourceCells = new int[positions.length];
+    for (int index = 0; index < positions.length; index++) {
+      edgeIds[index] = cell.getEdgeId(positions[index]);
+      sourceCells[index] = cell.topology().getSource(positions[index]) - layout.getFirstGhost();
     }
     // In a loop of its own, the cache misses overlap.
-    long[] addresses = new long[count];
-    for (int index = 0; index < count; index++) {
-      addresses[index] = layout.ghostAddresses()[ghosts[index]];
+    for (int index = 0; index < positions.length; index++) {
+      sourceCells[index] = VertexAddress.getCellIndex(layout.ghostAddresses()[sourceCells[index]]);
     }
-    for (int index = 0; index < count; index++) {
-      int sourceCell = VertexAddress.getCellIndex(addresses[index]);
-      edges.clear(copies[index]);
-      outbox
-          .beginRecord(rankOfCell[sourceCell])
-          .putVarLong(sourceCell)
-          .putVarLong(VertexAddress.getLocalIndex(addresses[index]))
-          .putVarLong(cell.getEdgeId(copies[index]));
+    for (int index = 0; index < positions.length; index++) {
+      int rank = rankOfCell[sourceCells[index]];
+      if (rank != WarmUpForest.NO_RANK) {
+        outbox.beginRecord(rank).putVarLong(sourceCells[index]).putVarLong(edgeIds[index]);
+      }
     }
   }
 
-  /** Selects the edges with {@code edgeIds}, whose sources are in the bitmap {@code sourceSet}. */
-  private void selectByIds(int slot, long[] sourceSet, LongOpenHashSet edgeIds, EdgeBlock block) {
-    EdgesByWeight cell = cells[slot];
-    for (int next = 0, missingCount = edgeIds.size(); missingCount > 0; ) {
-      if (next == cell.getEdgeCount()) {
+  private void selectByIds(int slot, long[] edgeIds) {
+    StoredCell cell = cells[slot];
+    int rowCount = 0;
+    for (long edgeId : RadixSort.permute(edgeIds, RadixSort.sortRows(edgeIds))) {
+      rowCount = cell.countRowsUpTo(edgeId, rowCount);
+      if (rowCount == 0 || cell.getEdgeId(rowCount - 1) != edgeId) {
         throw new IllegalStateException(
-            "cell %d lacks %d cut edges that other cells have"
-                .formatted(cell.getLayout().cellIndex(), missingCount));
+            "cell %d lacks the cut edge %d that another cell has"
+                .formatted(cell.getLayout().cellIndex(), edgeId));
       }
-      next = block.unpackEdges(cell, next, cell.getEdgeCount());
-      block.keepSourcesIn(sourceSet);
-      for (int index = 0; index < block.length; index++) {
-        if (edgeIds.contains(cell.getEdgeId(block.edges[index]))) {
-          selected[slot].set(block.edges[index]);
-          missingCount--;
-        }
-      }
+      selectEdge(ForestMarks.packOrigin(slot, rowCount - 1));
     }
   }
 }

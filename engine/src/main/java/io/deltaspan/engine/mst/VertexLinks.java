@@ -1,64 +1,74 @@
 package io.deltaspan.engine.mst;
 
-import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.snapshot.CellLayout;
-import io.deltaspan.runtime.Exchange;
-import java.util.Arrays;
 
 /**
  * A first Borůvka round without candidates. A cell has all edges of its vertices except the hubs,
  * so it finds the lightest edge of each alone. Those are three quarters of a random graph's forest.
  */
 final class VertexLinks {
-  private static final long NO_EDGE = -1;
+  private final DistributedSets sets;
+  private final int[] indexes;
+  private final long[] neighbors;
+  private final long[] weights;
 
-  private VertexLinks() {}
+  /** From {@link SelectedEdges#packOrigin}. */
+  private final long[] origins;
 
-  /** Collective: links every vertex but the hubs along its lightest edge, and selects that edge. */
-  static void linkVertices(
-      Exchange exchange, EdgesByWeight[] cells, DistributedSets sets, SelectedEdges selected) {
-    int[] indexes = new int[sets.countIndexes()];
-    long[] neighbors = new long[indexes.length];
-    int count = 0;
-    EdgeBlock block = new EdgeBlock();
-    for (int slot = 0; slot < cells.length; slot++) {
-      exchange.checkAborted();
-      CellLayout layout = cells[slot].getLayout();
-      long[] lightest = findLightestEdges(cells[slot], block);
-      int[] others = new int[layout.firstHub()];
-      int cellCount = 0;
-      for (int vertex = 0; vertex < others.length; vertex++) {
-        if (lightest[vertex] != NO_EDGE) {
-          selected.selectEdge(slot, (int) (lightest[vertex] >> 32));
-          indexes[count + cellCount] = sets.getFirstIndex(layout) + vertex;
-          others[cellCount++] = (int) lightest[vertex];
-        }
-      }
-      sets.findLabels(layout, others, cellCount, neighbors, count, 1);
-      count += cellCount;
-    }
-    sets.linkRoots(indexes, neighbors, count);
+  private int count;
+
+  VertexLinks(DistributedSets sets) {
+    this.sets = sets;
+    indexes = new int[sets.countIndexes()];
+    neighbors = new long[indexes.length];
+    weights = new long[indexes.length];
+    origins = new long[indexes.length];
   }
 
-  /** Returns by vertex its lightest edge that is no loop, shifted by 32 bits, and its other end. */
-  private static long[] findLightestEdges(EdgesByWeight cell, EdgeBlock block) {
-    // The last element takes the stores for hubs and ghosts.
-    int firstHub = cell.getLayout().firstHub();
-    long[] lightest = new long[firstHub + 1];
-    Arrays.fill(lightest, NO_EDGE);
-    // From the heaviest edge to the lightest, no store needs a test.
-    for (int end = cell.getEdgeCount(); end > 0; end -= EdgeBlock.MAX_LENGTH) {
-      var _ = block.unpackEdges(cell, Math.max(0, end - EdgeBlock.MAX_LENGTH), end);
-      for (int index = block.length - 1; index >= 0; index--) {
-        int source = block.sources[index];
-        int target = block.targets[index];
-        if (source != target) {
-          long edge = (long) block.edges[index] << 32;
-          lightest[DisjointSets.clampElement(source, firstHub)] = edge | target;
-          lightest[DisjointSets.clampElement(target, firstHub)] = edge | source;
-        }
+  /** Adds the lightest edges of a cell's vertices, and makes them loops in {@code edges}. */
+  void addCell(int slot, CellLayout layout, UnsortedEdges edges) {
+    edges.findLightestEdges(layout.firstHub());
+    int firstIndex = sets.getFirstIndex(layout);
+    int firstGhost = layout.getFirstGhost();
+    int[] others = new int[layout.firstHub()];
+    int start = count;
+    int end = start;
+    for (int vertex = 0; vertex < others.length; vertex++) {
+      int row = edges.getLightestRow(vertex);
+      if (row >= 0) {
+        int source = edges.sources[row];
+        others[end - start] = source ^ edges.targets[row] ^ vertex;
+        indexes[end] = firstIndex + vertex;
+        weights[end] = edges.getLightestWeight(vertex);
+        origins[end++] = SelectedEdges.packOrigin(slot, row, source, firstGhost);
       }
     }
-    return lightest;
+    for (int link = start; link < end; link++) {
+      int row = (int) origins[link];
+      edges.targets[row] = edges.sources[row];
+    }
+    sets.findLabels(layout, others, end - start, neighbors, start, 1);
+    count = end;
+  }
+
+  /** Collective: links every added vertex along its lightest edge, and selects that edge. */
+  void linkVertices(SelectedEdges selected, ForestMarks marks) {
+    byte[] states = sets.linkVertices(indexes, neighbors, count);
+    int linkedCount = 0;
+    int selectedCount = 0;
+    for (int link = 0; link < count; link++) {
+      weights[linkedCount] = weights[link];
+      linkedCount += states[link] & DistributedSets.LINKED;
+      // If both ends have the edge as their lightest, the other cell selects the primary copy.
+      long origin = origins[link];
+      origins[selectedCount] = origin;
+      selectedCount += 1 - ((int) (origin >>> 63) & states[link] / DistributedSets.MUTUAL);
+    }
+    for (int link = 0; link < linkedCount; link++) {
+      marks.countEdge(weights[link]);
+    }
+    for (int link = 0; link < selectedCount; link++) {
+      selected.selectEdge(origins[link]);
+    }
   }
 }

@@ -6,7 +6,6 @@ import io.deltaspan.runtime.DiscardingWorker;
 import io.deltaspan.runtime.Optimization;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.Worker;
-import java.util.Set;
 
 /**
  * Forests of one or two cells per worker, whose results are discarded. They make the JIT compiler
@@ -37,10 +36,9 @@ public final class WarmUpForest {
 
   private WarmUpForest() {}
 
-  /** Returns false for a small snapshot, or one whose cells are not contracted. */
+  /** Returns false for a small snapshot. */
   public static boolean isWorthwhile(SnapshotLayout layout, int workerCount) {
-    return layout.edgeCount() >= MIN_EDGES_PER_WORKER * workerCount
-        && !ForestOptions.createDefault(Set.of()).prefersFilter(layout);
+    return layout.edgeCount() >= MIN_EDGES_PER_WORKER * workerCount;
   }
 
   /** Collective. */
@@ -54,7 +52,7 @@ public final class WarmUpForest {
     }
   }
 
-  /** Collective. A primary cut edge to a cell outside the sample leads to hub 0 instead. */
+  /** Collective. A cut edge to a cell outside the sample leads to a substitute vertex. */
   static ForestOutput runSample(Worker worker, AssignedSnapshot snapshot, int cellsPerWorker) {
     int[] rankOfCell = snapshot.rankOfCell().clone();
     int[] cellCounts = new int[worker.getExchange().getWorkerCount()];
@@ -66,7 +64,6 @@ public final class WarmUpForest {
     return ForestRunner.runForest(
         new DiscardingWorker(worker.getExchange(), worker.getMemoryBudgetBytes()),
         new AssignedSnapshot(snapshot.layout(), snapshot.parts(), rankOfCell),
-        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange()))
-            .withMaxContractedCutShare(1));
+        ForestOptions.createDefault(Optimization.collectEnabled(worker.getExchange())));
   }
 }

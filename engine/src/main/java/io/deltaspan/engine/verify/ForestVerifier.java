@@ -7,6 +7,7 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.result.ForestPart;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.SnapshotLayout;
+import io.deltaspan.format.snapshot.SnapshotReader;
 import io.deltaspan.runtime.DecimalSums;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
@@ -40,6 +41,7 @@ public final class ForestVerifier {
   /** The unclaimed edges of a pass may take this fraction of the budget in any case. */
   private static final int MIN_WINDOW_DIVISOR = 8;
 
+  private final SnapshotReader reader;
   private final PartSource forestParts;
   private final ViolationLog violations;
   private final CrossCellCheck crossCellCheck;
@@ -58,6 +60,7 @@ public final class ForestVerifier {
       PartSource forestParts,
       ViolationLog log,
       int pass) {
+    reader = snapshot.openReader();
     this.forestParts = forestParts;
     // A pass after the first would repeat all violations but those of its window of unclaimed
     // edges, so it discards the others.
@@ -144,7 +147,7 @@ public final class ForestVerifier {
 
   private BitSet readClaims(EdgesByWeight cell) {
     int cellIndex = cell.getLayout().cellIndex();
-    BitSet claims = ForestPart.decode(forestParts.readPart(cellIndex));
+    BitSet claims = ForestPart.decode(forestParts.readPart(cellIndex), reader, cellIndex);
     if (claims.length() > cell.getEdgeCount()) {
       violations.addViolation(
           () ->

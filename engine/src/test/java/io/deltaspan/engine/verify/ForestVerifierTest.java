@@ -148,7 +148,7 @@ class ForestVerifierTest {
       TestSnapshot snapshot, List<BitSet> bitmaps, int workerCount, long seed, long budgetBytes) {
     MemoryArtifact parts = new MemoryArtifact();
     for (int cell = 0; cell < bitmaps.size(); cell++) {
-      parts.writePart(cell, ForestPart.encode(bitmaps.get(cell)));
+      parts.writePart(cell, ForestPart.encodeByWeight(bitmaps.get(cell)));
     }
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     return TestWorkers.runWorkers(

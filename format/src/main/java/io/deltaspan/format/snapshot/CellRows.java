@@ -1,7 +1,6 @@
 package io.deltaspan.format.snapshot;
 
 import io.deltaspan.common.RadixSort;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +31,7 @@ public record CellRows(CellTopology topology, CellWeights weights) {
 
   /** Returns the open rows in ascending order of (weight, edge id). */
   public PackedCell sortByWeight() {
-    int[] order = RadixSort.sortRows(weights.weights());
-    if (!weights.closed().isEmpty()) {
-      order = Arrays.stream(order).filter(row -> !weights.closed().get(row)).toArray();
-    }
-    return PackedCell.packRows(topology, weights, order);
+    return PackedCell.packRows(topology, weights, weights.sortOpenRows());
   }
 
   public long getMemoryBytes() {

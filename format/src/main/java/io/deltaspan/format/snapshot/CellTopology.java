@@ -49,9 +49,7 @@ public record CellTopology(
       Part part = openPart(content);
       ByteReader ends = part.openSection(ENDS);
       CellLayout layout = CellLayout.read(part.openSection(LAYOUT));
-      // The stored gaps have no random access.
-      PackedColumn edgeIds =
-          PackedColumn.packValues(PatchedColumn.readAscendingLongs(part.openSection(EDGE_IDS)));
+      PackedColumn edgeIds = PackedColumn.packAscending(part.openSection(EDGE_IDS));
       return new View(
           layout,
           part.openSection(VERTEX_IDS).getPackedView(),
@@ -72,6 +70,17 @@ public record CellTopology(
 
     public int getTarget(int row) {
       return decodeTarget(getSource(row), (int) targetCodes.getValue(row));
+    }
+
+    /** Unpacks the ends of all rows to the arrays' beginning. */
+    public void unpackEnds(int[] sourceOutput, int[] targetOutput) {
+      scanEndsBackward(
+          (firstRow, length, sourceBlock, targetBlock) -> {
+            for (int index = 0; index < length; index++) {
+              sourceOutput[firstRow + index] = (int) sourceBlock[index];
+              targetOutput[firstRow + index] = (int) targetBlock[index];
+            }
+          });
     }
 
     /** Passes all rows to {@code consumer}, the last block first. */

@@ -4,6 +4,7 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.PatchedColumn;
 import io.deltaspan.common.PatchedView;
+import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.ArcCodes;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.Part;
@@ -81,6 +82,12 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
 
   public int countOpenRows() {
     return weights.length - closed.cardinality();
+  }
+
+  /** Returns the positions of the open rows in ascending order of (weight, edge id). */
+  public int[] sortOpenRows() {
+    int[] order = RadixSort.sortRows(weights);
+    return closed.isEmpty() ? order : Arrays.stream(order).filter(row -> !closed.get(row)).toArray();
   }
 
   /** Returns the ascending indexes of the arcs that have a {@link #getArcWeight}. */
