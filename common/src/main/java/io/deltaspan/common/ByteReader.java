@@ -169,7 +169,16 @@ public final class ByteReader {
       int bitWidth) {
     long mask = -1L >>> -bitWidth;
     if (bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS) {
-      for (int index = 0, bit = 0; index < length; index++, bit += bitWidth) {
+      int index = 0;
+      int bit = 0;
+      // Narrow values share a load and its bounds check.
+      int pairedEnd = 2 * bitWidth <= PackedColumn.MAX_SINGLE_LOAD_BITS ? length - 1 : 0;
+      for (; index < pairedEnd; index += 2, bit += 2 * bitWidth) {
+        long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3)) >>> (bit & 7);
+        output[start + index] = minimum + (word & mask);
+        output[start + index + 1] = minimum + ((word >>> bitWidth) & mask);
+      }
+      for (; index < length; index++, bit += bitWidth) {
         long word = (long) LittleEndian.LONG.get(bytes, firstByte + (bit >>> 3));
         output[start + index] = minimum + ((word >>> (bit & 7)) & mask);
       }

@@ -123,15 +123,15 @@ public final class Collectives {
     for (int index = 0; index < count; index++) {
       grouped[cursors[ranks[index]]++] = keys[index];
     }
-    answerGroups(exchange, grouped, offsets, responder);
+    answerGroups(exchange, grouped, offsets, cursors, responder);
     for (int index = 0; index < count; index++) {
       keys[index] = grouped[offsets[ranks[index]]++];
     }
   }
 
-  /** Replaces the keys from {@code offsets[rank]} by that rank's answers. */
-  private static void answerGroups(
-      Exchange exchange, long[] keys, int[] offsets, Responder responder) {
+  /** Like {@link #queryOwners}, for the keys from {@code offsets[rank]} up to {@code ends[rank]}. */
+  public static void answerGroups(
+      Exchange exchange, long[] keys, int[] offsets, int[] ends, Responder responder) {
     int workerCount = exchange.getWorkerCount();
     SortedMap<Integer, List<byte[]>> requests = new TreeMap<>();
     exchange.exchangeRecords(
@@ -140,7 +140,7 @@ public final class Collectives {
           // once.
           for (int step = 0; step < workerCount; step++) {
             int rank = (exchange.getRank() + step) % workerCount;
-            int end = offsets[rank + 1];
+            int end = ends[rank];
             for (int start = offsets[rank]; start < end; start += QUERY_BATCH_LENGTH) {
               outbox
                   .beginRecord(rank)

@@ -19,7 +19,7 @@ import java.util.BitSet;
  * components from 0, and then the hubs and ghosts in their order.
  */
 final class CellReducer {
-  private static final PartSource.DerivedKey<ReducedCell> KEY = new PartSource.DerivedKey<>() {};
+  private final PartSource.DerivedKey<ReducedCell> KEY = new PartSource.DerivedKey<>() {};
 
   /** The rounds end once one contracts less than this share of the edges. */
   private static final double MIN_CONTRACTED_SHARE = 1.0 / 256;

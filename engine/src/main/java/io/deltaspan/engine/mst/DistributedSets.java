@@ -48,9 +48,12 @@ final class DistributedSets {
   private final IntArrayList roundStarts = new IntArrayList();
   private final LabelCache recentQueries = new LabelCache();
   private long giant = NO_GIANT;
+
+  /** A slice's queries by rank, and then their answers. */
   private long[] keys = new long[0];
-  private int[] ranks = new int[0];
-  private int[] queryIndexes = new int[0];
+
+  /** The index in {@link #keys} of each label of a slice. */
+  private int[] keyIndexes = new int[0];
 
   DistributedSets(Exchange exchange, AssignedSnapshot snapshot, boolean deduplicatesQueries) {
     this.exchange = exchange;
@@ -189,22 +192,34 @@ final class DistributedSets {
   private void querySlice(long[] labels, int start, int count, int step) {
     if (keys.length < count) {
       keys = new long[count];
-      ranks = new int[count];
-      queryIndexes = new int[count];
+      keyIndexes = new int[count];
     }
+    int[] offsets = new int[exchange.getWorkerCount() + 1];
+    for (int offset = 0; offset < count; offset++) {
+      offsets[getRank(labels[start + step * offset]) + 1]++;
+    }
+    for (int rank = 1; rank < offsets.length; rank++) {
+      offsets[rank] += offsets[rank - 1];
+    }
+    int[] ends = offsets.clone();
+    groupQueries(labels, start, count, step, ends);
+    Collectives.answerGroups(exchange, keys, offsets, ends, this::answerQueries);
+    for (int offset = 0; offset < count; offset++) {
+      labels[start + step * offset] = keys[keyIndexes[offset]];
+    }
+  }
+
+  /** Adds a key for each label that is not recent, at its rank's element of {@code cursors}. */
+  private void groupQueries(long[] labels, int start, int count, int step, int[] cursors) {
     recentQueries.clear();
-    int queryCount = 0;
     for (int offset = 0; offset < count; offset++) {
       long label = labels[start + step * offset];
-      keys[queryCount] = getIndex(label);
-      ranks[queryCount] = getRank(label);
-      int query = deduplicatesQueries ? recentQueries.putIfAbsent(label, queryCount) : queryCount;
-      queryIndexes[offset] = query;
-      queryCount += 1 + ((query - queryCount) >> 31);
-    }
-    Collectives.queryOwners(exchange, keys, ranks, queryCount, this::answerQueries);
-    for (int offset = 0; offset < count; offset++) {
-      labels[start + step * offset] = keys[queryIndexes[offset]];
+      int rank = getRank(label);
+      int cursor = cursors[rank];
+      keys[cursor] = getIndex(label);
+      int keyIndex = deduplicatesQueries ? recentQueries.putIfAbsent(label, cursor) : cursor;
+      keyIndexes[offset] = keyIndex;
+      cursors[rank] = cursor + 1 + ((keyIndex - cursor) >> 31);
     }
   }
 

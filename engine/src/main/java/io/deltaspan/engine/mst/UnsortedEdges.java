@@ -14,6 +14,9 @@ final class UnsortedEdges {
 
   private static final long NO_EDGE = Long.MAX_VALUE;
 
+  /** The keys that take the stores for all other vertices; one would serialize those stores. */
+  private static final int SINK_COUNT = 16;
+
   /** A closed row is a loop. */
   int[] sources = new int[0];
 
@@ -60,38 +63,59 @@ final class UnsortedEdges {
 
   /** Finds the lightest edge, loops excepted, of each vertex below {@code vertexCount}. */
   void findLightestEdges(int vertexCount) {
-    // The last element takes the stores for all other vertices.
-    if (lightestKeys.length <= vertexCount) {
-      lightestKeys = new long[vertexCount + vertexCount / 8 + 1];
+    if (lightestKeys.length < vertexCount + SINK_COUNT) {
+      lightestKeys = new long[vertexCount + vertexCount / 8 + SINK_COUNT];
     }
-    Arrays.fill(lightestKeys, 0, vertexCount + 1, NO_EDGE);
+    Arrays.fill(lightestKeys, 0, vertexCount + SINK_COUNT, NO_EDGE);
     for (int start = 0; start < count; start += EdgeBlock.MAX_LENGTH) {
-      offerRows(start, Math.min(count, start + EdgeBlock.MAX_LENGTH), vertexCount);
-    }
-  }
-
-  private void offerRows(int start, int end, int vertexCount) {
-    long tieBound = weightShift == 0 ? 0 : 1L << rowBits;
-    for (int row = start; row < end; row++) {
-      int source = sources[row];
-      int target = targets[row];
-      if (source != target) {
-        long key = weights[row] >>> weightShift << rowBits | row;
-        offerKey(DisjointSets.clampElement(source, vertexCount), key, tieBound);
-        offerKey(DisjointSets.clampElement(target, vertexCount), key, tieBound);
+      int end = Math.min(count, start + EdgeBlock.MAX_LENGTH);
+      if (weightShift == 0) {
+        offerExactKeys(start, end, vertexCount);
+      } else {
+        offerTruncatedKeys(start, end, vertexCount);
       }
     }
   }
 
-  /** Two keys that differ by less than {@code tieBound} are compared by their whole weights. */
-  private void offerKey(int vertex, long key, long tieBound) {
+  private void offerExactKeys(int start, int end, int vertexCount) {
+    long[] keys = lightestKeys;
+    for (int row = start; row < end; row++) {
+      if (sources[row] != targets[row]) {
+        long key = weights[row] << rowBits | row;
+        int sink = vertexCount + (row & (SINK_COUNT - 1));
+        int source = DisjointSets.clampElement(sources[row], sink);
+        int target = DisjointSets.clampElement(targets[row], sink);
+        keys[source] = selectLower(keys[source], key);
+        keys[target] = selectLower(keys[target], key);
+      }
+    }
+  }
+
+  private void offerTruncatedKeys(int start, int end, int vertexCount) {
+    for (int row = start; row < end; row++) {
+      if (sources[row] != targets[row]) {
+        long key = weights[row] >>> weightShift << rowBits | row;
+        int sink = vertexCount + (row & (SINK_COUNT - 1));
+        offerTruncatedKey(DisjointSets.clampElement(sources[row], sink), key);
+        offerTruncatedKey(DisjointSets.clampElement(targets[row], sink), key);
+      }
+    }
+  }
+
+  /** Two keys with equal leading bits are compared by their whole weights. */
+  private void offerTruncatedKey(int vertex, long key) {
     long oldKey = lightestKeys[vertex];
-    long difference = key - oldKey;
-    if ((key ^ oldKey) >= tieBound) {
-      lightestKeys[vertex] = oldKey + (difference & difference >> 63);
+    if ((key ^ oldKey) >>> rowBits != 0) {
+      lightestKeys[vertex] = selectLower(oldKey, key);
     } else if (weights[decodeRow(key)] < weights[decodeRow(oldKey)]) {
       lightestKeys[vertex] = key;
     }
+  }
+
+  /** {@link Math#min} may compile to a branch. */
+  private static long selectLower(long oldKey, long key) {
+    long difference = oldKey - key;
+    return key + (difference & difference >> 63);
   }
 
   private int decodeRow(long key) {
