@@ -123,18 +123,22 @@ public final class Collectives {
     for (int index = 0; index < count; index++) {
       grouped[cursors[ranks[index]]++] = keys[index];
     }
-    answerGroups(exchange, grouped, offsets, cursors, responder);
+    var _ = answerGroups(exchange, grouped, offsets, cursors, count, responder);
     for (int index = 0; index < count; index++) {
       keys[index] = grouped[offsets[ranks[index]]++];
     }
   }
 
-  /** Like {@link #queryOwners}, for the keys from {@code offsets[rank]} up to {@code ends[rank]}. */
-  public static void answerGroups(
-      Exchange exchange, long[] keys, int[] offsets, int[] ends, Responder responder) {
+  /**
+   * Like {@link #queryOwners}, for the keys from {@code offsets[rank]} up to {@code ends[rank]}.
+   * Returns the largest {@code remainingCount} of all workers, which counts the keys of this call and
+   * of later ones. If that is 0, the call takes one superstep.
+   */
+  public static long answerGroups(
+      Exchange exchange, long[] keys, int[] offsets, int[] ends, long remainingCount, Responder responder) {
     int workerCount = exchange.getWorkerCount();
     SortedMap<Integer, List<byte[]>> requests = new TreeMap<>();
-    exchange.exchangeRecords(
+    long maxCount = exchange.runSuperstep(
         outbox -> {
           // Each worker starts with another destination, so that no receiver gets all senders at
           // once.
@@ -147,11 +151,15 @@ public final class Collectives {
                   .putPackedLongs(keys, start, Math.min(end, start + QUERY_BATCH_LENGTH));
             }
           }
+          return new long[] {remainingCount};
         },
         (rank, records) ->
             requests
                 .computeIfAbsent(rank, _ -> new ArrayList<>())
-                .add(records.getBytes(records.getRemaining())));
+                .add(records.getBytes(records.getRemaining())), Exchange.Reducer.MAX)[0];
+    if (maxCount == 0) {
+      return 0;
+    }
     int[] cursors = offsets.clone();
     long[] batch = new long[QUERY_BATCH_LENGTH];
     // All answers exist before the first is sent: sending in rank order would queue every worker
@@ -188,9 +196,11 @@ public final class Collectives {
             cursors[rank] += length;
           }
         });
+    return maxCount;
   }
 
-  private static long[] concatenate(long[] left, long[] right) {
+  /** The {@link Exchange.Reducer} that appends; its result's order varies from run to run. */
+  public static long[] concatenate(long[] left, long[] right) {
     long[] both = Arrays.copyOf(left, left.length + right.length);
     System.arraycopy(right, 0, both, left.length, right.length);
     return both;

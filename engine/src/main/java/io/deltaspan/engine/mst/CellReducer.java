@@ -1,7 +1,6 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.RadixSort;
-import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.PartSource;
@@ -19,14 +18,21 @@ import java.util.BitSet;
  * components from 0, and then the hubs and ghosts in their order.
  */
 final class CellReducer {
-  private final PartSource.DerivedKey<ReducedCell> KEY = new PartSource.DerivedKey<>() {};
+  private static final PartSource.DerivedKey<ReducedCell> KEY = new PartSource.DerivedKey<>() {};
 
   /** The rounds end once one contracts less than this share of the edges. */
   private static final double MIN_CONTRACTED_SHARE = 1.0 / 256;
 
+  /** With so many edges per free component, most of them are parallel. */
+  private static final int MIN_COMBINED_EDGES_PER_COMPONENT = 40;
+
+  private static final int PAIR_SLOT_BITS = 14;
+
   private final SnapshotReader reader;
   private final WeightFormat weightFormat;
   private final UnsortedEdges edges = new UnsortedEdges();
+
+  private final LabelCache lightestOfPair = new LabelCache(PAIR_SLOT_BITS);
 
   /** By row of {@link #edges}. */
   private int[] positions = new int[0];
@@ -39,9 +45,9 @@ final class CellReducer {
 
   private int freeCount;
 
-  CellReducer(AssignedSnapshot snapshot) {
-    reader = snapshot.openReader();
-    weightFormat = snapshot.layout().weightFormat();
+  CellReducer(SnapshotReader reader, WeightFormat weightFormat) {
+    this.reader = reader;
+    this.weightFormat = weightFormat;
   }
 
   /** Returns a reduced cell, from the node's cache when it is there. */
@@ -85,6 +91,9 @@ final class CellReducer {
             relabelRows(start, Math.min(edges.count, start + EdgeBlock.MAX_LENGTH), keptCount);
       }
       edges.count = keptCount;
+      if (edges.count > MIN_COMBINED_EDGES_PER_COMPONENT * (long) freeCount) {
+        dropParallelEdges(freeCount + layout.hubIndexes().length);
+      }
     }
     return sortEdges(cell, BitSet.valueOf(forest), forestWeight);
   }
@@ -166,6 +175,37 @@ final class CellReducer {
       keptCount += -(source ^ target) >>> 31;
     }
     return keptCount;
+  }
+
+  /**
+   * Drops most edges that follow a parallel one which is no heavier. Cut edges stay, since the
+   * {@link CutEdgeJoin} needs both copies.
+   */
+  private void dropParallelEdges(int firstGhost) {
+    int[] sources = edges.sources;
+    int[] targets = edges.targets;
+    long[] weights = edges.weights;
+    lightestOfPair.clear();
+    int keptCount = 0;
+    for (int row = 0; row < edges.count; row++) {
+      int source = sources[row];
+      int target = targets[row];
+      int lower = DisjointSets.clampElement(source, target);
+      int higher = source + target - lower;
+      long weight = weights[row];
+      sources[keptCount] = source;
+      targets[keptCount] = target;
+      weights[keptCount] = weight;
+      positions[keptCount] = positions[row];
+      long pair = (long) lower << 32 | higher;
+      int rival = lightestOfPair.putIfAbsent(pair, keptCount);
+      int keptMask =
+          (int) ((weight - weights[rival]) >> 63)
+              | ((keptCount - 1 - rival) | (firstGhost - 1 - higher)) >> 31;
+      lightestOfPair.replaceValue(pair, rival ^ ((rival ^ keptCount) & keptMask));
+      keptCount -= keptMask;
+    }
+    edges.count = keptCount;
   }
 
   private ReducedCell sortEdges(StoredCell cell, BitSet forest, ExactSum forestWeight) {

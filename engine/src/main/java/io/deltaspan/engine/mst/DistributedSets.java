@@ -5,7 +5,6 @@ import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
-import io.deltaspan.runtime.Reductions;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -116,6 +115,11 @@ final class DistributedSets {
     System.arraycopy(parents, getFirstIndex(layout), output, 0, layout.firstHub());
   }
 
+  /** Returns the giant's root, or else a value that is no label. */
+  long getGiant() {
+    return giant;
+  }
+
   boolean hasGiant() {
     return giant != NO_GIANT;
   }
@@ -182,14 +186,18 @@ final class DistributedSets {
    * Returns whether any worker had a label.
    */
   boolean findParents(long[] labels, int start, int count, int step) {
-    long maxCount = Reductions.maxValue(exchange, count);
-    for (int offset = 0; offset < maxCount; offset += SLICE_LENGTH) {
-      querySlice(labels, start + step * offset, Math.clamp(count - (long) offset, 0, SLICE_LENGTH), step);
-    }
+    int offset = 0;
+    long maxCount;
+    do {
+      maxCount = querySlice(labels, start + step * offset, count - offset, step);
+      offset = Math.min(count, offset + SLICE_LENGTH);
+    } while (maxCount > SLICE_LENGTH);
     return maxCount > 0;
   }
 
-  private void querySlice(long[] labels, int start, int count, int step) {
+  /** Collective: queries one slice, and returns the largest {@code remainingCount} of any worker. */
+  private long querySlice(long[] labels, int start, int remainingCount, int step) {
+    int count = Math.min(remainingCount, SLICE_LENGTH);
     if (keys.length < count) {
       keys = new long[count];
       keyIndexes = new int[count];
@@ -203,10 +211,11 @@ final class DistributedSets {
     }
     int[] ends = offsets.clone();
     groupQueries(labels, start, count, step, ends);
-    Collectives.answerGroups(exchange, keys, offsets, ends, this::answerQueries);
+    long maxCount = Collectives.answerGroups(exchange, keys, offsets, ends, remainingCount, this::answerQueries);
     for (int offset = 0; offset < count; offset++) {
       labels[start + step * offset] = keys[keyIndexes[offset]];
     }
+    return maxCount;
   }
 
   /** Adds a key for each label that is not recent, at its rank's element of {@code cursors}. */
@@ -281,7 +290,7 @@ final class DistributedSets {
   byte[] linkComponents(int[] indexes, long[] neighbors, int count) {
     byte[] states = linkVertices(indexes, neighbors, count);
     int end = linked.size();
-    roundStarts.add(end);
+    startRound();
     linked.size(end + count);
     int[] linkedIndexes = linked.elements();
     for (int slot = 0; slot < count; slot++) {
@@ -290,6 +299,19 @@ final class DistributedSets {
     }
     linked.size(end);
     return states;
+  }
+
+  /** Starts a round of {@link #assignRoot}. All workers must start equally many. */
+  void startRound() {
+    roundStarts.add(linked.size());
+  }
+
+  /** Links the root {@code label} to {@code root}, if it is this worker's and another one. */
+  void assignRoot(long label, long root) {
+    if (label != root && getRank(label) == exchange.getRank()) {
+      parents[getIndex(label)] = root;
+      linked.add(getIndex(label));
+    }
   }
 
   /**

@@ -44,6 +44,7 @@ final class FilterBoruvka {
   private final ScannedEdges scanned;
   private final PassEdges edges;
   private final SelectedEdges selected;
+  private final int maxGatheredCount;
 
   /** The share of a worker's rows that the planned passes may have taken. */
   private double plannedShare;
@@ -71,9 +72,10 @@ final class FilterBoruvka {
             .toArray(StoredCell[]::new);
     sample = new EdgeSample(cells);
     scanned = new ScannedEdges(cells, sets);
-    edges =
-        new PassEdges(exchange, sets, scanned, options.isEnabled(Optimization.COMBINED_CANDIDATES));
     selected = new SelectedEdges(cells);
+    edges =
+        new PassEdges(exchange, sets, scanned, selected, marks, options.isEnabled(Optimization.COMBINED_CANDIDATES));
+    maxGatheredCount = options.baseCaseComponentCount() / 2;
   }
 
   private StoredCell loadCell(int cellIndex) {
@@ -165,11 +167,7 @@ final class FilterBoruvka {
         sets.selectGiant();
         edges.updateEnds();
       }
-      while (edges.mergeComponents(selected, marks)) {
-        int workCount = edges.getCount();
-        edges.updateEnds();
-        rounds.endRound(workCount);
-      }
+      edges.mergeComponents(maxGatheredCount, rounds);
     }
   }
 }

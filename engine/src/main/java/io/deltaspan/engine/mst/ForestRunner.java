@@ -66,7 +66,7 @@ public final class ForestRunner {
     cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
     marks = new ForestMarks(snapshot.layout(), cellIndexes);
     rounds = new RoundLog(exchange);
-    reducer = new CellReducer(snapshot);
+    reducer = new CellReducer(snapshot.openReader(), snapshot.layout().weightFormat());
     limits = new PassLimits(worker, snapshot.layout(), cellIndexes, this::readCell);
     merges = new MergedLabels(exchange);
   }

@@ -7,10 +7,19 @@ import java.util.Arrays;
  * component's label, without the cache misses of a table of all labels.
  */
 final class LabelCache {
-  private static final int SLOT_BITS = 12;
+  private static final int DEFAULT_SLOT_BITS = 12;
 
-  private final long[] labels = new long[1 << SLOT_BITS];
-  private final int[] values = new int[1 << SLOT_BITS];
+  private final long[] labels;
+  private final int[] values;
+
+  LabelCache() {
+    this(DEFAULT_SLOT_BITS);
+  }
+
+  LabelCache(int slotBits) {
+    labels = new long[1 << slotBits];
+    values = new int[labels.length];
+  }
 
   void clear() {
     Arrays.fill(labels, -1);
@@ -32,7 +41,7 @@ final class LabelCache {
     values[findSlot(label)] = value;
   }
 
-  private static int findSlot(long label) {
-    return (int) ((label * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - SLOT_BITS));
+  private int findSlot(long label) {
+    return (int) ((label * 0x9e3779b97f4a7c15L) >>> 44) & (labels.length - 1);
   }
 }

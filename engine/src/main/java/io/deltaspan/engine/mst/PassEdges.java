@@ -1,9 +1,13 @@
 package io.deltaspan.engine.mst;
 
 import io.deltaspan.common.ByteReader;
+import io.deltaspan.common.RadixSort;
+import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** The {@link ScannedEdges} of one pass that still join different components, and their rounds. */
 final class PassEdges {
@@ -17,9 +21,17 @@ final class PassEdges {
   private static final int TOKEN = 3;
   private static final int WORD_COUNT = 4;
 
+  /** A gathered edge has a candidate's words, and this one. */
+  private static final int OTHER_END = 4;
+
+  private static final int GATHERED_WORD_COUNT = 5;
+
   private final Exchange exchange;
   private final DistributedSets sets;
   private final ScannedEdges scanned;
+  private final SelectedEdges selected;
+  private final ForestMarks marks;
+  private final LongArrayList selectedTokens = new LongArrayList();
   private final boolean combinesCandidates;
   private final LabelCache proposed = new LabelCache();
 
@@ -45,16 +57,14 @@ final class PassEdges {
   private final int[] batchSlots = new int[BATCH_LENGTH];
 
   PassEdges(
-      Exchange exchange, DistributedSets sets, ScannedEdges scanned, boolean combinesCandidates) {
+      Exchange exchange, DistributedSets sets, ScannedEdges scanned, SelectedEdges selected, ForestMarks marks, boolean combinesCandidates) {
+    this.selected = selected;
+    this.marks = marks;
     this.exchange = exchange;
     this.sets = sets;
     this.scanned = scanned;
     this.combinesCandidates = combinesCandidates;
     slotNumbers = new int[sets.countIndexes()];
-  }
-
-  int getCount() {
-    return count;
   }
 
   /** Starts a pass with the scanned edges above {@code lower} and up to {@code upper}. */
@@ -92,41 +102,81 @@ final class PassEdges {
   }
 
   /**
-   * Collective: links every component but the giant along its lightest edge, and selects that edge.
-   * Returns false if no worker had an edge.
+   * Collective: merges the components that the edges join, and selects the forest's edges. Rounds
+   * run while all workers together have more than {@code maxGatheredCount} edges.
    */
-  boolean mergeComponents(SelectedEdges selected, ForestMarks marks) {
-    offeredCount = 0;
-    if (exchange.runSuperstep(this::sendCandidates, this::receiveCandidates, Exchange.Reducer.SUM)[0]
-        == 0) {
-      return false;
+  void mergeComponents(int maxGatheredCount, RoundLog rounds) {
+    while (exchange.allReduce(new long[] {count}, Exchange.Reducer.SUM)[0] > maxGatheredCount) {
+      int workCount = count;
+      linkComponents();
+      updateEnds();
+      rounds.endRound(workCount);
     }
+    mergeGatheredEdges();
+    exchange.exchangeRecords(
+        outbox -> selectedTokens.forEach(token -> outbox.beginRecord((int) (token >>> 32)).putInt((int) token)),
+        (_, records) -> {
+          while (records.hasRemaining()) {
+            selected.selectEdge(scanned.origins[records.getInt()]);
+          }
+        });
+    selectedTokens.clear();
+  }
+
+  /** Collective: every worker runs Kruskal's algorithm on all remaining edges. */
+  private void mergeGatheredEdges() {
+    long[] ownRows = new long[GATHERED_WORD_COUNT * count];
+    for (int edge = 0, offset = 0; edge < count; edge++, offset += GATHERED_WORD_COUNT) {
+      ownRows[offset + WEIGHT] = scanned.weights[scannedIndexes[edge]];
+      ownRows[offset + EDGE_ID] = scanned.edgeIds[scannedIndexes[edge]];
+      ownRows[offset + NEIGHBOR] = ends[2 * edge];
+      ownRows[offset + TOKEN] = (long) exchange.getRank() << 32 | scannedIndexes[edge];
+      ownRows[offset + OTHER_END] = ends[2 * edge + 1];
+    }
+    long[] rows = exchange.allReduce(ownRows, Collectives::concatenate);
+    long[] weights = new long[rows.length / GATHERED_WORD_COUNT];
+    long[] edgeIds = new long[weights.length];
+    Arrays.setAll(weights, row -> rows[GATHERED_WORD_COUNT * row + WEIGHT]);
+    Arrays.setAll(edgeIds, row -> rows[GATHERED_WORD_COUNT * row + EDGE_ID]);
+    LabelTable labels = new LabelTable(weights.length);
+    DisjointSets components = new DisjointSets(2 * weights.length + 1);
+    // The giant's root must stay a root.
+    int giant = labels.addLabel(sets.getGiant());
+    components.setRanks(giant, giant + 1, Integer.SIZE);
+    for (int row : RadixSort.sortRows(weights, edgeIds)) {
+      int offset = GATHERED_WORD_COUNT * row;
+      long token = rows[offset + TOKEN];
+      if (components.mergeSets(labels.addLabel(rows[offset + NEIGHBOR]), labels.addLabel(rows[offset + OTHER_END]))
+          && token >>> 32 == exchange.getRank()) {
+        marks.countEdge(weights[row]);
+        selected.selectEdge(scanned.origins[(int) token]);
+      }
+    }
+    sets.startRound();
+    for (int index = 0; index < labels.getSize(); index++) {
+      sets.assignRoot(labels.getLabel(index), labels.getLabel(components.findRoot(index)));
+    }
+  }
+
+  /** Collective: links every component but the giant along its lightest edge. */
+  private void linkComponents() {
+    offeredCount = 0;
+    exchange.exchangeRecords(this::sendCandidates, this::receiveCandidates);
     long[] neighbors = new long[offeredCount];
     for (int slot = 0; slot < offeredCount; slot++) {
       neighbors[slot] = lightest[WORD_COUNT * slot + NEIGHBOR];
       slotNumbers[offeredIndexes[slot]] = 0;
     }
     byte[] states = sets.linkComponents(offeredIndexes, neighbors, offeredCount);
-    exchange.exchangeRecords(
-        outbox -> {
-          for (int slot = 0; slot < offeredCount; slot++) {
-            if ((states[slot] & DistributedSets.LINKED) != 0) {
-              long token = lightest[WORD_COUNT * slot + TOKEN];
-              marks.countEdge(lightest[WORD_COUNT * slot + WEIGHT]);
-              outbox.beginRecord((int) (token >>> 32)).putInt((int) token);
-            }
-          }
-        },
-        (_, records) -> {
-          while (records.hasRemaining()) {
-            selected.selectEdge(scanned.origins[records.getInt()]);
-          }
-        });
-    return true;
+    for (int slot = 0; slot < offeredCount; slot++) {
+      if ((states[slot] & DistributedSets.LINKED) != 0) {
+        marks.countEdge(lightest[WORD_COUNT * slot + WEIGHT]);
+        selectedTokens.add(lightest[WORD_COUNT * slot + TOKEN]);
+      }
+    }
   }
 
-  /** Returns this worker's number of edges. */
-  private long[] sendCandidates(Exchange.Outbox outbox) {
+  private void sendCandidates(Exchange.Outbox outbox) {
     boolean[] isCandidate = findCandidates();
     for (int end = 0; end < isCandidate.length; end++) {
       if (isCandidate[end]) {
@@ -140,7 +190,6 @@ final class PassEdges {
             .putVarLong(edge);
       }
     }
-    return new long[] {count};
   }
 
   /** Returns by end whether it is outside the giant, and its component's lightest in the cache. */
