@@ -41,8 +41,8 @@ class WrongResultTest {
         1,
         parts -> {
           assertThat(parts.getLast())
-              .isEqualTo(ForestPart.encodeByPosition(BitSet.valueOf(new long[] {0b011})));
-          return ForestPart.encodeByPosition(BitSet.valueOf(new long[] {0b110}));
+              .isEqualTo(ForestPart.encode(BitSet.valueOf(new long[] {0b011})));
+          return ForestPart.encode(BitSet.valueOf(new long[] {0b110}));
         });
 
     assertThat(cluster.exportLines(tree)).hasSize(3).contains("2,0,2,3");

@@ -24,7 +24,7 @@ final class EdgeSample {
       for (; row >= firstRow + cells[slot].getRowCount(); slot++) {
         firstRow += cells[slot].getRowCount();
       }
-      sampledWeights[sample] = cells[slot].weights().weights().getValue((int) (row - firstRow));
+      sampledWeights[sample] = cells[slot].getWeight((int) (row - firstRow));
       sampledIds[sample] = cells[slot].getEdgeId((int) (row - firstRow));
     }
     int[] order = RadixSort.sortRows(sampledWeights, sampledIds);

@@ -47,13 +47,13 @@ final class ForestMarks {
     totalWeight.add(cell.forestWeight());
     edgeCount += cell.forestPositions().cardinality();
     sink.writePart(
-        cellIndexes[slot], ForestPart.encodeByPosition(cell.collectPositions(bitmaps[slot])));
+        cellIndexes[slot], ForestPart.encode(cell.collectPositions(bitmaps[slot])));
   }
 
-  /** Writes cells whose marks are indexes in the order of all their edges by weight. */
+  /** Writes cells whose marks are positions. */
   void writeParts(PartSink sink) {
     for (int slot = 0; slot < bitmaps.length; slot++) {
-      sink.writePart(cellIndexes[slot], ForestPart.encodeByWeight(bitmaps[slot]));
+      sink.writePart(cellIndexes[slot], ForestPart.encode(bitmaps[slot]));
     }
   }
 

@@ -57,7 +57,7 @@ final class SelectedEdges {
       exchange.checkAborted();
       int cellIndex = cells[slot].getLayout().cellIndex();
       selectByIds(slot, edgeIdsOfCell[cellIndex].toLongArray());
-      sink.writePart(cellIndex, ForestPart.encodeByPosition(BitSet.valueOf(bitmaps[2 * slot])));
+      sink.writePart(cellIndex, ForestPart.encode(BitSet.valueOf(bitmaps[2 * slot])));
     }
   }
 

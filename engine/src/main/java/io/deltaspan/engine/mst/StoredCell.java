@@ -45,6 +45,10 @@ record StoredCell(CellTopology.View topology, CellWeights.View weights) {
     return topology.getRowCount();
   }
 
+  long getWeight(int position) {
+    return weights.weights().getValue(position);
+  }
+
   long getEdgeId(int position) {
     return topology.edgeIds().getValue(position);
   }

@@ -3,8 +3,6 @@ package io.deltaspan.engine.mst;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.engine.AssignedSnapshot;
-import io.deltaspan.engine.graph.Direction;
-import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.format.DistanceLayout;
 import io.deltaspan.format.PartSink;
 import io.deltaspan.format.WeightFormat;
@@ -44,13 +42,14 @@ public final class TerminalForest {
 
   private static final int NO_PARENT = -1;
 
-  /** A path enters {@code vertex} of {@code cell} over the cut edge that has this weight and id. */
-  private record Crossing(int cell, int vertex, long weight, long edgeId) {}
+  /** A path enters {@code vertex} of {@code cell} over the cut edge with this id. */
+  private record Crossing(int cell, int vertex, long edgeId) {}
 
   private final Exchange exchange;
   private final AssignedSnapshot snapshot;
   private final int[] cellIndexes;
-  private final EdgesByWeight[] cells;
+  private final StoredCell[] cells;
+  private final UnsortedEdges rows = new UnsortedEdges();
   private final ForestMarks marks;
 
   /** By slot and local index; of a hub or mirror, the best among the cell's own edges. */
@@ -64,7 +63,7 @@ public final class TerminalForest {
     this.exchange = exchange;
     this.snapshot = snapshot;
     cellIndexes = snapshot.getCellsOfRank(exchange.getRank());
-    cells = new EdgesByWeight[cellIndexes.length];
+    cells = new StoredCell[cellIndexes.length];
     parents = new int[cells.length][];
     visited = Stream.generate(BitSet::new).limit(cells.length).toArray(BitSet[]::new);
     marks = new ForestMarks(snapshot.layout(), cellIndexes);
@@ -83,9 +82,9 @@ public final class TerminalForest {
     for (int slot = 0; slot < cells.length; slot++) {
       exchange.checkAborted();
       worker.reportProgress("reading cells", 0.1 * slot / cells.length);
-      cells[slot] = EdgesByWeight.load(snapshot.openReader(), cellIndexes[slot]);
+      cells[slot] = StoredCell.load(snapshot.openReader(), cellIndexes[slot]);
     }
-    TerminalRegions regions = new TerminalRegions(worker, snapshot, cells, terminalAddresses);
+    TerminalRegions regions = new TerminalRegions(worker, snapshot, cells, rows, terminalAddresses);
     TerminalLinks ownLinks =
         new TerminalLinks(terminalAddresses.length, regions.arithmetic.getWordCount());
     boolean overflows = false;
@@ -123,18 +122,18 @@ public final class TerminalForest {
 
   /** Selects the cell's parents and offers its links. Returns false if a distance overflows. */
   private boolean scanCell(int slot, TerminalRegions regions, TerminalLinks links) {
-    EdgesByWeight cell = cells[slot];
+    StoredCell cell = cells[slot];
     int firstGhost = cell.getLayout().getFirstGhost();
     parents[slot] = new int[firstGhost];
     Arrays.fill(parents[slot], NO_PARENT);
-    int[] sources = new int[cell.getEdgeCount()];
-    int[] targets = new int[cell.getEdgeCount()];
-    cell.unpackEnds(0, sources.length, sources, targets);
+    rows.unpackCell(cell);
+    int[] sources = rows.sources;
+    int[] targets = rows.targets;
     DistanceLayout arithmetic = regions.arithmetic;
     long[] distances = regions.distances[slot];
     long[] sum = new long[arithmetic.getWordCount()];
-    for (int edge = 0; edge < sources.length; edge++) {
-      if (!regions.isReached(slot, sources[edge])) {
+    for (int edge = 0; edge < rows.count; edge++) {
+      if (sources[edge] == targets[edge] || !regions.isReached(slot, sources[edge])) {
         continue;
       }
       boolean isForward =
@@ -144,7 +143,7 @@ public final class TerminalForest {
       if (regions.overflows(slot, far)) {
         return false;
       }
-      regions.convertWeight(cell.getWeight(edge), sum);
+      regions.convertWeight(rows.weights[edge], sum);
       arithmetic.addDistances(sum, 0, distances, near, sum, 0);
       if (regions.getTerminal(slot, near) != regions.getTerminal(slot, far)) {
         if (sources[edge] < firstGhost) {
@@ -159,7 +158,7 @@ public final class TerminalForest {
         }
       } else if (far < firstGhost
           && arithmetic.compareDistances(sum, 0, distances, far) == 0
-          && cell.getEdgeId(edge) < getParentId(slot, far)) {
+          && parents[slot][far] == NO_PARENT) {
         parents[slot][far] = edge;
       }
     }
@@ -200,7 +199,7 @@ public final class TerminalForest {
     for (TerminalLinks.Link link : links) {
       int slot = Arrays.binarySearch(cellIndexes, link.cell());
       if (slot >= 0) {
-        int source = cells[slot].getSource(link.edge(), Direction.FORWARD);
+        int source = cells[slot].topology().getSource(link.edge());
         followPath(slot, source);
         followPath(slot, crossEdge(slot, link.edge(), source));
       }
@@ -217,7 +216,6 @@ public final class TerminalForest {
                       new Crossing(
                           records.getVarInt(),
                           records.getVarInt(),
-                          records.getVarLong(),
                           records.getVarLong()));
                 }
               },
@@ -238,7 +236,7 @@ public final class TerminalForest {
       }
       for (Crossing crossing : incoming) {
         int slot = Arrays.binarySearch(cellIndexes, crossing.cell);
-        markIfPrimary(slot, cells[slot].countEdgesUpTo(crossing.weight, crossing.edgeId) - 1);
+        markIfPrimary(slot, cells[slot].countRowsUpTo(crossing.edgeId, 0) - 1);
         followPath(slot, crossing.vertex);
       }
     }
@@ -250,7 +248,6 @@ public final class TerminalForest {
           .beginRecord(snapshot.rankOfCell()[crossing.cell])
           .putVarLong(crossing.cell)
           .putVarLong(crossing.vertex)
-          .putVarLong(crossing.weight)
           .putVarLong(crossing.edgeId);
     }
     long[] operand =
@@ -282,10 +279,10 @@ public final class TerminalForest {
    * Marks {@code edge}, and returns its end that is not {@code from}. A ghost's owner continues.
    */
   private int crossEdge(int slot, int edge, int from) {
-    EdgesByWeight cell = cells[slot];
+    StoredCell cell = cells[slot];
     markIfPrimary(slot, edge);
     int to =
-        cell.getSource(edge, Direction.FORWARD) ^ cell.getSource(edge, Direction.REVERSE) ^ from;
+        cell.topology().getSource(edge) ^ cell.topology().getTarget(edge) ^ from;
     int ghost = to - cell.getLayout().getFirstGhost();
     if (ghost >= 0) {
       long address = cell.getLayout().ghostAddresses()[ghost];
@@ -293,14 +290,13 @@ public final class TerminalForest {
           new Crossing(
               VertexAddress.getCellIndex(address),
               VertexAddress.getLocalIndex(address),
-              cell.getWeight(edge),
               cell.getEdgeId(edge)));
     }
     return to;
   }
 
   private void markIfPrimary(int slot, int edge) {
-    if (cells[slot].getSource(edge, Direction.FORWARD) < cells[slot].getLayout().getFirstGhost()) {
+    if (cells[slot].topology().getSource(edge) < cells[slot].getLayout().getFirstGhost()) {
       marks.markEdge(ForestMarks.packOrigin(slot, edge), cells[slot].getWeight(edge));
     }
   }

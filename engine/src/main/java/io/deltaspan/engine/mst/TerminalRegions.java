@@ -6,7 +6,6 @@ import static io.deltaspan.format.WeightFormat.UNREACHABLE;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.single.CellTable;
-import io.deltaspan.engine.graph.EdgesByWeight;
 import io.deltaspan.engine.graph.GhostValues;
 import io.deltaspan.engine.graph.SearchGraph;
 import io.deltaspan.format.DistanceLayout;
@@ -26,7 +25,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /**
  * The nearest terminal of every vertex, from one Δ-stepping search that starts at all of them.
@@ -55,9 +53,9 @@ final class TerminalRegions {
    * Collective: searches the undirected graph of {@code cells}, with each edge's smaller weight.
    */
   TerminalRegions(
-      Worker worker, AssignedSnapshot snapshot, EdgesByWeight[] cells, long[] terminalAddresses) {
+      Worker worker, AssignedSnapshot snapshot, StoredCell[] cells, UnsortedEdges rows, long[] terminalAddresses) {
     Exchange exchange = worker.getExchange();
-    weightArithmetic = selectArithmetic(exchange, snapshot.layout().weightFormat(), cells);
+    weightArithmetic = selectArithmetic(exchange, snapshot.layout().weightFormat(), cells, rows);
     WeightFormat format =
         new WeightFormat(
             true,
@@ -67,9 +65,9 @@ final class TerminalRegions {
                 weightArithmetic.getUnitExponent() - DistanceLayout.WORD_BITS));
     arithmetic = format.toDistanceLayout();
     List<SearchGraph> graphs = new ArrayList<>();
-    for (EdgesByWeight cell : cells) {
+    for (StoredCell cell : cells) {
       exchange.checkAborted();
-      graphs.add(buildGraph(cell));
+      graphs.add(buildGraph(cell, rows));
     }
     CellTable table =
         new CellTable(
@@ -92,36 +90,36 @@ final class TerminalRegions {
     fetchGhostDistances(
         exchange,
         snapshot.rankOfCell(),
-        Arrays.stream(cells).map(EdgesByWeight::getLayout).toList());
+        Arrays.stream(cells).map(StoredCell::getLayout).toList());
   }
 
   /** Collective: doubles are added exactly, also those that a search rounds at every addition. */
   private static DistanceLayout selectArithmetic(
-      Exchange exchange, WeightFormat format, EdgesByWeight[] cells) {
+      Exchange exchange, WeightFormat format, StoredCell[] cells, UnsortedEdges rows) {
     if (!format.float64() || format.exactSums() != null) {
       return format.toDistanceLayout();
     }
     WeightSpan span = new WeightSpan();
-    for (EdgesByWeight cell : cells) {
-      IntStream.range(0, cell.getEdgeCount()).mapToLong(cell::getWeight).forEach(span::addWeight);
+    for (StoredCell cell : cells) {
+      rows.unpackCell(cell);
+      Arrays.stream(rows.weights, 0, rows.count).forEach(span::addWeight);
     }
     return WeightFormat.ofExactSums(
             new WeightSpan(exchange.allReduce(span.counts(), Exchange.Reducer.SUM)))
         .toDistanceLayout();
   }
 
-  private SearchGraph buildGraph(EdgesByWeight cell) {
-    int edgeCount = cell.getEdgeCount();
-    int[] sources = new int[edgeCount];
-    int[] targets = new int[edgeCount];
-    cell.unpackEnds(0, edgeCount, sources, targets);
+  private SearchGraph buildGraph(StoredCell cell, UnsortedEdges rows) {
+    rows.unpackCell(cell);
+    int edgeCount = rows.count;
+    int[] sources = Arrays.copyOf(rows.sources, edgeCount);
     long[] lengths = new long[Math.multiplyExact(edgeCount, arithmetic.getWordCount())];
     long[] length = new long[arithmetic.getWordCount()];
     for (int edge = 0; edge < edgeCount; edge++) {
-      convertWeight(cell.getWeight(edge), length);
+      convertWeight(rows.weights[edge], length);
       arithmetic.copyDistance(length, 0, lengths, edge);
     }
-    return SearchGraph.build(cell.getLayout(), false, sources, targets, lengths, length.length);
+    return SearchGraph.build(cell.getLayout(), false, sources, rows.targets, lengths, length.length);
   }
 
   /** Stores the distance that an edge of {@code weight} adds. */

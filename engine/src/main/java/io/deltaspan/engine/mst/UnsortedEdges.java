@@ -17,7 +17,7 @@ final class UnsortedEdges {
   /** The keys that take the stores for all other vertices; one would serialize those stores. */
   private static final int SINK_COUNT = 16;
 
-  /** A closed row is a loop. */
+  /** A closed row is a loop of weight 0. */
   int[] sources = new int[0];
 
   int[] targets = new int[0];
@@ -40,14 +40,17 @@ final class UnsortedEdges {
       weights = new long[sources.length];
     }
     cell.topology().unpackEnds(sources, targets);
-    BitSet closed = cell.weights().closed();
-    closed.stream().forEach(row -> targets[row] = sources[row]);
     PatchedView column = cell.weights().weights();
     PatchedView.BlockReader reader = column.new BlockReader();
     long weightBits = 0;
     for (int block = 0; block < column.countBlocks(); block++) {
       int start = block * PatchedView.BLOCK_LENGTH;
       weightBits |= combineBits(weights, start, reader.unpackBlock(block, weights, start));
+    }
+    BitSet closed = cell.weights().closed();
+    for (int row = closed.nextSetBit(0); row >= 0; row = closed.nextSetBit(row + 1)) {
+      targets[row] = sources[row];
+      weights[row] = 0;
     }
     rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
     weightShift = Math.max(0, rowBits + 2 - Long.numberOfLeadingZeros(weightBits));

@@ -14,8 +14,10 @@ import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.testing.RandomGraphs;
 import io.deltaspan.testing.SkewedWorkload;
 import io.deltaspan.testing.TestGraph;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,31 @@ class ForestRunnerTest {
       TestForests.computeCheckedForest(
           graph, snapshot, workerCount, seed, options.withMaxContractedCutShare(-1), budgetBytes);
     }
+  }
+
+  /** Each row has a closed, lighter twin, and the weights differ only in the keys' omitted bits. */
+  @ParameterizedTest
+  @CsvSource({"transport, 1", "transport, -1", "attachment, 1", "attachment, -1"})
+  void ignoresClosedRowsAndComparesWholeWeights(String model, double maxCutShare) {
+    EdgeBatch edges = TestJobs.generateGraph(GraphGenerator.create(model, 12, 5)).edges();
+    int edgeCount = edges.getEdgeCount();
+    SplittableRandom random = new SplittableRandom(5);
+    long[] triples = new long[6 * edgeCount];
+    for (int edge = 0; edge < 2 * edgeCount; edge++) {
+      triples[3 * edge] = edges.sources()[edge % edgeCount];
+      triples[3 * edge + 1] = edges.targets()[edge % edgeCount];
+      triples[3 * edge + 2] =
+          edge < edgeCount ? (random.nextLong(1, 4) << 60) + random.nextInt(50) : 0;
+    }
+    TestGraph open = TestGraph.fromTriples(false, Arrays.copyOf(triples, 3 * edgeCount));
+    TestSnapshot snapshot =
+        TestSnapshots.deriveSnapshot(
+            TestGraph.fromTriples(false, triples),
+            TestSnapshots.createSnapshot(open, 4, 60, 0),
+            List.of(),
+            LongStream.range(edgeCount, 2L * edgeCount).boxed().collect(Collectors.toSet()));
+    TestForests.computeCheckedForest(
+        open, snapshot, 3, 1, TestForests.createOptions(200, 1).withMaxContractedCutShare(maxCutShare));
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.deltaspan.engine.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.common.ByteWriter;
 import io.deltaspan.engine.AssignedSnapshot;
 import io.deltaspan.engine.TestSnapshots;
 import io.deltaspan.engine.TestSnapshots.SortedCell;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -130,6 +132,21 @@ class ForestVerifierTest {
             "the forest marks edge index 50 of cell 0, which has 3 edges");
   }
 
+  @Test
+  void acceptsOnlyOneSubsetOfPositionsWithAClosedRow() {
+    TestGraph graph = TestGraph.fromTriples(false, 0, 1, 9, 1, 2, 1, 0, 2, 5, 0, 1, 7);
+    TestSnapshot base = TestSnapshots.createSnapshot(graph, 1, Integer.MAX_VALUE, 0);
+    TestSnapshot snapshot = TestSnapshots.deriveSnapshot(graph, base, List.of(), Set.of(1L));
+    // Position 1 is closed, and position 4 does not exist.
+    for (long subset = 0; subset < 32; subset++) {
+      MemoryArtifact parts = new MemoryArtifact();
+      parts.writePart(0, ForestPart.encode(BitSet.valueOf(new long[] {subset})));
+      assertThat(verifyParts(snapshot, parts, 1, 0, AMPLE_BYTES).verdict().violationCount() == 0)
+          .as("subset %d", subset)
+          .isEqualTo(subset == 0b1100);
+    }
+  }
+
   private static List<BitSet> markEdges(TestSnapshot snapshot, long... sortedEdgeIds) {
     List<BitSet> bitmaps = new ArrayList<>();
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
@@ -148,8 +165,15 @@ class ForestVerifierTest {
       TestSnapshot snapshot, List<BitSet> bitmaps, int workerCount, long seed, long budgetBytes) {
     MemoryArtifact parts = new MemoryArtifact();
     for (int cell = 0; cell < bitmaps.size(); cell++) {
-      parts.writePart(cell, ForestPart.encodeByWeight(bitmaps.get(cell)));
+      // The bitmaps are in the order of the weights, as in format version 1.
+      parts.writePart(
+          cell, new ByteWriter().putByte(1).putByteArray(bitmaps.get(cell).toByteArray()).toByteArray());
     }
+    return verifyParts(snapshot, parts, workerCount, seed, budgetBytes);
+  }
+
+  private static ForestVerifier.Result verifyParts(
+      TestSnapshot snapshot, MemoryArtifact parts, int workerCount, long seed, long budgetBytes) {
     AssignedSnapshot assigned = snapshot.assignCells(workerCount);
     return TestWorkers.runWorkers(
             workerCount,

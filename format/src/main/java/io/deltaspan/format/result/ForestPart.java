@@ -11,38 +11,29 @@ import java.util.BitSet;
  * marked in its primary copy only.
  */
 public final class ForestPart {
-  /** The format versions, which differ in the order of the bits. */
-  private static final int BY_WEIGHT = 1;
+  /** Until release 0.2.0, the bitmap had the order that {@link #decode} returns. */
+  private static final int WEIGHT_ORDER_VERSION = 1;
 
-  private static final int BY_POSITION = 2;
+  private static final int FORMAT_VERSION = 2;
 
   private ForestPart() {}
 
-  /** Encodes a bitmap over the open rows in ascending order of (weight, edge id). */
-  public static byte[] encodeByWeight(BitSet forestEdges) {
-    return encode(BY_WEIGHT, forestEdges);
-  }
-
   /** Encodes a bitmap over the positions of all rows. */
-  public static byte[] encodeByPosition(BitSet forestRows) {
-    return encode(BY_POSITION, forestRows);
-  }
-
-  private static byte[] encode(int version, BitSet bits) {
-    return new ByteWriter().putByte(version).putByteArray(bits.toByteArray()).toByteArray();
+  public static byte[] encode(BitSet forestRows) {
+    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(forestRows.toByteArray()).toByteArray();
   }
 
   /**
-   * Returns the bitmap of {@code cell} in the order of {@link #encodeByWeight}. The marks of closed
+   * Returns the bitmap of {@code cell} over its open rows by (weight, edge id). The marks of closed
    * or absent rows follow the open rows, where a verification finds them.
    */
   public static BitSet decode(byte[] content, SnapshotReader snapshot, int cell) {
     ByteReader input = new ByteReader(content);
     int version = input.getByte();
-    if (version == BY_WEIGHT) {
+    if (version == WEIGHT_ORDER_VERSION) {
       return BitSet.valueOf(input.getByteArray());
     }
-    FormatVersion.check("forest part", version, BY_POSITION);
+    FormatVersion.check("forest part", version, FORMAT_VERSION);
     BitSet rows = BitSet.valueOf(input.getByteArray());
     int[] order = snapshot.readWeights(cell).sortOpenRows();
     long[] words = new long[order.length / Long.SIZE + 1];
