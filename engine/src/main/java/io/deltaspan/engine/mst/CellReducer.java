@@ -6,7 +6,10 @@ import io.deltaspan.format.ExactSum;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellLayout;
+import io.deltaspan.format.snapshot.CellRows;
+import io.deltaspan.format.snapshot.CellTopology;
 import io.deltaspan.format.snapshot.SnapshotReader;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -25,6 +28,9 @@ final class CellReducer {
 
   /** With so many edges per free component, most of them are parallel. */
   private static final int MIN_COMBINED_EDGES_PER_COMPONENT = 40;
+
+  /** So many hubs and ghosts never make the rounds slow. */
+  private static final int NEGLIGIBLE_FIXED_COUNT = 1024;
 
   private static final int PAIR_SLOT_BITS = 14;
 
@@ -55,8 +61,28 @@ final class CellReducer {
     return reader.loadView(
         cellIndex,
         KEY,
-        () -> reduceCell(StoredCell.read(reader, cellIndex)),
+        () ->
+            hasMostlyFreeVertices(reader.readLayout(cellIndex))
+                ? reduceCell(StoredCell.read(reader, cellIndex))
+                : sortCell(reader.readRows(cellIndex)),
         ReducedCell::getMemoryBytes);
+  }
+
+  /** Otherwise the rounds would leave most edges, between hubs and ghosts. */
+  private static boolean hasMostlyFreeVertices(CellLayout layout) {
+    int fixedCount = layout.getLocalCount() - layout.firstHub();
+    return fixedCount <= Math.max(NEGLIGIBLE_FIXED_COUNT, layout.firstHub() / 2);
+  }
+
+  private static ReducedCell sortCell(CellRows rows) {
+    CellTopology topology = rows.topology();
+    int[] order = rows.weights().sortOpenRows();
+    return new ReducedCell(
+        EdgesByWeight.packEdges(
+            topology.layout(), topology.sources(), topology.targets(), rows.weights().weights(), topology.edgeIds(), order),
+        order,
+        new BitSet(),
+        BigInteger.ZERO);
   }
 
   private ReducedCell reduceCell(StoredCell cell) {
@@ -85,12 +111,7 @@ final class CellReducer {
       fillAscending(parents, freeCount, freeCount + fixedCount);
       while (jumpPointers()) {}
       renumberComponents(fixedCount);
-      int keptCount = 0;
-      for (int start = 0; start < edges.count; start += EdgeBlock.MAX_LENGTH) {
-        keptCount =
-            relabelRows(start, Math.min(edges.count, start + EdgeBlock.MAX_LENGTH), keptCount);
-      }
-      edges.count = keptCount;
+      relabelEdges();
       if (edges.count > MIN_COMBINED_EDGES_PER_COMPONENT * (long) freeCount) {
         dropParallelEdges(freeCount + layout.hubIndexes().length);
       }
@@ -157,6 +178,15 @@ final class CellReducer {
       parents[component] = numbers[parents[component]];
     }
     freeCount = rootCount - fixedCount;
+  }
+
+  /** Replaces the ends by their {@link #parents}, and drops the loops. */
+  private void relabelEdges() {
+    int keptCount = 0;
+    for (int start = 0; start < edges.count; start += EdgeBlock.MAX_LENGTH) {
+      keptCount = relabelRows(start, Math.min(edges.count, start + EdgeBlock.MAX_LENGTH), keptCount);
+    }
+    edges.count = keptCount;
   }
 
   /** Moves the rows that are no loops to {@code destination}, and returns their new end. */
