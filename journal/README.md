@@ -92,6 +92,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Borůvka: where the edges are decided](boruvka.md)
 - [The first tree on a cluster](first-tree.md)
 - [The tree of a graph without locality](filter-boruvka.md)
+- [The tree from unsorted cells](unsorted-forest.md)
 - [Certificate checks](certificate-checks.md)
 
 ## Cluster

@@ -131,32 +131,41 @@ public final class Collectives {
 
   /**
    * Like {@link #queryOwners}, for the keys from {@code offsets[rank]} up to {@code ends[rank]}.
-   * Returns the largest {@code remainingCount} of all workers, which counts the keys of this call and
-   * of later ones. If that is 0, the call takes one superstep.
+   * Returns the largest {@code remainingCount} of all workers, which counts the keys of this call
+   * and of later ones. If that is 0, the call takes one superstep.
    */
   public static long answerGroups(
-      Exchange exchange, long[] keys, int[] offsets, int[] ends, long remainingCount, Responder responder) {
+      Exchange exchange,
+      long[] keys,
+      int[] offsets,
+      int[] ends,
+      long remainingCount,
+      Responder responder) {
     int workerCount = exchange.getWorkerCount();
     SortedMap<Integer, List<byte[]>> requests = new TreeMap<>();
-    long maxCount = exchange.runSuperstep(
-        outbox -> {
-          // Each worker starts with another destination, so that no receiver gets all senders at
-          // once.
-          for (int step = 0; step < workerCount; step++) {
-            int rank = (exchange.getRank() + step) % workerCount;
-            int end = ends[rank];
-            for (int start = offsets[rank]; start < end; start += QUERY_BATCH_LENGTH) {
-              outbox
-                  .beginRecord(rank)
-                  .putPackedLongs(keys, start, Math.min(end, start + QUERY_BATCH_LENGTH));
-            }
-          }
-          return new long[] {remainingCount};
-        },
-        (rank, records) ->
-            requests
-                .computeIfAbsent(rank, _ -> new ArrayList<>())
-                .add(records.getBytes(records.getRemaining())), Exchange.Reducer.MAX)[0];
+    long maxCount =
+        exchange
+            .runSuperstep(
+                outbox -> {
+                  // Each worker starts with another destination, so that no receiver gets all
+                  // senders at
+                  // once.
+                  for (int step = 0; step < workerCount; step++) {
+                    int rank = (exchange.getRank() + step) % workerCount;
+                    int end = ends[rank];
+                    for (int start = offsets[rank]; start < end; start += QUERY_BATCH_LENGTH) {
+                      outbox
+                          .beginRecord(rank)
+                          .putPackedLongs(keys, start, Math.min(end, start + QUERY_BATCH_LENGTH));
+                    }
+                  }
+                  return new long[] {remainingCount};
+                },
+                (rank, records) ->
+                    requests
+                        .computeIfAbsent(rank, _ -> new ArrayList<>())
+                        .add(records.getBytes(records.getRemaining())),
+                Exchange.Reducer.MAX)[0];
     if (maxCount == 0) {
       return 0;
     }

@@ -37,7 +37,12 @@ public final class EdgesByWeight {
 
   /** Packs the edges at the indexes {@code order}. The result has no vertex ids. */
   public static EdgesByWeight packEdges(
-      CellLayout layout, int[] sources, int[] targets, long[] weights, long[] edgeIds, int[] order) {
+      CellLayout layout,
+      int[] sources,
+      int[] targets,
+      long[] weights,
+      long[] edgeIds,
+      int[] order) {
     return new EdgesByWeight(
         new PackedCell(
             layout,

@@ -79,7 +79,12 @@ final class CellReducer {
     int[] order = rows.weights().sortOpenRows();
     return new ReducedCell(
         EdgesByWeight.packEdges(
-            topology.layout(), topology.sources(), topology.targets(), rows.weights().weights(), topology.edgeIds(), order),
+            topology.layout(),
+            topology.sources(),
+            topology.targets(),
+            rows.weights().weights(),
+            topology.edgeIds(),
+            order),
         order,
         new BitSet(),
         BigInteger.ZERO);
@@ -184,7 +189,8 @@ final class CellReducer {
   private void relabelEdges() {
     int keptCount = 0;
     for (int start = 0; start < edges.count; start += EdgeBlock.MAX_LENGTH) {
-      keptCount = relabelRows(start, Math.min(edges.count, start + EdgeBlock.MAX_LENGTH), keptCount);
+      keptCount =
+          relabelRows(start, Math.min(edges.count, start + EdgeBlock.MAX_LENGTH), keptCount);
     }
     edges.count = keptCount;
   }

@@ -134,7 +134,8 @@ final class DistributedSets {
   }
 
   /**
-   * Collective: makes a component the giant if it is large enough, after {@link #compressComponents}.
+   * Collective: makes a component the giant if it is large enough, after {@link
+   * #compressComponents}.
    */
   void selectGiant() {
     if (hasGiant()) {
@@ -195,7 +196,9 @@ final class DistributedSets {
     return maxCount > 0;
   }
 
-  /** Collective: queries one slice, and returns the largest {@code remainingCount} of any worker. */
+  /**
+   * Collective: queries one slice, and returns the largest {@code remainingCount} of any worker.
+   */
   private long querySlice(long[] labels, int start, int remainingCount, int step) {
     int count = Math.min(remainingCount, SLICE_LENGTH);
     if (keys.length < count) {
@@ -211,7 +214,9 @@ final class DistributedSets {
     }
     int[] ends = offsets.clone();
     groupQueries(labels, start, count, step, ends);
-    long maxCount = Collectives.answerGroups(exchange, keys, offsets, ends, remainingCount, this::answerQueries);
+    long maxCount =
+        Collectives.answerGroups(
+            exchange, keys, offsets, ends, remainingCount, this::answerQueries);
     for (int offset = 0; offset < count; offset++) {
       labels[start + step * offset] = keys[keyIndexes[offset]];
     }

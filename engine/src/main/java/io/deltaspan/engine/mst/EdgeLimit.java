@@ -22,7 +22,8 @@ record EdgeLimit(long weight, long edgeId) {
     long[] lowest =
         exchange.allReduce(
             new long[] {weight, edgeId},
-            (left, right) -> EdgeRun.isLighter(left[0], left[1], right[0], right[1]) ? left : right);
+            (left, right) ->
+                EdgeRun.isLighter(left[0], left[1], right[0], right[1]) ? left : right);
     return new EdgeLimit(lowest[0], lowest[1]);
   }
 }

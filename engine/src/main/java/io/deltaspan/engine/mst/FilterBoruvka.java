@@ -74,7 +74,13 @@ final class FilterBoruvka {
     scanned = new ScannedEdges(cells, sets);
     selected = new SelectedEdges(cells);
     edges =
-        new PassEdges(exchange, sets, scanned, selected, marks, options.isEnabled(Optimization.COMBINED_CANDIDATES));
+        new PassEdges(
+            exchange,
+            sets,
+            scanned,
+            selected,
+            marks,
+            options.isEnabled(Optimization.COMBINED_CANDIDATES));
     maxGatheredCount = options.baseCaseComponentCount() / 2;
   }
 

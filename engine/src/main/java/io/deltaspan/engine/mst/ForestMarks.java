@@ -46,8 +46,7 @@ final class ForestMarks {
   void writeReducedCell(int slot, ReducedCell cell, PartSink sink) {
     totalWeight.add(cell.forestWeight());
     edgeCount += cell.forestPositions().cardinality();
-    sink.writePart(
-        cellIndexes[slot], ForestPart.encode(cell.collectPositions(bitmaps[slot])));
+    sink.writePart(cellIndexes[slot], ForestPart.encode(cell.collectPositions(bitmaps[slot])));
   }
 
   /** Writes cells whose marks are positions. */

@@ -20,13 +20,14 @@ import java.util.Map;
  * Distributed Borůvka: the minimum spanning forest under the total order (weight, edge id), with
  * edge directions ignored.
  *
- * <p>Each worker first decides most edges of its cells without communication ({@link
- * CellReducer}, then {@link CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided edges stay on
- * that worker. In each {@link BoruvkaRound} it sends one candidate per component to the component's
- * {@link LabelOwners owner}; the owners find the roots by pointer jumping with deduplicated
- * queries, and reply with new labels. So an owner receives at most one record per worker and
- * superstep for a component, however large that component is. After each round a worker drops the
- * edges that close a cycle among its own. The {@link BaseCase} finishes once few components remain.
+ * <p>Each worker first decides most edges of its cells without communication ({@link CellReducer},
+ * then {@link CellContraction}), on power-law graphs helped by {@link HubLevels}. The undecided
+ * edges stay on that worker. In each {@link BoruvkaRound} it sends one candidate per component to
+ * the component's {@link LabelOwners owner}; the owners find the roots by pointer jumping with
+ * deduplicated queries, and reply with new labels. So an owner receives at most one record per
+ * worker and superstep for a component, however large that component is. After each round a worker
+ * drops the edges that close a cycle among its own. The {@link BaseCase} finishes once few
+ * components remain.
  *
  * <p>If the undecided edges may exceed the memory budget, all this runs in passes over ascending
  * ranges of edges ({@link PassLimits}), and {@link MergedLabels} carries the components from each

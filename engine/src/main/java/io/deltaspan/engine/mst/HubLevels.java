@@ -47,15 +47,18 @@ final class HubLevels {
   }
 
   /** Collective. The snapshot must have a hub. */
-  static HubLevels searchHubs(Exchange exchange, SnapshotLayout layout, int slotCount, IntFunction<EdgesByWeight> cellReader) {
+  static HubLevels searchHubs(
+      Exchange exchange,
+      SnapshotLayout layout,
+      int slotCount,
+      IntFunction<EdgesByWeight> cellReader) {
     HubLevels levels = new HubLevels();
     int hubCount = layout.hubCount();
     List<LongArrayList> edgesByLevel =
         Stream.generate(LongArrayList::new).limit(LEVEL_COUNT).toList();
     for (int slot = 0; slot < slotCount; slot++) {
       EdgesByWeight cell = cellReader.apply(slot);
-      levels.sampleEdges(
-          cell, Math.ceilDiv(hubCount, layout.countCells()), edgesByLevel);
+      levels.sampleEdges(cell, Math.ceilDiv(hubCount, layout.countCells()), edgesByLevel);
     }
     levels.limits = exchange.allReduce(levels.limits, HubLevels::selectHeavierLimits);
     long[] connected = new long[Math.ceilDiv(hubCount, Long.SIZE)];

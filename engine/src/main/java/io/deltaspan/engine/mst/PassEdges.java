@@ -57,7 +57,12 @@ final class PassEdges {
   private final int[] batchSlots = new int[BATCH_LENGTH];
 
   PassEdges(
-      Exchange exchange, DistributedSets sets, ScannedEdges scanned, SelectedEdges selected, ForestMarks marks, boolean combinesCandidates) {
+      Exchange exchange,
+      DistributedSets sets,
+      ScannedEdges scanned,
+      SelectedEdges selected,
+      ForestMarks marks,
+      boolean combinesCandidates) {
     this.selected = selected;
     this.marks = marks;
     this.exchange = exchange;
@@ -114,7 +119,9 @@ final class PassEdges {
     }
     mergeGatheredEdges();
     exchange.exchangeRecords(
-        outbox -> selectedTokens.forEach(token -> outbox.beginRecord((int) (token >>> 32)).putInt((int) token)),
+        outbox ->
+            selectedTokens.forEach(
+                token -> outbox.beginRecord((int) (token >>> 32)).putInt((int) token)),
         (_, records) -> {
           while (records.hasRemaining()) {
             selected.selectEdge(scanned.origins[records.getInt()]);
@@ -146,7 +153,8 @@ final class PassEdges {
     for (int row : RadixSort.sortRows(weights, edgeIds)) {
       int offset = GATHERED_WORD_COUNT * row;
       long token = rows[offset + TOKEN];
-      if (components.mergeSets(labels.addLabel(rows[offset + NEIGHBOR]), labels.addLabel(rows[offset + OTHER_END]))
+      if (components.mergeSets(
+              labels.addLabel(rows[offset + NEIGHBOR]), labels.addLabel(rows[offset + OTHER_END]))
           && token >>> 32 == exchange.getRank()) {
         marks.countEdge(weights[row]);
         selected.selectEdge(scanned.origins[(int) token]);

@@ -37,7 +37,10 @@ final class PassLimits {
   private int passCount;
 
   PassLimits(
-      Worker worker, SnapshotLayout layout, int[] cellIndexes, IntFunction<EdgesByWeight> cellReader) {
+      Worker worker,
+      SnapshotLayout layout,
+      int[] cellIndexes,
+      IntFunction<EdgesByWeight> cellReader) {
     exchange = worker.getExchange();
     this.cellReader = cellReader;
     scannedCounts = new int[cellIndexes.length];

@@ -213,10 +213,7 @@ public final class TerminalForest {
               (_, records) -> {
                 while (records.hasRemaining()) {
                   incoming.add(
-                      new Crossing(
-                          records.getVarInt(),
-                          records.getVarInt(),
-                          records.getVarLong()));
+                      new Crossing(records.getVarInt(), records.getVarInt(), records.getVarLong()));
                 }
               },
               (left, right) ->
@@ -281,8 +278,7 @@ public final class TerminalForest {
   private int crossEdge(int slot, int edge, int from) {
     StoredCell cell = cells[slot];
     markIfPrimary(slot, edge);
-    int to =
-        cell.topology().getSource(edge) ^ cell.topology().getTarget(edge) ^ from;
+    int to = cell.topology().getSource(edge) ^ cell.topology().getTarget(edge) ^ from;
     int ghost = to - cell.getLayout().getFirstGhost();
     if (ghost >= 0) {
       long address = cell.getLayout().ghostAddresses()[ghost];

@@ -53,7 +53,11 @@ final class TerminalRegions {
    * Collective: searches the undirected graph of {@code cells}, with each edge's smaller weight.
    */
   TerminalRegions(
-      Worker worker, AssignedSnapshot snapshot, StoredCell[] cells, UnsortedEdges rows, long[] terminalAddresses) {
+      Worker worker,
+      AssignedSnapshot snapshot,
+      StoredCell[] cells,
+      UnsortedEdges rows,
+      long[] terminalAddresses) {
     Exchange exchange = worker.getExchange();
     weightArithmetic = selectArithmetic(exchange, snapshot.layout().weightFormat(), cells, rows);
     WeightFormat format =
@@ -88,9 +92,7 @@ final class TerminalRegions {
             .map(cell -> table.takeDistances(cell.getLayout().cellIndex(), 0))
             .toArray(long[][]::new);
     fetchGhostDistances(
-        exchange,
-        snapshot.rankOfCell(),
-        Arrays.stream(cells).map(StoredCell::getLayout).toList());
+        exchange, snapshot.rankOfCell(), Arrays.stream(cells).map(StoredCell::getLayout).toList());
   }
 
   /** Collective: doubles are added exactly, also those that a search rounds at every addition. */
@@ -119,7 +121,8 @@ final class TerminalRegions {
       convertWeight(rows.weights[edge], length);
       arithmetic.copyDistance(length, 0, lengths, edge);
     }
-    return SearchGraph.build(cell.getLayout(), false, sources, rows.targets, lengths, length.length);
+    return SearchGraph.build(
+        cell.getLayout(), false, sources, rows.targets, lengths, length.length);
   }
 
   /** Stores the distance that an edge of {@code weight} adds. */

@@ -74,7 +74,11 @@ class ForestRunnerTest {
             List.of(),
             LongStream.range(edgeCount, 2L * edgeCount).boxed().collect(Collectors.toSet()));
     TestForests.computeCheckedForest(
-        open, snapshot, 3, 1, TestForests.createOptions(200, 1).withMaxContractedCutShare(maxCutShare));
+        open,
+        snapshot,
+        3,
+        1,
+        TestForests.createOptions(200, 1).withMaxContractedCutShare(maxCutShare));
   }
 
   @ParameterizedTest

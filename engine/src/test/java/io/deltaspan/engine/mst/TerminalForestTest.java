@@ -43,7 +43,8 @@ class TerminalForestTest {
     List<Long> edgeIds = new ArrayList<>();
     for (int cell = 0; cell < snapshot.layout().countCells(); cell++) {
       long[] cellIds = snapshot.getCell(cell).edgeIds();
-      ForestPart.decode(parts.readPart(cell), snapshot.assignCells(1).openReader(), cell).stream().forEach(edge -> edgeIds.add(cellIds[edge]));
+      ForestPart.decode(parts.readPart(cell), snapshot.assignCells(1).openReader(), cell).stream()
+          .forEach(edge -> edgeIds.add(cellIds[edge]));
     }
     assertThat(edgeIds.stream().sorted().toList())
         .as("seed %d", seed)

@@ -56,7 +56,9 @@ final class TestForests {
     LongArrayList markedIds = new LongArrayList();
     for (int cellIndex = 0; cellIndex < snapshot.layout().countCells(); cellIndex++) {
       SortedCell cell = snapshot.getCell(cellIndex);
-      int[] edges = ForestPart.decode(parts.readPart(cellIndex), assigned.openReader(), cellIndex).stream().toArray();
+      int[] edges =
+          ForestPart.decode(parts.readPart(cellIndex), assigned.openReader(), cellIndex).stream()
+              .toArray();
       assertThat(
               Arrays.stream(edges)
                   .filter(edge -> cell.edgeSources()[edge] >= cell.layout().getFirstGhost()))

@@ -167,7 +167,8 @@ class ForestVerifierTest {
     for (int cell = 0; cell < bitmaps.size(); cell++) {
       // The bitmaps are in the order of the weights, as in format version 1.
       parts.writePart(
-          cell, new ByteWriter().putByte(1).putByteArray(bitmaps.get(cell).toByteArray()).toByteArray());
+          cell,
+          new ByteWriter().putByte(1).putByteArray(bitmaps.get(cell).toByteArray()).toByteArray());
     }
     return verifyParts(snapshot, parts, workerCount, seed, budgetBytes);
   }

@@ -7,8 +7,8 @@ import io.deltaspan.format.snapshot.SnapshotReader;
 import java.util.BitSet;
 
 /**
- * The stored forest edges of one cell: a bitmap over the cell's rows. Each forest edge is
- * marked in its primary copy only.
+ * The stored forest edges of one cell: a bitmap over the cell's rows. Each forest edge is marked in
+ * its primary copy only.
  */
 public final class ForestPart {
   /** Until release 0.2.0, the bitmap had the order that {@link #decode} returns. */
@@ -20,7 +20,10 @@ public final class ForestPart {
 
   /** Encodes a bitmap over the positions of all rows. */
   public static byte[] encode(BitSet forestRows) {
-    return new ByteWriter().putByte(FORMAT_VERSION).putByteArray(forestRows.toByteArray()).toByteArray();
+    return new ByteWriter()
+        .putByte(FORMAT_VERSION)
+        .putByteArray(forestRows.toByteArray())
+        .toByteArray();
   }
 
   /**

@@ -87,7 +87,9 @@ public record CellWeights(long[] weights, long @Nullable [] arcCodes, BitSet clo
   /** Returns the positions of the open rows in ascending order of (weight, edge id). */
   public int[] sortOpenRows() {
     int[] order = RadixSort.sortRows(weights);
-    return closed.isEmpty() ? order : Arrays.stream(order).filter(row -> !closed.get(row)).toArray();
+    return closed.isEmpty()
+        ? order
+        : Arrays.stream(order).filter(row -> !closed.get(row)).toArray();
   }
 
   /** Returns the ascending indexes of the arcs that have a {@link #getArcWeight}. */

@@ -249,7 +249,11 @@ final class SplitEncoder {
   /** Takes the cell's longest id for every endpoint, which saves decoding its edges. */
   private SplitPlanner cutForest() {
     PartSource forest = artifacts.openArtifact(result.job().steps().getFirst().artifactId());
-    int[] edges = ForestPart.decode(forest.readPart(split.cell()), SnapshotReader.open(result.cells()), split.cell()).stream().toArray();
+    int[] edges =
+        ForestPart.decode(
+                forest.readPart(split.cell()), SnapshotReader.open(result.cells()), split.cell())
+            .stream()
+            .toArray();
     VertexResolver.NameSource names = result.names();
     int idBytes =
         names == null
