@@ -72,11 +72,11 @@ def result(client):
 
 
 def test_lost_response_creates_no_second_job(client, result, injector):
-    job_count = len(client.list_jobs())
+    job_count = len(client.list_jobs(kind="mst"))
     injector.inject_fault("/jobs/mst", drop_response)
     client.run_mst(result.snapshot)
     assert injector.count_requests("/jobs/mst") >= 2
-    assert len(client.list_jobs()) == job_count + 1
+    assert len(client.list_jobs(kind="mst")) == job_count + 1
 
 
 def test_leaves_paused_node(client, result, injector):
