@@ -24,4 +24,4 @@ Seconds of the second job of each kind, with 500 terminals or depots, on three s
 | `raster-21` | 3.6 | 0.1 | 1.1 |
 
 The target, a depot run and a tree together, is missed on `free_zones`. On `transport`, building the search graph takes a third of the samples and the scan for
-parents and links another third. Both visit the rows by weight, and so miss the cache; the order by id is the next step.
+parents and links another third. Both visit the rows by weight, and so miss the cache; the order by id was [tried next](unsorted-forest.md), and gained only in the first run.
