@@ -14,6 +14,11 @@ package io.deltaspan.engine.deltastepping;
  *     arcs that it scans on a worker
  * @param budgetFactor the budget over the last superstep's mean work. It grows while the workers
  *     are this even
+ * @param maxTightening the largest factor by which waste tightens the limits
+ * @param lookaheadBucketCount how far beyond the threshold an idle worker goes
+ * @param isDamped whether Δ at most halves in a superstep, and grows only while the minimum keeps
+ *     up with it, and whether a visit's limit never falls. A worker at its budget holds the minimum
+ *     and the visits back, which says nothing about Δ
  */
 public record BucketLimits(
     double graphShare,
@@ -22,26 +27,40 @@ public record BucketLimits(
     double visitShare,
     long minArcLimit,
     double budgetShare,
-    double budgetFactor) {
+    double budgetFactor,
+    double maxTightening,
+    int lookaheadBucketCount,
+    boolean isDamped) {
+  /** Without tightening, this bounds the waste. */
+  private static final int DISTRIBUTED_LOOKAHEAD_BUCKET_COUNT = 5;
+
   /** For one source, whose every repeated arc is lost time. */
   public static final BucketLimits SINGLE_SOURCE =
-      new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096, 1.0 / 8, 1.3);
+      new BucketLimits(1.0 / 256, 1.0 / 400, 0.1, 1.0 / 8192, 4096, 1.0 / 8, 1.3, 16, 16, false);
 
   /**
    * For lanes. Larger buckets let a tile's repeated scans hit the cache, and make larger frames.
    */
   public static final BucketLimits LANES =
-      new BucketLimits(1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 288, 1.15);
+      new BucketLimits(
+          1.0 / 16, 1.0 / 200, 0.3, 1.0 / 1024, 100_000, 1.0 / 288, 1.15, 16, 16, false);
 
-  /** Returns these limits with every share of the graph's arcs at least {@code share}. */
-  public BucketLimits raiseShares(double share) {
+  /**
+   * Returns these limits for a search on {@code workerCount} workers, whose barrier costs as much
+   * as {@code barrierShare} of the graph's arcs. The more workers there are, the more of the
+   * repeated work is done by those that would otherwise wait (journal/lane-supersteps.md).
+   */
+  public BucketLimits distributeSearch(int workerCount, double barrierShare) {
     return new BucketLimits(
-        Math.max(graphShare, share),
-        Math.max(repeatShare, share),
+        Math.max(graphShare, barrierShare),
+        Math.max(repeatShare, barrierShare),
         targetWaste,
-        Math.max(visitShare, share),
+        Math.max(visitShare, barrierShare),
         minArcLimit,
         budgetShare,
-        budgetFactor);
+        budgetFactor,
+        Math.max(1, maxTightening / workerCount),
+        workerCount > 1 ? DISTRIBUTED_LOOKAHEAD_BUCKET_COUNT : lookaheadBucketCount,
+        workerCount > 1);
   }
 }

@@ -25,8 +25,6 @@ public final class BucketSchedule {
   /** The tolerated share of repeated arcs in the last supersteps. */
   private static final double TARGET_REPEAT_RATIO = 0.1;
 
-  private static final double MAX_TIGHTENING = 16;
-
   /** How far beyond a cell's progress an update is sent at once, in buckets. */
   private static final double DUE_BUCKET_COUNT = 0.25;
 
@@ -40,6 +38,9 @@ public final class BucketSchedule {
 
   /** With too many repeated arcs, Δ is at most this multiple of the minimum's recent advance. */
   private static final double MAX_ADVANCE_MULTIPLE = 4;
+
+  /** A damped Δ grows only up to this multiple of the minimum's recent advance. */
+  private static final double MAX_GROWTH_MULTIPLE = 6;
 
   private static final long FIRST_ARC_LIMIT = 128;
 
@@ -56,10 +57,12 @@ public final class BucketSchedule {
   private double scannedArcCount;
   private double reachedArcCount;
   private double previousAdvance;
+  private double smoothedAdvance;
   private double tightening = 1;
   private int epoch;
   private double largestEpochDelta;
   private boolean lacksResolution;
+  private boolean wasClamped;
 
   BucketSchedule(WeightFormat format, SearchOptions options, BucketLimits limits) {
     this.limits = limits;
@@ -163,23 +166,31 @@ public final class BucketSchedule {
     double sizeLoad = Math.max(bucketArcCount, smoothedScannedCount / 2) / maxBucketArcCount;
     double load = Math.max(repeatLoad, sizeLoad);
 
+    double previousDelta = delta;
     // delta can exceed largestDistance - minimum by orders of magnitude, so it is clamped to that
     // span before it is scaled.
     long largestDistance = report.getLargestDistance(source);
     if ((load > 1 || report.getLargestVisit(source) >= arcLimit) && largestDistance > minimum) {
       delta = Math.min(delta, arithmetic.toDouble(largestDistance) - arithmetic.toDouble(minimum));
+      // An initial Δ may be wrong by any factor, so its first correction is not damped.
+      previousDelta = wasClamped ? previousDelta : delta;
+      wasClamped = true;
     }
     double advance = arithmetic.toDouble(report.getMinimum(source)) - arithmetic.toDouble(minimum);
     if (repeatLoad > 1) {
       delta = Math.min(delta, MAX_ADVANCE_MULTIPLE * Math.max(advance, previousAdvance));
     }
     previousAdvance = advance;
-
+    smoothedAdvance += (advance - smoothedAdvance) / 4;
     // StrictMath: all workers must compute the same threshold.
-    double factor = Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
+    double nextDelta = delta * Math.min(1 + 1 / tightening, 1 / StrictMath.cbrt(load));
+    if (limits.isDamped()) {
+      boolean mayGrow = delta <= MAX_GROWTH_MULTIPLE * Math.max(advance, smoothedAdvance);
+      nextDelta = Math.max(mayGrow ? nextDelta : Math.min(delta, nextDelta), previousDelta / 2);
+    }
     double smallestDelta =
         arithmetic.isAssociative() ? 0.5 : Math.ulp(arithmetic.toDouble(minimum));
-    delta = Math.clamp(delta * factor, smallestDelta, Double.MAX_VALUE);
+    delta = Math.clamp(nextDelta, smallestDelta, Double.MAX_VALUE);
     lacksResolution = repeatLoad > 1 && minimum > 0 && delta == smallestDelta;
     long minArcLimit =
         (long)
@@ -187,7 +198,8 @@ public final class BucketSchedule {
                 limits.visitShare() * (double) arcCount,
                 FIRST_ARC_LIMIT,
                 (double) limits.minArcLimit());
-    arcLimit = Math.max(minArcLimit, Math.max(arcLimit / 2, 2 * report.getLargestVisit(source)));
+    long keptArcLimit = limits.isDamped() ? arcLimit : arcLimit / 2;
+    arcLimit = Math.max(minArcLimit, Math.max(keptArcLimit, 2 * report.getLargestVisit(source)));
     largestEpochDelta = Math.max(largestEpochDelta, delta);
     if (delta < largestEpochDelta / 2) {
       epoch++;
@@ -199,7 +211,7 @@ public final class BucketSchedule {
   private double computeTightening(long arcCount) {
     double base = Math.max(1, Math.max(reachedArcCount, MIN_WASTE_BASE_SHARE * arcCount));
     double excess = (scannedArcCount - reachedArcCount) / base / limits.targetWaste();
-    return Math.clamp(excess * excess, 1, MAX_TIGHTENING);
+    return Math.clamp(excess * excess, 1, limits.maxTightening());
   }
 
   /** Returns an encoded distance above {@code distance} by {@code width}, and by at least 1. */

@@ -9,8 +9,8 @@ import io.deltaspan.runtime.Optimization;
  * most of whose tentative distances are already final. journal/work-budget.md has the measurements.
  */
 public final class WorkBudget {
-  /** The distances beyond the threshold, in buckets, to which an idle worker looks in turn. */
-  private static final double[] LOOKAHEAD_BUCKETS = {2, 16};
+  /** The distance beyond the threshold, in buckets, to which an idle worker looks first. */
+  private static final int NEAR_BUCKET_COUNT = 2;
 
   /**
    * The largest lower bound of the limit, as a share of the arcs that one search scans on a worker.
@@ -31,6 +31,7 @@ public final class WorkBudget {
 
   private final SearchOptions options;
   private final double meanWorkFactor;
+  private final double[] lookaheadBuckets;
   private final long minArcLimit;
 
   /** The largest share of the graph's arcs on one worker, below which no limit can balance. */
@@ -49,6 +50,7 @@ public final class WorkBudget {
       long arcCount,
       long largestArcCount) {
     this.options = options;
+    lookaheadBuckets = new double[] {NEAR_BUCKET_COUNT, limits.lookaheadBucketCount()};
     meanWorkFactor = limits.budgetFactor();
     // A lower minArcLimit staggers the searches, and the gain from that grows with searchCount.
     double barrierArcCount = (double) options.minArcBudget() / Math.sqrt(searchCount);
@@ -64,14 +66,14 @@ public final class WorkBudget {
   /** Returns the number of passes per superstep. Pass 0 relaxes the open buckets. */
   public int getPassCount() {
     return 1
-        + (options.optimizations().contains(Optimization.LOOKAHEAD) ? LOOKAHEAD_BUCKETS.length : 0);
+        + (options.optimizations().contains(Optimization.LOOKAHEAD) ? lookaheadBuckets.length : 0);
   }
 
   /** Returns the exclusive upper bound on the distances that {@code pass} relaxes. */
   public long getThreshold(int pass, BucketSchedule schedule) {
     return pass == 0
         ? schedule.getThreshold()
-        : schedule.getLookaheadThreshold(LOOKAHEAD_BUCKETS[pass - 1]);
+        : schedule.getLookaheadThreshold(lookaheadBuckets[pass - 1]);
   }
 
   /** Returns the arcs scanned in this superstep at which {@code pass} stops. */

@@ -30,7 +30,8 @@ record LandmarkGraph(
     MultiSourceGraph rows,
     SortedMap<Integer, OwnedCell> cells,
     long detachedPotential,
-    long detachedOffset) {
+    long detachedOffset,
+    boolean directed) {
   /** While the graph is built, and with the lane and the column of one source. */
   static final int BYTES_PER_ROW = 160;
 
@@ -87,17 +88,14 @@ record LandmarkGraph(
         MultiSourceGraph.build(exchange, snapshot.rankOfCell(), graphs, 1, potentialsOfCell),
         cells,
         detachedPotential,
-        detachedOffset);
+        detachedOffset,
+        snapshot.layout().directed());
   }
 
   long getMemoryBytes() {
     return rows.getMemoryBytes()
         + cells.values().stream()
-            .mapToLong(
-                cell ->
-                    (cell.offsets() == cell.potentials() ? 1L : 2L)
-                        * Long.BYTES
-                        * cell.potentials().length)
+            .mapToLong(cell -> (directed ? 2L : 1L) * Long.BYTES * cell.potentials().length)
             .sum();
   }
 

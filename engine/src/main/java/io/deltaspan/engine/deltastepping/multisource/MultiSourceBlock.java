@@ -13,7 +13,7 @@ final class MultiSourceBlock {
   static final int SCRATCH_ROW_COUNT = 64;
 
   /** Shorter rows do not repay the filter's branches. */
-  private static final int MIN_FILTERED_COUNT = 12;
+  static final int MIN_LONG_ROW_LENGTH = 12;
 
   final MultiSourceGraph graph;
   final RowStore store;
@@ -41,17 +41,22 @@ final class MultiSourceBlock {
   /** Few arcs of a long row improve anything, so a cheaper kernel finds them first. */
   final boolean filtersArcs;
 
+  /** See {@link RowStore#blendPriorities}. */
+  private final boolean blendsPriorities;
+
   /** The initial value of every lane. */
   final long ceiling;
 
-  MultiSourceBlock(MultiSourceGraph graph, RowFormat format, long ceiling) {
+  MultiSourceBlock(
+      MultiSourceGraph graph, RowFormat format, long ceiling, boolean blendsPriorities) {
+    this.blendsPriorities = blendsPriorities;
     this.ceiling = ceiling;
     prefetchesHeads = MultiSourceSearch.getPreferredLaneCount(graph) == RowFormat.MAX_LANE_COUNT;
     filtersArcs =
         format.isVectorized()
             && !prefetchesHeads
             && graph.localArcs.countArcs(0, graph.tailCount)
-                >= (long) MIN_FILTERED_COUNT * graph.tailCount;
+                >= (long) MIN_LONG_ROW_LENGTH * graph.tailCount;
     this.graph = graph;
     store = RowStore.create(format, graph.rowCount + SCRATCH_ROW_COUNT);
     queue = new RowQueue(graph.tailCount);
@@ -95,7 +100,7 @@ final class MultiSourceBlock {
   void listArcs(RelaxationList list, RowArcs arcs, int row, int from, int to, long lanes) {
     boolean readsWords = store.format.laneBits() == Long.SIZE;
     int arc = from;
-    if (filtersArcs && to - from >= MIN_FILTERED_COUNT) {
+    if (filtersArcs && to - from >= MIN_LONG_ROW_LENGTH) {
       for (; arc < to; arc += Long.SIZE) {
         if (list.size > RelaxationList.CAPACITY - Long.SIZE) {
           relaxList(list);
@@ -132,6 +137,9 @@ final class MultiSourceBlock {
       int count = store.relaxColumn(list, lane);
       count = graph.tailCount < graph.rowCount ? list.keepRowsBelow(graph.tailCount, count) : count;
       store.findPriorities(list, count, lane);
+      if (blendsPriorities) {
+        store.blendPriorities(list, count);
+      }
       count = graph.hasPotentials() ? addPotentials(list, count) : count;
       prefetchSink += prefetchPairs(queue.states, list, count);
       queue.addRows(list, count);

@@ -36,7 +36,12 @@ public final class MultiSourceGraph {
    * @param crossingCount the arcs that leave their tile
    */
   record Totals(
-      long maxRowCount, long arcCount, long crossingCount, long maxCellSize, long maxArcCount) {}
+      long maxRowCount,
+      long arcCount,
+      long crossingCount,
+      long maxCellSize,
+      long maxArcCount,
+      long rowCount) {}
 
   /** {@code seedRowFinder} implements {@link #findSeedRow}. */
   record Rows(int count, Int2ObjectMap<int[]> rowsOfCell, IntBinaryOperator seedRowFinder) {}
@@ -102,14 +107,16 @@ public final class MultiSourceGraph {
                 countArcs(0, tailCount),
                 Arrays.stream(crossingCounts).asLongStream().sum(),
                 findLargestCell(),
-                countArcs(0, tailCount)),
+                countArcs(0, tailCount),
+                rowCount),
             (left, right) ->
                 new long[] {
                   Math.max(left[0], right[0]),
                   left[1] + right[1],
                   left[2] + right[2],
                   Math.max(left[3], right[3]),
-                  Math.max(left[4], right[4])
+                  Math.max(left[4], right[4]),
+                  left[5] + right[5]
                 });
   }
 

@@ -57,6 +57,7 @@ final class MultiSourceTable implements DistanceTable {
   private final BufferedOutbox earlyUpdates = new BufferedOutbox();
   private final long[] tileBudgets;
   private final double scansPerArc;
+  private final boolean isDistributedWithManyHops;
 
   /** The priority from which the lanes are saturated. */
   private final long capacity;
@@ -82,8 +83,16 @@ final class MultiSourceTable implements DistanceTable {
     scansPerArc =
         graph.hasPotentials() ? 1 : MultiSourceCosts.estimateScansPerArc(format.laneCount());
     this.maxScannedArcCount = maxScannedArcCount;
+    isDistributedWithManyHops =
+        exchange.getWorkerCount() > 1
+            && MultiSourceSearch.getPreferredLaneCount(graph) < RowFormat.MAX_LANE_COUNT;
+    // Only long rows repay the minimum of all lanes, which each improvement then needs.
+    boolean blendsPriorities =
+        isDistributedWithManyHops
+            && graph.getArcCount()
+                >= MultiSourceBlock.MIN_LONG_ROW_LENGTH * graph.totals.rowCount();
     blocks = new MultiSourceBlock[windowSize];
-    Arrays.setAll(blocks, _ -> new MultiSourceBlock(graph, format, ceiling));
+    Arrays.setAll(blocks, _ -> new MultiSourceBlock(graph, format, ceiling, blendsPriorities));
     scannedArcCounts = new long[windowSize];
     list = new RelaxationList(format.layout().getWordCount());
     updates = new RowUpdates(graph, format, ceiling, list);
@@ -97,7 +106,7 @@ final class MultiSourceTable implements DistanceTable {
   }
 
   private long computeTileBudget(int tile) {
-    if (graph.hasPotentials()) {
+    if (graph.hasPotentials() || isDistributedWithManyHops) {
       return Long.MAX_VALUE;
     }
     double arcCount = (double) graph.countTileArcs(tile);
@@ -145,7 +154,8 @@ final class MultiSourceTable implements DistanceTable {
   @Override
   public BucketLimits getBucketLimits() {
     double barrierArcCount = BARRIER_SCAN_COUNT * (exchange.getWorkerCount() - 1);
-    return BucketLimits.LANES.raiseShares(
+    return BucketLimits.LANES.distributeSearch(
+        exchange.getWorkerCount(),
         Math.min(1, barrierArcCount / (1 + scansPerArc * (double) graph.getArcCount())));
   }
 

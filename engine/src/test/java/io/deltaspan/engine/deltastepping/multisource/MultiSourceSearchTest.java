@@ -151,7 +151,7 @@ class MultiSourceSearchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"random, 64, 7, 60", "transport, 16, 8, 130"})
+  @CsvSource({"random, 64, 6, 55", "transport, 16, 7, 105"})
   void scansAnArcFarLessOftenThanOncePerLane(
       String model, int laneCount, int maxScansPerArc, int maxSuperstepCount) {
     GraphGenerator generator = GraphGenerator.create(model, 14, 3);
@@ -168,7 +168,7 @@ class MultiSourceSearchTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LARGE_HUBS, 12", "MEDIUM_HUBS, 6"})
+  @CsvSource({"LARGE_HUBS, 11", "MEDIUM_HUBS, 5"})
   void balancesTheScansOfHubs(SkewedWorkload workload, int maxScansPerArc) {
     TestGraph graph = workload.createGraph(160, 1);
     TestSnapshot snapshot =

@@ -2,6 +2,8 @@ package io.deltaspan.engine.deltastepping.multisource.rows;
 
 import static io.deltaspan.common.LittleEndian.LONG;
 
+import io.deltaspan.format.DistanceLayout;
+
 /**
  * The distances of a block of sources: a row per vertex, and in it a lane per source. With several
  * words, a row has the first word of all lanes, and so on. A subclass stores one lane type. Its
@@ -40,12 +42,16 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   private final int columnLength;
   private final long columnStarts;
 
+  /** A key, and zero in the further words. */
+  private final long[] nearestDistance;
+
   RowStore(RowFormat format, int rowCount, int columnLength) {
     this.format = format;
     this.rowCount = rowCount;
     this.columnLength = columnLength;
     columnStarts = Long.divideUnsigned(-1L, -1L >>> -columnLength);
     wordCount = format.layout().getWordCount();
+    nearestDistance = new long[wordCount];
     wordStride = format.countPaddedLanes();
     rowStride = wordStride * wordCount;
     firstIndex = (RowFormat.CACHE_LINE_BYTES - ARRAY_HEADER_BYTES) * Byte.SIZE / format.laneBits();
@@ -110,6 +116,30 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
 
   /** Sets the priorities of the {@code count} improvements in that column. */
   public abstract void findPriorities(RelaxationList list, int count, int lane);
+
+  /**
+   * Moves each priority halfway to its row's smallest lane. A lane that is behind the others then
+   * catches up with them and shares their scans. Half is the most with which priorities still grow
+   * along a path of two-way arcs.
+   */
+  public final void blendPriorities(RelaxationList list, int count) {
+    DistanceLayout layout = format.layout();
+    DistanceLayout arithmetic = layout.getPriorityLayout();
+    long saturation = format.getSaturation();
+    for (int index = 0; index < count; index++) {
+      int first = findIndex(list.heads[index]);
+      long key = saturation;
+      for (int lane = 0, end = format.laneCount(); lane < end; lane++) {
+        long gain = getElement(first + lane) - key;
+        key += gain & gain >> 63;
+      }
+      nearestDistance[0] = key;
+      long priority = list.priorities[index];
+      double nearest = arithmetic.toDouble(layout.getPriority(nearestDistance, 0));
+      long mean = arithmetic.fromDouble(arithmetic.toDouble(priority) / 2 + nearest / 2);
+      list.priorities[index] = priority < saturation ? Math.min(priority, mean) : priority;
+    }
+  }
 
   /** Returns whether a lane of the first {@code count} rows needs a wider type. */
   public abstract boolean hasSaturatedLane(int count);
