@@ -4,6 +4,7 @@ import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.FlowRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
+import io.deltaspan.tables.schema.LocalFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,7 @@ final class FlowsCommand extends BaseCommand implements Runnable {
             verbatimIds,
             geometry || selectedFormat.equals("geojson"));
     byte[] demands =
-        ListOptions.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
+        LocalFile.readFile(demandFile, input -> input.readNBytes(BodyLimit.DEMANDS.maxBytes + 1));
     Console console = getConsole();
     ProgressListener listener = console.createProgressListener(jobId);
     DeltaspanClient client = createClient();

@@ -2,14 +2,9 @@ package io.deltaspan.cli;
 
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Snapshot;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.tables.schema.IdList;
+import io.deltaspan.tables.schema.LocalFile;
 import io.deltaspan.tables.schema.PairList;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +77,7 @@ final class ListOptions {
     PairList.Options options =
         new PairList.Options(false, columns, skipLineCount, keepTotals, null);
     PairList list =
-        readFile(
+        LocalFile.readFile(
             file,
             input ->
                 PairList.readFile(
@@ -95,21 +90,5 @@ final class ListOptions {
     return new ExportRequest.Pairs(
         Arrays.stream(list.sources()).mapToObj(list.ids()::get).toList(),
         Arrays.stream(list.vertices()).mapToObj(list.ids()::get).toList());
-  }
-
-  /** Reads {@code file}, which may be a pipe. */
-  static <T> T readFile(Path file, ContentReader<T> reader) {
-    try (InputStream input = Files.newInputStream(file)) {
-      return reader.readContent(input);
-    } catch (NoSuchFileException failure) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, file + " does not exist", failure);
-    } catch (IOException failure) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "cannot read " + file + ": " + failure.getMessage(), failure);
-    }
-  }
-
-  interface ContentReader<T> {
-    T readContent(InputStream input) throws IOException;
   }
 }

@@ -18,6 +18,13 @@ public final class DeferredFailures {
     this.exchange = exchange;
   }
 
+  /** Collective: runs a local {@code action}, and throws one worker's failure on all. */
+  public static void runOnAll(Exchange exchange, Runnable action) {
+    DeferredFailures failures = new DeferredFailures(exchange);
+    failures.runAction(0, action);
+    failures.throwFirstFailure();
+  }
+
   /** Runs a local {@code action}, and keeps its failure unless that is {@code UNAVAILABLE}. */
   public void runAction(long order, Runnable action) {
     try {

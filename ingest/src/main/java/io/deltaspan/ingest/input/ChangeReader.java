@@ -8,6 +8,7 @@ import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.format.snapshot.VertexRange;
+import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
@@ -97,8 +98,7 @@ public record ChangeReader(
     LoadRequest request = completeRequest(ownRequest, change);
     ColumnResolver resolver = createResolver(change, ownRequest, baseColumns);
     Exchange exchange = worker.getExchange();
-    ValueOptions options = parseOptions(change, request);
-
+    ValueOptions options = resolver.getValues();
     ParsedInput input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
     if (ownRequest.decimalSeparator() == null
         && Boolean.TRUE.equals(options.decimalComma())
@@ -107,17 +107,10 @@ public record ChangeReader(
       options = parseOptions(change, request.withField("decimal_separator", null));
       input = InputReader.parseFiles(worker, request, resolver, options, context, memory);
     }
-    try {
+    if (change == Change.ADD_EDGES) {
       input.validateRows(null);
-    } catch (DeltaspanException failure) {
-      // Only an edge list can do without its id column.
-      throw change == Change.ADD_EDGES
-          ? failure
-          : new DeltaspanException(
-              failure.getCode(),
-              String.valueOf(failure.getMessage())
-                  .replaceFirst("; to number the edges by row.*", ""),
-              failure);
+    } else {
+      input.validateChangeRows();
     }
     notes.addAll(input.listLayoutNotes(InputReader.MAX_NOTED_FILE_COUNT));
     if (input.getRowCount() == 0) {
@@ -133,7 +126,7 @@ public record ChangeReader(
     validator.validateTable(change);
     WeightFormat format =
         new WeightFormatSelector(exchange, input, options.weights()).selectFormat(notes);
-    ChangeTable table = new ChangeTable(change, format, exchange, input);
+    ChangeTable table = new ChangeTable(change, format, input);
     if (change == Change.ADD_EDGES) {
       collectEdges(request, input, table);
     } else {
@@ -192,7 +185,8 @@ public record ChangeReader(
                       worker.getExchange().checkAborted();
                       ParsedRows rows = parsed.takeChanges(table.format);
                       arcs.inspectRows(chunk, rows, table.format);
-                      table.addSource(chunk, parsed, () -> parsed.getEdgeIds().elements());
+                      table.sources.add(
+                          new KeyedChunk(chunk, parsed, () -> parsed.getEdgeIds().elements()));
                       table.measureWeights(rows.weights());
                       table.measureWeights(rows.reverseWeights());
                       long[] weights = encodeUpdates(parsed, rows, table);
@@ -262,8 +256,9 @@ public record ChangeReader(
                         long[] edgeIds = parsed.getEdgeIds().toLongArray();
                         long[] weights = new long[edgeIds.length];
                         Arrays.fill(weights, ChangeTable.ADDED);
-                        table.addSource(
-                            chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs);
+                        table.sources.add(
+                            new KeyedChunk(
+                                chunk, parsed, memory.store().storeLongs(edgeIds)::readLongs));
                         sink.accept(new long[][] {edgeIds, weights});
                       }));
     }

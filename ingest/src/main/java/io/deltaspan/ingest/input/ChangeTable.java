@@ -3,9 +3,7 @@ package io.deltaspan.ingest.input;
 import io.deltaspan.api.Change;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
-import io.deltaspan.runtime.Collectives;
-import io.deltaspan.runtime.Exchange;
-import io.deltaspan.tables.rows.ParsedChunk;
+import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.tables.schema.ColumnRole;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -16,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +27,6 @@ public final class ChangeTable {
      */
     void routeRows(ChangeTable table, Consumer<Consumer<long[][]>> producer);
   }
-
-  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> edgeIds) {}
 
   /** Replaces the weight of an arc that keeps its old one. */
   public static final long UNCHANGED = -2;
@@ -91,14 +86,14 @@ public final class ChangeTable {
   /** The largest weight in any worker's rows. */
   long maxWeight;
 
-  private final Exchange exchange;
-  private final ParsedInput input;
-  private final List<Source> sources = new ArrayList<>();
+  /** The chunks whose rows name an edge id. */
+  final List<KeyedChunk> sources = new ArrayList<>();
 
-  ChangeTable(Change change, WeightFormat format, Exchange exchange, ParsedInput input) {
+  private final ParsedInput input;
+
+  ChangeTable(Change change, WeightFormat format, ParsedInput input) {
     this.change = change;
     this.format = format;
-    this.exchange = exchange;
     this.input = input;
     rowCount = input.getRowCount();
     columnNames = input.getColumns().listNames();
@@ -112,7 +107,7 @@ public final class ChangeTable {
   /** Streams the ids of this worker's rows for which not {@link #requiresEdge}. */
   public LongStream streamNewIds() {
     return change == Change.ADD_EDGES
-        ? sources.stream().flatMapToLong(source -> Arrays.stream(source.edgeIds.get()))
+        ? sources.stream().flatMapToLong(source -> Arrays.stream(source.keys().get()))
         : vertexRowIds.longStream();
   }
 
@@ -134,24 +129,8 @@ public final class ChangeTable {
     maxWeight = max;
   }
 
-  void addSource(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> edgeIds) {
-    sources.add(new Source(chunk, parsed, edgeIds));
-  }
-
   /** Collective: returns the file and line of the first two rows that have {@code edgeId}. */
   public List<String> locateRows(long edgeId) {
-    List<Collectives.Proposal<String>> found = new ArrayList<>();
-    for (Source source : sources) {
-      long[] ids = source.edgeIds.get();
-      for (int row = 0; row < ids.length && found.size() < 2; row++) {
-        if (ids[row] == edgeId) {
-          found.add(
-              new Collectives.Proposal<>(
-                  input.getFirstRowIndex(source.chunk()) + row,
-                  input.describeLine(source.chunk(), source.parsed().getLineIndex(row))));
-        }
-      }
-    }
-    return Collectives.gatherAll(exchange, found, String.class).stream().limit(2).toList();
+    return input.locateRows(sources, edgeId);
   }
 }

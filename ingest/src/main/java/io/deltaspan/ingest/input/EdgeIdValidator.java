@@ -3,9 +3,7 @@ package io.deltaspan.ingest.input;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.Hashing;
-import io.deltaspan.ingest.input.InputPlan.Chunk;
-import io.deltaspan.runtime.Collectives;
-import io.deltaspan.runtime.Collectives.Proposal;
+import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.rows.ParsedChunk;
@@ -14,11 +12,10 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Checks that the values of the edge_id column are unique across all workers. */
-record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
+record EdgeIdValidator(Exchange exchange, ParsedInput input) {
   private static final long NONE = -1;
 
   /** Throws, on all workers, for the smallest duplicated id, naming its first two rows. */
@@ -30,7 +27,14 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
     long edgeId =
         Reductions.minValue(exchange, findSmallestDuplicate() - Long.MIN_VALUE) + Long.MIN_VALUE;
     if (edgeId != NONE) {
-      List<String> rows = Collectives.gatherAll(exchange, findFirstTwoRows(edgeId), String.class);
+      List<KeyedChunk> chunks = new ArrayList<>();
+      input
+          .getOwnChunks()
+          .forEach(
+              (chunk, parsed) ->
+                  chunks.add(
+                      new KeyedChunk(chunk, parsed, () -> parsed.getEdgeIds().toLongArray())));
+      List<String> rows = input.locateRows(chunks, edgeId);
       throw createError(
           rows.get(1)
               + ": duplicate edge_id "
@@ -43,6 +47,7 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
 
   /** Proves uniqueness without moving the ids in the common case of a table sorted by them. */
   private boolean areIdsIncreasing() {
+    int chunkCount = input.getChunkCount();
     long[] bounds = new long[2 * chunkCount + 1];
     int unsortedFlagIndex = 2 * chunkCount;
     Arrays.fill(bounds, NONE);
@@ -100,18 +105,5 @@ record EdgeIdValidator(Exchange exchange, ParsedInput input, int chunkCount) {
         .mapToLong(i -> ids[i])
         .findFirst()
         .orElse(NONE);
-  }
-
-  private List<Proposal<String>> findFirstTwoRows(long edgeId) {
-    List<Proposal<String>> rows = new ArrayList<>();
-    for (Map.Entry<Chunk, ParsedChunk> entry : input.getOwnChunks().entrySet()) {
-      LongArrayList ids = entry.getValue().getEdgeIds();
-      for (int row = 0; row < ids.size() && rows.size() < 2; row++) {
-        if (ids.getLong(row) == edgeId) {
-          rows.add(input.proposeRow(entry.getKey(), row));
-        }
-      }
-    }
-    return rows;
   }
 }

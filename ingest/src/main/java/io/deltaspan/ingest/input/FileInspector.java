@@ -169,9 +169,7 @@ final class FileInspector implements AutoCloseable {
               sizes.add(sizeBytes);
             });
     boolean isDecoded = ParallelGzip.decodeFile(exchange, file, firstBit.get(), cutter::write);
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(0, cutter::finishText);
-    failures.throwFirstFailure();
+    DeferredFailures.runOnAll(exchange, cutter::finishText);
     List<int[]> sizesOfRank =
         Collectives.gatherAll(
             exchange, List.of(new Proposal<>(exchange.getRank(), sizes.toIntArray())), int[].class);

@@ -52,16 +52,11 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     }
     if (text.isPresent()) {
       refuseStrayRows(this::locateRowWithTextCount);
+      notes.add(
+          text.get().describe()
+              + " is not an integer of 64 bits in plain digits, so all vertex ids are text");
     }
-    text.ifPresent(
-        id ->
-            notes.add(
-                id.describe()
-                    + " is not an integer of 64 bits in plain digits, so all vertex ids are text"));
-    refuseCommentedRows();
-    checkMissingValues();
-    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
-    names.findRespelledId().ifPresent(this::reportSpellings);
+    NameDictionary names = collectNames(chunks, store);
     names.assignKeys(chunks);
     return names;
   }
@@ -76,21 +71,16 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     TextIds textIds = base.textIds();
     List<EndpointColumns> chunks = prepareChunks(normalize);
     if (textIds == null) {
-      locateFirst(EndpointColumns::findText)
-          .filter(_ -> option != IdType.INTEGER)
-          .ifPresent(
-              id -> {
-                throw createError(
-                    id.describe()
-                        + " is text, but the vertex ids of the base snapshot are integers");
-              });
+      Optional<Located> text = locateFirst(EndpointColumns::findText);
+      if (text.isPresent() && option != IdType.INTEGER) {
+        throw createError(
+            text.get().describe()
+                + " is text, but the vertex ids of the base snapshot are integers");
+      }
       convertToIntegers(chunks);
       return;
     }
-    refuseCommentedRows();
-    checkMissingValues();
-    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
-    names.findRespelledId().ifPresent(this::reportSpellings);
+    NameDictionary names = collectNames(chunks, store);
     table.mayHaveOtherSpellings = !names.isNormalized() || !textIds.normalized();
     for (EndpointColumns chunk : chunks) {
       chunk.forEachName(
@@ -236,9 +226,13 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
     return escaped.equals(id) ? "" : " = " + quoteText(escaped);
   }
 
-  /** Among text ids, a line such as {@code #12,#13,5} may be a row, and must not vanish. */
-  private void refuseCommentedRows() {
+  private NameDictionary collectNames(List<EndpointColumns> chunks, SpillStore store) {
+    // Among text ids, a line such as #12,#13,5 may be a row, and must not vanish.
     input.refuseFirstLine((_, parsed) -> parsed.getFirstCommentedRow(), COMMENTED_ROW_CAUSE);
+    checkMissingValues();
+    NameDictionary names = NameDictionary.collectNames(worker, store, chunks);
+    names.findRespelledId().ifPresent(this::reportSpellings);
+    return names;
   }
 
   private Optional<Located> locateFirst(Function<EndpointColumns, Optional<Name>> finder) {
@@ -254,7 +248,7 @@ record IdTypeSelector(Worker worker, ParsedInput input, IdType option, List<Stri
               ? finder.apply(entry.getValue().getEndpoints())
               : Optional.empty();
       if (name.isPresent()) {
-        Proposal<String> row = input.proposeRow(entry.getKey(), name.get().row());
+        Proposal<String> row = input.proposeRow(entry.getKey(), entry.getValue(), name.get().row());
         rows.add(new Proposal<>(row.order(), new Located(row.value(), name.get())));
         break;
       }

@@ -48,9 +48,8 @@ record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
             .filter(rank -> nodeIdOfRank[rank] == nodeId)
             .toArray();
     long[] ownDigests = new long[files.size() * nodeIds.length];
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(
-        0,
+    DeferredFailures.runOnAll(
+        exchange,
         () -> {
           for (int index = 0; index < files.size(); index++) {
             var file = files.get(index).openContent(context);
@@ -63,7 +62,6 @@ record ImportCopyValidator(Exchange exchange, InputReader.NodeContext context) {
             }
           }
         });
-    failures.throwFirstFailure();
     long[] digests = exchange.allReduce(ownDigests, Exchange.Reducer.SUM);
     for (int index = 0; index < digests.length; index++) {
       int nodeIndex = index % nodeIds.length;

@@ -30,16 +30,14 @@ record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeCon
         ShardedImports.hasAbsentShards(firstFiles)
             ? ShardedImports.mergeListings(gatherListings())
             : firstFiles;
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(
-        0,
+    DeferredFailures.runOnAll(
+        exchange,
         () -> {
           requireSameListing(files);
           files.stream()
               .filter(file -> file.nodeIds() == null || file.nodeIds().contains(getNodeId()))
               .forEach(this::recordVersion);
         });
-    failures.throwFirstFailure();
     return files;
   }
 
@@ -64,28 +62,28 @@ record ImportListing(Exchange exchange, LoadRequest request, InputReader.NodeCon
 
   private List<ShardedImports.Listing> gatherListings() {
     List<Proposal<ShardedImports.Listing>> proposals = new ArrayList<>();
-    DeferredFailures failures = new DeferredFailures(exchange);
-    if (isFirstWorkerOfNode()) {
-      failures.runAction(
-          0,
-          () -> {
-            List<SourceFile> files = listOwnFiles();
-            files.forEach(this::recordVersion);
-            long[] versions =
-                files.stream()
-                    .mapToLong(
-                        file ->
-                            file.uploads() != null
-                                ? 0
-                                : context.importVersions().computeDigest(file.name()))
-                    .toArray();
-            proposals.add(
-                new Proposal<>(
-                    exchange.getRank(), new ShardedImports.Listing(getNodeId(), files, versions)));
-          });
-    }
-    failures.throwFirstFailure();
+    DeferredFailures.runOnAll(
+        exchange,
+        () -> {
+          if (isFirstWorkerOfNode()) {
+            proposals.add(new Proposal<>(exchange.getRank(), createOwnListing()));
+          }
+        });
     return Collectives.gatherAll(exchange, proposals, ShardedImports.Listing.class);
+  }
+
+  private ShardedImports.Listing createOwnListing() {
+    List<SourceFile> files = listOwnFiles();
+    files.forEach(this::recordVersion);
+    long[] versions =
+        files.stream()
+            .mapToLong(
+                file ->
+                    file.uploads() != null
+                        ? 0
+                        : context.importVersions().computeDigest(file.name()))
+            .toArray();
+    return new ShardedImports.Listing(getNodeId(), files, versions);
   }
 
   /** The first worker of each node lists its own directories, which may have other parts. */

@@ -99,7 +99,7 @@ final class InputColumns {
   /** Returns what a derivation must know to read a table like these files. */
   BaseColumns describeBase(List<String> option) {
     Map<ColumnRole, List<String>> listsByRole = new EnumMap<>(ColumnRole.class);
-    groupNames((layout, index) -> layout.header().isEmpty() ? "" : layout.header().get(index))
+    groupNames(FileLayout::getColumnName)
         .forEach(
             (role, names) ->
                 listsByRole.put(role, names.stream().limit(MAX_LISTED_NAME_COUNT).toList()));
@@ -195,9 +195,7 @@ final class InputColumns {
 
   /** The last column of an export may state the weights' format, and is not ignored. */
   private static String describeColumn(FileLayout layout, int index, AttributeColumns attributes) {
-    if (layout.roles().get(index) == ColumnRole.IGNORED
-        && !layout.header().isEmpty()
-        && attributes.hasName(layout.header().get(index))) {
+    if (layout.isAttribute(index, attributes)) {
       return "";
     }
     if (index == layout.roles().size() - 1
@@ -205,7 +203,7 @@ final class InputColumns {
         && (ExportHeader.marksDoubles(layout) || ExportHeader.marksFixedPoint(layout))) {
       return "";
     }
-    String name = layout.header().isEmpty() ? "" : layout.header().get(index);
+    String name = layout.getColumnName(index);
     return name.isEmpty() ? "column " + (index + 1) : InvalidRowException.quoteText(name);
   }
 

@@ -95,9 +95,7 @@ public final class InputDigester {
     long[] words = new long[Math.ceilDiv(firstBlocks[files.size()], Long.SIZE)];
     digestOfBlock.keySet().forEach(block -> words[block / Long.SIZE] |= 1L << block);
     BitSet hashedBlocks = BitSet.valueOf(exchange.allReduce(words, Exchange.Reducer.SUM));
-    DeferredFailures failures = new DeferredFailures(exchange);
-    failures.runAction(0, () -> hashOtherBlocks(hashedBlocks));
-    failures.throwFirstFailure();
+    DeferredFailures.runOnAll(exchange, () -> hashOtherBlocks(hashedBlocks));
     long[] sum =
         digestOfBlock.values().stream()
             .reduce(new long[ContentDigest.WORD_COUNT], ContentDigest::addWords);

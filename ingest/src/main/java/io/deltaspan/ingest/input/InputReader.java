@@ -88,7 +88,7 @@ public final class InputReader {
     boolean directed = input.resolveDirected(request.directed());
     columns.validatePartitions(request, resolver, directed);
     if (columns.hasEdgeIds()) {
-      new EdgeIdValidator(exchange, input, input.getChunkCount()).validateUniqueness();
+      new EdgeIdValidator(exchange, input).validateUniqueness();
     }
     List<String> notes = input.listLayoutNotes(MAX_NOTED_FILE_COUNT);
     NotationValidator notations = new NotationValidator(input, options);

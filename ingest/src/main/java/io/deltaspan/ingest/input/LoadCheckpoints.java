@@ -121,8 +121,8 @@ public final class LoadCheckpoints {
     memory.reserveCapacity(0, stored.edgeCount());
     List<EdgeChunk> chunks = new ArrayList<>();
     List<EdgeChunk> skippedRows = new ArrayList<>();
-    readParts(worker, parts, 0, stored.edgePartCount(), EDGES)
-        .forEachRemaining(
+    streamParts(worker, parts, 0, stored.edgePartCount(), EDGES)
+        .forEachOrdered(
             input -> {
               while (input.hasRemaining()) {
                 List<long[]> columns =
@@ -140,7 +140,8 @@ public final class LoadCheckpoints {
                 exchange,
                 memory.store(),
                 seed,
-                readParts(worker, parts, stored.edgePartCount(), stored.namePartCount(), NAMES));
+                streamParts(worker, parts, stored.edgePartCount(), stored.namePartCount(), NAMES)
+                    .iterator());
     return new LoadedEdges(
         chunks,
         skippedRows,
@@ -195,11 +196,6 @@ public final class LoadCheckpoints {
       worker.writePart(partIndex++, part.encode());
     }
     return Math.toIntExact(Arrays.stream(counts).sum());
-  }
-
-  private static Iterator<ByteReader> readParts(
-      Worker worker, PartSource parts, int firstPart, int partCount, String section) {
-    return streamParts(worker, parts, firstPart, partCount, section).iterator();
   }
 
   /** A worker reads a range of parts, which with the same workers is about what it wrote. */

@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.values.InvalidRowException.createError;
+
 import io.deltaspan.api.LoadPreview;
 import io.deltaspan.api.LoadPreviewRequest;
 import io.deltaspan.api.LoadRequest;
@@ -16,7 +18,6 @@ import io.deltaspan.tables.rows.ParsedRows;
 import io.deltaspan.tables.rows.WeightRange;
 import io.deltaspan.tables.schema.ColumnNames;
 import io.deltaspan.tables.schema.ColumnResolver;
-import io.deltaspan.tables.schema.ColumnRole;
 import io.deltaspan.tables.schema.FileLayout;
 import io.deltaspan.tables.schema.FileLayout.Dialect;
 import io.deltaspan.tables.schema.HeadLine;
@@ -144,8 +145,7 @@ public final class LoadPreviewer {
       IdTypeSelector.refuseStrayRows(count -> Optional.ofNullable(rowsByTextCount.get(count)));
     }
     if (firstCommentedRow != null && (hasTextIds || idType == IdType.TEXT)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, firstCommentedRow + ": " + IdTypeSelector.COMMENTED_ROW_CAUSE);
+      throw createError(firstCommentedRow + ": " + IdTypeSelector.COMMENTED_ROW_CAUSE);
     }
   }
 
@@ -240,15 +240,13 @@ public final class LoadPreviewer {
                 index ->
                     new LoadPreview.Column(
                         layout.header().isEmpty() ? null : layout.header().get(index),
-                        layout.roles().get(index) == ColumnRole.IGNORED
-                                && !layout.header().isEmpty()
-                                && options.attributes().hasName(layout.header().get(index))
+                        layout.isAttribute(index, options.attributes())
                             ? "attribute"
                             : layout.roles().get(index).getName()))
             .toList(),
         skippedLines,
         edges,
-        layout.notes().stream().map(note -> note.format(file.getName())).toList());
+        layout.formatNotes(file.getName()));
   }
 
   private static LoadPreview.SkippedLine describeLine(HeadLine line, FileLayout layout) {
@@ -276,15 +274,14 @@ public final class LoadPreviewer {
       throw ParsedInput.createRowError(file.getName(), layout, 0, chunk);
     }
     IntFunction<String> locator =
-        row -> ParsedInput.describeLine(file.getName(), layout, chunk.getLineIndex(row));
+        row -> layout.describeLine(file.getName(), chunk.getLineIndex(row));
     if (chunk.endsInsideRow() && !Boolean.TRUE.equals(request.allowMissingNewline())) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
+      throw createError(
           locator.apply(chunk.getRowCount() - 1) + ": " + InputScanner.MISSING_NEWLINE_CAUSE);
     }
     if (firstCommentedRow == null && chunk.getFirstCommentedRow().isPresent()) {
       firstCommentedRow =
-          ParsedInput.describeLine(file.getName(), layout, chunk.getFirstCommentedRow().getAsInt());
+          layout.describeLine(file.getName(), chunk.getFirstCommentedRow().getAsInt());
     }
     parts.add(new InputColumns.Part(file.getName(), layout, chunk.getRowCount() > 0));
     EndpointColumns endpoints = chunk.getEndpoints();

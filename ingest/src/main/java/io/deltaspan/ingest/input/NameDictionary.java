@@ -92,8 +92,7 @@ public final class NameDictionary {
             }
           },
           (_, records) -> dictionary.addNames(records.getBytes(records.getRemaining())));
-      long[] collisions = {dictionary.hasCollision ? 1 : 0};
-      if (exchange.allReduce(collisions, Exchange.Reducer.MAX)[0] == 0) {
+      if (!Reductions.matchAny(exchange, dictionary.hasCollision)) {
         return dictionary;
       }
     }

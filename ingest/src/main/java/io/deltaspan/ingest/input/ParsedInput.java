@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ final class ParsedInput {
 
   /** Finds the index of a row, or of a line, in one chunk. */
   interface Finder extends BiFunction<Chunk, ParsedChunk, OptionalInt> {}
+
+  /** An own chunk and the id of each of its rows, which outlast the removal of its columns. */
+  record KeyedChunk(Chunk chunk, ParsedChunk parsed, Supplier<long[]> keys) {}
 
   private final Exchange exchange;
 
@@ -109,9 +113,23 @@ final class ParsedInput {
   }
 
   /** Proposes the file and line of a row of an own chunk, ordered by its index in the input. */
-  Proposal<String> proposeRow(Chunk chunk, int row) {
-    int lineIndex = Objects.requireNonNull(ownChunks.get(chunk)).getLineIndex(row);
-    return new Proposal<>(getFirstRowIndex(chunk) + row, describeLine(chunk, lineIndex));
+  Proposal<String> proposeRow(Chunk chunk, ParsedChunk parsed, int row) {
+    return new Proposal<>(
+        getFirstRowIndex(chunk) + row, describeLine(chunk, parsed.getLineIndex(row)));
+  }
+
+  /** Collective: returns the file and line of the first two rows that have {@code key}. */
+  List<String> locateRows(List<KeyedChunk> chunks, long key) {
+    List<Proposal<String>> rows = new ArrayList<>();
+    for (KeyedChunk each : chunks) {
+      long[] keys = each.keys().get();
+      for (int row = 0; row < keys.length && rows.size() < 2; row++) {
+        if (keys[row] == key) {
+          rows.add(proposeRow(each.chunk(), each.parsed(), row));
+        }
+      }
+    }
+    return Collectives.gatherAll(exchange, rows, String.class).stream().limit(2).toList();
   }
 
   /**
@@ -159,21 +177,14 @@ final class ParsedInput {
   }
 
   /** Names the file and the line, or the row of a Parquet file, at {@code lineIndex} of a chunk. */
-  String describeLine(Chunk chunk, int lineIndex) {
-    return describeLine(
-        getFile(chunk).getName(), getLayout(chunk), countLinesBefore(chunk) + lineIndex);
+  private String describeLine(Chunk chunk, int lineIndex) {
+    return getLayout(chunk)
+        .describeLine(getFile(chunk).getName(), countLinesBefore(chunk) + lineIndex);
   }
 
   /** Counts the lines of a chunk's file between the preamble and the chunk. */
   private long countLinesBefore(Chunk chunk) {
     return lineOffsets[chunk.index()] - lineOffsets[plan.getFirstChunkIndex(chunk.fileIndex())];
-  }
-
-  static String describeLine(String fileName, FileLayout layout, long dataLineIndex) {
-    long number = 1 + layout.preambleLineCount() + dataLineIndex;
-    return layout.dialect() == Dialect.PARQUET
-        ? fileName + ", row " + number
-        : InvalidRowException.describeLine(fileName, number);
   }
 
   /** Throws, on all workers, for the first bad row or truncated file. */
@@ -212,6 +223,23 @@ final class ParsedInput {
     }
   }
 
+  /** Also rewords the errors of the parsers, which assume an edge list. */
+  void validateRows(String pattern, String replacement) {
+    try {
+      validateRows(null);
+    } catch (DeltaspanException failure) {
+      throw new DeltaspanException(
+          failure.getCode(),
+          String.valueOf(failure.getMessage()).replaceFirst(pattern, replacement),
+          failure);
+    }
+  }
+
+  /** Validates a table that, unlike an edge list, cannot do without its id column. */
+  void validateChangeRows() {
+    validateRows("; to number the edges by row.*", "");
+  }
+
   /**
    * Returns the error at which {@code parsed} stopped. It starts {@code lineOffset} lines after the
    * preamble.
@@ -219,7 +247,7 @@ final class ParsedInput {
   static DeltaspanException createRowError(
       String fileName, FileLayout layout, long lineOffset, ParsedChunk parsed) {
     long lineIndex = lineOffset + parsed.getLineCount();
-    String message = describeLine(fileName, layout, lineIndex) + ": " + parsed.getError();
+    String message = layout.describeLine(fileName, lineIndex) + ": " + parsed.getError();
     // The first row may be a title, a row of units or an underline, which no rule skips.
     // Without a header, an earlier title may have passed as a row of text ids.
     boolean mayPrecedeRows =
@@ -310,11 +338,7 @@ final class ParsedInput {
   List<String> listLayoutNotes(int maxFileCount) {
     List<List<String>> notesByFile =
         IntStream.range(0, plan.getFileCount())
-            .mapToObj(
-                fileIndex ->
-                    plan.getLayout(fileIndex).notes().stream()
-                        .map(note -> note.format(plan.getFile(fileIndex).getName()))
-                        .toList())
+            .mapToObj(index -> plan.getLayout(index).formatNotes(plan.getFile(index).getName()))
             .filter(notes -> !notes.isEmpty())
             .toList();
     List<String> notes = new ArrayList<>();

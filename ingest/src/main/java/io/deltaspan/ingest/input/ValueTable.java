@@ -2,16 +2,15 @@ package io.deltaspan.ingest.input;
 
 import io.deltaspan.api.Change;
 import io.deltaspan.api.LoadRequest;
-import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.SpillStore;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.format.WeightFormat;
+import io.deltaspan.ingest.input.ParsedInput.KeyedChunk;
 import io.deltaspan.ingest.partition.LoadMemory;
 import io.deltaspan.runtime.Collectives;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Worker;
 import io.deltaspan.tables.rows.EndpointColumns;
-import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.WeightReader;
 import io.deltaspan.tables.schema.AttributeColumns;
 import io.deltaspan.tables.schema.ColumnResolver;
@@ -23,7 +22,6 @@ import io.deltaspan.tables.values.IdType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +41,10 @@ public final class ValueTable {
     void handleChunk(long firstRowIndex, long[] keys, long[][] values);
   }
 
-  private record Source(InputPlan.Chunk chunk, ParsedChunk parsed, Supplier<long[]> keys) {}
-
   private final Exchange exchange;
   private final ParsedInput input;
   private final AttributeColumns attributes;
-  private final List<Source> sources = new ArrayList<>();
+  private final List<KeyedChunk> sources = new ArrayList<>();
   private long firstEdgeId;
 
   private ValueTable(Exchange exchange, ParsedInput input, AttributeColumns attributes) {
@@ -94,7 +90,7 @@ public final class ValueTable {
         .forEach(
             (chunk, parsed) ->
                 table.sources.add(
-                    new Source(
+                    new KeyedChunk(
                         chunk,
                         parsed,
                         hasIds
@@ -138,7 +134,7 @@ public final class ValueTable {
             base.layout().directed());
     ParsedInput input =
         InputReader.parseFiles(worker, selected, resolver, options, context, memory);
-    validateRows(input, "; to number the edges by row.*", "");
+    input.validateChangeRows();
     return collectAttributes(worker.getExchange(), input, options, memory.store(), false);
   }
 
@@ -162,7 +158,7 @@ public final class ValueTable {
     ColumnResolver resolver = PointColumnResolver.forVertices(selected.columns());
     ParsedInput input =
         InputReader.parseFiles(worker, selected, resolver, resolver.getValues(), context, memory);
-    validateRows(input, "(?<=: |the )source\\b", "vertex");
+    input.validateRows("(?<=: |the )source\\b", "vertex");
     boolean anyNotation = IdType.parse(request.idType()) == IdType.INTEGER;
     if (textSeed == null) {
       input.refuseFirstRow(
@@ -189,21 +185,10 @@ public final class ValueTable {
                 ids.convertToKeys(textSeed);
               }
               table.sources.add(
-                  new Source(chunk, parsed, () -> ids.getColumn(ColumnRole.SOURCE).toLongArray()));
+                  new KeyedChunk(
+                      chunk, parsed, () -> ids.getColumn(ColumnRole.SOURCE).toLongArray()));
             });
     return table;
-  }
-
-  /** Rewords the errors of the parsers, which assume an edge list. */
-  private static void validateRows(ParsedInput input, String pattern, String replacement) {
-    try {
-      input.validateRows(null);
-    } catch (DeltaspanException failure) {
-      throw new DeltaspanException(
-          failure.getCode(),
-          String.valueOf(failure.getMessage()).replaceFirst(pattern, replacement),
-          failure);
-    }
   }
 
   public List<String> getNames() {
@@ -222,7 +207,7 @@ public final class ValueTable {
 
   /** Streams the keys of each own chunk. */
   public Stream<long[]> streamKeys() {
-    return sources.stream().map(source -> source.keys.get());
+    return sources.stream().map(source -> source.keys().get());
   }
 
   /** Streams the extremes of {@code attribute} in each own chunk. */
@@ -230,36 +215,34 @@ public final class ValueTable {
     return sources.stream()
         .map(
             source ->
-                source.parsed.getAttributeReaders().get(attribute).getColumn().getMaxMantissas());
+                source.parsed().getAttributeReaders().get(attribute).getColumn().getMaxMantissas());
   }
 
   /** Removes the own rows. Each column is in its one of {@code formats}, which must fit it. */
   public void takeRows(List<WeightFormat> formats, ChunkHandler handler) {
-    for (Source source : sources) {
+    for (KeyedChunk source : sources) {
       exchange.checkAborted();
       long[][] values = new long[formats.size()][];
       for (int attribute = 0; attribute < values.length; attribute++) {
-        WeightReader reader = source.parsed.getAttributeReaders().get(attribute);
+        WeightReader reader = source.parsed().getAttributeReaders().get(attribute);
         long[] column = reader.getColumn().encodeWeights(formats.get(attribute));
         reader.getNegativeRows().stream().forEach(row -> column[row] |= Long.MIN_VALUE);
-        values[attribute] = Arrays.copyOf(column, source.parsed.getRowCount());
-        if (source.parsed.getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN) {
+        values[attribute] = Arrays.copyOf(column, source.parsed().getRowCount());
+        if (source.parsed().getAttributeColumns()[attribute] == AttributeColumns.NO_COLUMN) {
           Arrays.fill(values[attribute], ABSENT);
         }
       }
-      handler.handleChunk(input.getFirstRowIndex(source.chunk), source.keys.get(), values);
+      handler.handleChunk(input.getFirstRowIndex(source.chunk()), source.keys().get(), values);
     }
   }
 
   /** Collective: returns the file and line of the row at {@code rowIndex} of the whole table. */
   public String locateRow(long rowIndex) {
     List<Collectives.Proposal<String>> found = new ArrayList<>();
-    for (Source source : sources) {
-      long row = rowIndex - input.getFirstRowIndex(source.chunk);
-      if (row >= 0 && row < source.parsed.getRowCount()) {
-        found.add(
-            new Collectives.Proposal<>(
-                0, input.describeLine(source.chunk, source.parsed.getLineIndex((int) row))));
+    for (KeyedChunk source : sources) {
+      long row = rowIndex - input.getFirstRowIndex(source.chunk());
+      if (row >= 0 && row < source.parsed().getRowCount()) {
+        found.add(input.proposeRow(source.chunk(), source.parsed(), (int) row));
       }
     }
     return Collectives.selectFirst(exchange, found, String.class).orElseThrow().value();

@@ -5,6 +5,7 @@ import static io.deltaspan.tables.values.InvalidRowException.createError;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.WeightSpan;
 import io.deltaspan.runtime.Exchange;
+import io.deltaspan.runtime.Reductions;
 import io.deltaspan.tables.rows.ParsedChunk;
 import io.deltaspan.tables.rows.WeightColumn;
 import io.deltaspan.tables.rows.WeightRange;
@@ -58,7 +59,7 @@ record WeightFormatSelector(Exchange exchange, ParsedInput input, WeightOptions 
               .sum();
     }
     WeightRange range = new WeightRange(exchange.allReduce(maxMantissas, Exchange.Reducer.MAX));
-    roundedCount = exchange.allReduce(new long[] {roundedCount}, Exchange.Reducer.SUM)[0];
+    roundedCount = Reductions.sumValue(exchange, roundedCount);
     if (roundedCount > 0) {
       notes.add(
           "rounded %d weight(s) to %d decimal(s)"

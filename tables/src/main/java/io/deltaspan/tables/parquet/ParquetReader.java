@@ -198,24 +198,19 @@ public final class ParquetReader implements AutoCloseable {
     ParsedChunk output = new ParsedChunk(layout, options, slice.rowCount());
     output.setLineCount(slice.rowCount());
     for (int column = 0; column < layout.roles().size(); column++) {
-      int columnIndex = column;
       DeclinedColumn declined = output.getDeclinedColumn(column);
       ColumnRole role = layout.roles().get(column);
       if (role != ColumnRole.IGNORED) {
-        requireRowCount(
-            translateFailures(() -> readColumn(slice, columnIndex, role, output)), slice, output);
+        requireRowCount(readColumn(slice, column, role, output), slice, output);
       } else if (declined != null && !provesKind(declined, slice, column)) {
         var _ =
-            translateFailures(
-                () ->
-                    readChunk(
-                        slice,
-                        columnIndex,
-                        values -> {
-                          ParquetColumnReader.validateValues(
-                              declined, values, slice.firstRow(), output);
-                          return 0;
-                        }));
+            readChunk(
+                slice,
+                column,
+                values -> {
+                  ParquetColumnReader.validateValues(declined, values, slice.firstRow(), output);
+                  return 0;
+                });
       }
     }
     int[] attributeColumns = output.getAttributeColumns();
@@ -225,10 +220,7 @@ public final class ParquetReader implements AutoCloseable {
         ParquetColumnReader values =
             new ParquetColumnReader(
                 ColumnRole.WEIGHT, output, output.getAttributeReaders().get(attribute));
-        requireRowCount(
-            translateFailures(() -> readColumn(slice, column, ColumnRole.WEIGHT, values)),
-            slice,
-            output);
+        requireRowCount(readColumn(slice, column, ColumnRole.WEIGHT, values), slice, output);
       }
     }
     if (ExportHeader.isUpdate(layout) && !output.getMissingRows().isEmpty()) {
@@ -255,12 +247,8 @@ public final class ParquetReader implements AutoCloseable {
   private void markVertexRows(Slice slice, ParsedChunk output) {
     ParsedChunk ids = createIdChunk();
     ids.setLineCount(slice.rowCount());
-    var _ =
-        translateFailures(
-            () -> readColumn(slice, ExportHeader.SOURCE_INDEX, ColumnRole.SOURCE, ids));
-    var _ =
-        translateFailures(
-            () -> readColumn(slice, ExportHeader.TARGET_INDEX, ColumnRole.TARGET, ids));
+    var _ = readColumn(slice, ExportHeader.SOURCE_INDEX, ColumnRole.SOURCE, ids);
+    var _ = readColumn(slice, ExportHeader.TARGET_INDEX, ColumnRole.TARGET, ids);
     EndpointColumns endpoints = ids.getEndpoints();
     LongArrayList sources = endpoints.getColumn(ColumnRole.SOURCE);
     LongArrayList targets = endpoints.getColumn(ColumnRole.TARGET);
@@ -291,12 +279,17 @@ public final class ParquetReader implements AutoCloseable {
     return metadata.findRangeIndex(reader.getFileMetaData().numRows());
   }
 
-  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output)
-      throws IOException {
+  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParsedChunk output) {
     return readColumn(slice, columnIndex, role, new ParquetColumnReader(role, output));
   }
 
-  private int readColumn(Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column)
+  private int readColumn(
+      Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column) {
+    return translateFailures(() -> decodeColumn(slice, columnIndex, role, column));
+  }
+
+  private int decodeColumn(
+      Slice slice, int columnIndex, ColumnRole role, ParquetColumnReader column)
       throws IOException {
     List<RowGroup> groups = reader.getFileMetaData().rowGroups();
     if (columnIndex == reader.getFileSchema().getColumns().size()) {
@@ -335,13 +328,15 @@ public final class ParquetReader implements AutoCloseable {
   }
 
   /** Applies {@code action} to the values of one column, up to the last row of {@code slice}. */
-  private <T> T readChunk(Slice slice, int columnIndex, ChunkAction<T> action) throws IOException {
-    ColumnChunk column = getChunk(slice, columnIndex);
-    try (ParquetFileReader chunk =
-            ParquetFileReader.open(wrapChunk(getSchema(columnIndex), column, slice), context);
-        ColumnReader values = chunk.buildColumnReader(0).build()) {
-      return action.apply(values);
-    }
+  private <T> T readChunk(Slice slice, int columnIndex, ChunkAction<T> action) {
+    return translateFailures(
+        () -> {
+          InputFile pages = wrapChunk(getSchema(columnIndex), getChunk(slice, columnIndex), slice);
+          try (ParquetFileReader chunk = ParquetFileReader.open(pages, context);
+              ColumnReader values = chunk.buildColumnReader(0).build()) {
+            return action.apply(values);
+          }
+        });
   }
 
   private InputFile wrapChunk(ColumnSchema schema, ColumnChunk column, Slice slice)
@@ -509,13 +504,10 @@ public final class ParquetReader implements AutoCloseable {
           .flatMap(_ -> findFirstSlice(1))
           .map(
               slice ->
-                  translateFailures(
-                      () ->
-                          readChunk(
-                              slice,
-                              index,
-                              values ->
-                                  ParquetColumnReader.readFirstText(getSchema(index), values))));
+                  readChunk(
+                      slice,
+                      index,
+                      values -> ParquetColumnReader.readFirstText(getSchema(index), values)));
     }
 
     @Override

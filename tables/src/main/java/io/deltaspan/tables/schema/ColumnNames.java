@@ -8,6 +8,7 @@ import io.deltaspan.tables.values.Separator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -219,14 +220,24 @@ public final class ColumnNames {
     List<String> alternatives =
         header.contains(name) ? List.of(name) : List.of(name.split("\\|", -1));
     List<Integer> similar =
-        IntStream.range(0, header.size())
-            .filter(
-                index ->
-                    alternatives.stream().anyMatch(each -> isSameName(each, header.get(index))))
-            .boxed()
-            .toList();
-    List<Integer> exact = similar.stream().filter(i -> header.get(i).equals(name)).toList();
-    return exact.isEmpty() ? similar : exact;
+        filterColumns(
+            header, other -> alternatives.stream().anyMatch(each -> isSameName(each, other)));
+    return preferColumns(header, similar, name::equals);
+  }
+
+  static List<Integer> filterColumns(List<String> header, Predicate<String> condition) {
+    return IntStream.range(0, header.size())
+        .filter(index -> condition.test(header.get(index)))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns those of {@code indexes} whose name meets {@code condition}, or all if none does. */
+  static List<Integer> preferColumns(
+      List<String> header, List<Integer> indexes, Predicate<String> condition) {
+    List<Integer> preferred =
+        indexes.stream().filter(index -> condition.test(header.get(index))).toList();
+    return preferred.isEmpty() ? indexes : preferred;
   }
 
   private static boolean isSameName(String name, String otherName) {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,23 @@ public sealed class ColumnResolver
   private final boolean weightOptional;
   private final BaseColumns base;
   private final boolean directed;
+  private BooleanSupplier idTypeQuery = () -> false;
+  private @Nullable Boolean hasTextIds;
 
   /** Creates the resolver of a load. Checks the syntax of {@code columns}, the option's entries. */
   public ColumnResolver(@Nullable List<String> columns, ValueOptions values) {
     this(TableKind.EDGES, columns, values, values.defaultWeight() != null, BaseColumns.NONE, true);
+  }
+
+  /**
+   * Creates the resolver of a table that refers to the vertices of a snapshot.
+   *
+   * @param idTypeQuery whether the snapshot has text ids; called at most once, if that matters
+   */
+  ColumnResolver(
+      TableKind kind, ValueOptions values, boolean weightOptional, BooleanSupplier idTypeQuery) {
+    this(kind, null, values, weightOptional, BaseColumns.NONE, true);
+    this.idTypeQuery = idTypeQuery;
   }
 
   /**
@@ -93,7 +107,10 @@ public sealed class ColumnResolver
 
   /** Returns whether the ids are known to be text before any row is read. */
   boolean hasTextIds() {
-    return false;
+    if (hasTextIds == null) {
+      hasTextIds = idTypeQuery.getAsBoolean();
+    }
+    return hasTextIds;
   }
 
   /** Returns whether the separator of {@code record} can be that of this kind of table. */

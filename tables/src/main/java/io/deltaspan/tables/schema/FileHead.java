@@ -38,10 +38,6 @@ final class FileHead {
     content = lines.stream().filter(HeadLine::hasContent).limit(MAX_PREAMBLE_LINE_COUNT).toList();
   }
 
-  String getFileName() {
-    return fileName;
-  }
-
   boolean isWholeFile() {
     return wholeFile;
   }

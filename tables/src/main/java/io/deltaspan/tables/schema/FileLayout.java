@@ -1,5 +1,6 @@
 package io.deltaspan.tables.schema;
 
+import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Separator;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +97,28 @@ public record FileLayout(
 
   /** Returns the header name of the column of {@code role}, or "" if there is none. */
   public String getColumnName(ColumnRole role) {
-    int index = roles.indexOf(role);
+    return getColumnName(roles.indexOf(role));
+  }
+
+  public String getColumnName(int index) {
     return index >= 0 && index < header.size() ? header.get(index) : "";
+  }
+
+  /** Returns whether the column at {@code index} is one of {@code attributes}, and has no role. */
+  public boolean isAttribute(int index, AttributeColumns attributes) {
+    return roles.get(index) == ColumnRole.IGNORED && attributes.hasName(getColumnName(index));
+  }
+
+  public List<String> formatNotes(String fileName) {
+    return notes.stream().map(note -> note.format(fileName)).toList();
+  }
+
+  /** Names the line, or the row of a Parquet file, at {@code dataLineIndex} after the preamble. */
+  public String describeLine(String fileName, long dataLineIndex) {
+    long number = 1 + preambleLineCount + dataLineIndex;
+    return dialect == Dialect.PARQUET
+        ? fileName + ", row " + number
+        : InvalidRowException.describeLine(fileName, number);
   }
 
   /** Returns whether the format has integer ids, and says whether its edges are directed. */

@@ -3,22 +3,16 @@ package io.deltaspan.tables.schema;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
-import io.deltaspan.tables.FileContent;
 import io.deltaspan.tables.PartFiles;
-import io.deltaspan.tables.compression.TextDecoder;
 import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.values.IdSpellings;
 import io.deltaspan.tables.values.InvalidRowException;
 import io.deltaspan.tables.values.Lines;
 import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,18 +34,6 @@ public record IdList(List<String> ids, List<String> notes) {
     public static final Options DEFAULT = new Options(null, 0, false);
   }
 
-  record LocalFile(String getName, byte[] bytes) implements FileContent {
-    @Override
-    public long getSizeBytes() {
-      return bytes.length;
-    }
-
-    @Override
-    public void readFully(long offset, ByteBuffer target) {
-      target.put(bytes, (int) offset, target.remaining());
-    }
-  }
-
   /**
    * Reads {@code path}, which may be a pipe or a directory of parts. Throws INVALID_INPUT if the
    * file is unreadable, ambiguous or has no ids.
@@ -62,20 +44,13 @@ public record IdList(List<String> ids, List<String> notes) {
     ListColumnResolver columns = new ListColumnResolver(options.idColumn(), idTypeQuery);
     SchemaResolver resolver = new SchemaResolver(columns, options.skipLineCount(), false, null);
     List<IdList> parts = new ArrayList<>();
-    try {
-      for (Path part : Files.isDirectory(path) ? listParts(path) : List.of(path)) {
-        LocalFile file = new LocalFile(part.toString(), Files.readAllBytes(part));
-        try {
-          parts.add(readPart(file, path.relativize(part).toString(), resolver, columns, options));
-        } catch (InvalidRowException e) {
-          throw createError(part + ": " + e.getMessage());
-        }
+    for (Path part : Files.isDirectory(path) ? listParts(path) : List.of(path)) {
+      LocalFile file = LocalFile.readWhole(part);
+      try {
+        parts.add(readPart(file, path.relativize(part).toString(), resolver, columns, options));
+      } catch (InvalidRowException e) {
+        throw createError(part + ": " + e.getMessage());
       }
-    } catch (NoSuchFileException e) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, path + " does not exist", e);
-    } catch (IOException e) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "cannot read " + path + ": " + e.getMessage(), e);
     }
     List<String> ids =
         parts.stream()
@@ -88,13 +63,15 @@ public record IdList(List<String> ids, List<String> notes) {
     return new IdList(ids, parts.getFirst().notes());
   }
 
-  private static List<Path> listParts(Path directory) throws IOException {
+  private static List<Path> listParts(Path directory) {
     try {
       return new PartFiles(false, false)
           .listParts(directory).stream()
               .filter(part -> !PartFiles.isHeaderFile(part))
               .map(directory::resolve)
               .toList();
+    } catch (IOException e) {
+      throw LocalFile.createReadError(directory, e);
     } catch (DeltaspanException e) {
       // The options that override these refusals belong to loads.
       String message = String.valueOf(e.getMessage());
@@ -117,22 +94,20 @@ public record IdList(List<String> ids, List<String> notes) {
       try (ParquetReader reader = new ParquetReader(file)) {
         Table table = reader.openTable(_ -> true);
         header = table.getHeader();
-        int column = columns.resolveRoles(table).roles().indexOf(ColumnRole.VERTEX);
-        index = column;
-        ids = readSnappedIds(table, index, file, notes).orElseGet(() -> table.readIds(column));
+        index = columns.resolveRoles(table).roles().indexOf(ColumnRole.VERTEX);
+        ids = readSnappedIds(table, index, file, notes).orElseGet(() -> table.readIds(index));
       }
     } else {
-      FileHead head = resolver.readHead(file.getName(), decodeText(file), true);
+      FileHead head = file.readLines(resolver);
       TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(null);
       refuseAmbiguousComments(head, resolved.table(), columns);
       header = resolved.table().getHeader();
-      int column = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
-      index = column;
+      index = resolved.columns().roles().indexOf(ColumnRole.VERTEX);
       ids =
           readSnappedIds(resolved.table(), index, file, notes)
               .orElseGet(
                   () ->
-                      resolved.table().readIds(column, options.keepsTotals(), columns::hasTextIds));
+                      resolved.table().readIds(index, options.keepsTotals(), columns::hasTextIds));
       head.getNotes().forEach(note -> notes.add(note.format(file.getName())));
     }
     if (!ids.isEmpty()) {
@@ -141,14 +116,13 @@ public record IdList(List<String> ids, List<String> notes) {
     }
     List<Integer> named = ListColumnResolver.listNamedColumns(header);
     if (named.size() > 1) {
-      Integer idIndex = index;
+
       notes.add(
           "%s: read the vertex ids from the column %s; ignored %s"
               .formatted(
                   file.getName(),
                   ColumnNames.quoteNames(header, List.of(index)),
-                  ColumnNames.quoteNames(
-                      header, named.stream().filter(i -> !i.equals(idIndex)).toList())));
+                  ColumnNames.quoteNames(header, named.stream().filter(i -> i != index).toList())));
     }
     return new IdList(ids, notes);
   }
@@ -171,15 +145,6 @@ public record IdList(List<String> ids, List<String> notes) {
               }
               return ids;
             });
-  }
-
-  static byte[] decodeText(LocalFile file) {
-    if (!TextDecoder.isEncoded(file.bytes())) {
-      return file.bytes();
-    }
-    ByteArrayOutputStream decoded = new ByteArrayOutputStream();
-    TextDecoder.decodeFile(file, decoded);
-    return decoded.toByteArray();
   }
 
   private static void refuseAmbiguousComments(

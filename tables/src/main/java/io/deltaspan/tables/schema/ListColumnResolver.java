@@ -20,25 +20,11 @@ final class ListColumnResolver extends ColumnResolver {
       Pattern.compile("vertex|node|depot|customer|source|target|.*ids?");
 
   private final @Nullable String idColumn;
-  private final BooleanSupplier idTypeQuery;
-  private @Nullable Boolean hasTextIds;
 
-  /**
-   * @param idColumn the value of {@code --id-column}
-   * @param idTypeQuery whether the snapshot has text ids; called at most once, if that matters
-   */
+  /** {@code idColumn} is the value of {@code --id-column}. */
   ListColumnResolver(@Nullable String idColumn, BooleanSupplier idTypeQuery) {
-    super(TableKind.VERTEX_IDS, null, ValueOptions.DEFAULT, false, BaseColumns.NONE, true);
+    super(TableKind.VERTEX_IDS, ValueOptions.DEFAULT, false, idTypeQuery);
     this.idColumn = idColumn;
-    this.idTypeQuery = idTypeQuery;
-  }
-
-  @Override
-  boolean hasTextIds() {
-    if (hasTextIds == null) {
-      hasTextIds = idTypeQuery.getAsBoolean();
-    }
-    return hasTextIds;
   }
 
   /** A text id may contain spaces, unless the list quotes its fields. */
@@ -114,10 +100,8 @@ final class ListColumnResolver extends ColumnResolver {
 
   /** Returns the columns that are not the row index of pandas or R. */
   static List<Integer> listNamedColumns(List<String> header) {
-    return IntStream.range(0, header.size())
-        .filter(index -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, header.get(index)))
-        .boxed()
-        .toList();
+    return ColumnNames.filterColumns(
+        header, name -> !ColumnNames.matchesName(ColumnNames.ROW_INDEX, name));
   }
 
   /** ID in capitals is also the code of a country and of a state. */
@@ -171,9 +155,7 @@ final class ListColumnResolver extends ColumnResolver {
                       : "several columns could hold the vertex ids",
                   ColumnNames.quoteNames(
                       header,
-                      named.size() > 1
-                          ? named
-                          : IntStream.range(0, header.size()).boxed().toList())));
+                      named.size() > 1 ? named : ColumnNames.filterColumns(header, _ -> true))));
     }
     return candidates.getFirst();
   }
@@ -218,9 +200,6 @@ final class ListColumnResolver extends ColumnResolver {
   }
 
   private static List<Integer> findColumns(List<String> header, Pattern normalizedName) {
-    return IntStream.range(0, header.size())
-        .filter(index -> ColumnNames.matchesName(normalizedName, header.get(index)))
-        .boxed()
-        .toList();
+    return ColumnNames.filterColumns(header, name -> ColumnNames.matchesName(normalizedName, name));
   }
 }

@@ -10,10 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Gives a table of pairs the roles of an edge list: the vertex as target, the demand as weight. */
 final class PairColumnResolver extends ColumnResolver {
@@ -29,14 +26,12 @@ final class PairColumnResolver extends ColumnResolver {
 
   private final int roleCount;
   private final Map<ColumnRole, String> namesByRole = new EnumMap<>(ColumnRole.class);
-  private final BooleanSupplier idTypeQuery;
-  private @Nullable Boolean hasTextIds;
 
   /** {@code entries} are those of {@code --columns}. */
   PairColumnResolver(
       List<String> entries, boolean hasDemands, ValueOptions values, BooleanSupplier idTypeQuery) {
-    super(TableKind.EDGES, null, values, !hasDemands, BaseColumns.NONE, true);
-    this.idTypeQuery = idTypeQuery;
+    super(TableKind.EDGES, values, !hasDemands, idTypeQuery);
+
     roleCount = hasDemands ? 3 : 2;
     for (String entry : entries) {
       String[] parts = entry.strip().split("\\s*=\\s*", 2);
@@ -50,14 +45,6 @@ final class PairColumnResolver extends ColumnResolver {
                 .formatted(String.join(", ", ROLE_NAMES.subList(0, roleCount)), quoteText(entry)));
       }
     }
-  }
-
-  @Override
-  boolean hasTextIds() {
-    if (hasTextIds == null) {
-      hasTextIds = idTypeQuery.getAsBoolean();
-    }
-    return hasTextIds;
   }
 
   @Override
@@ -75,14 +62,11 @@ final class PairColumnResolver extends ColumnResolver {
     if (listedName != null || !named.isEmpty()) {
       return named;
     }
-    Predicate<String> isSynonym =
+    return ColumnNames.filterColumns(
+        header,
         name ->
             ColumnNames.matchesName(SYNONYMS.get(roleIndex), name)
-                || (role != ColumnRole.WEIGHT && ColumnNames.findRole(name) == role);
-    return IntStream.range(0, header.size())
-        .filter(index -> isSynonym.test(header.get(index)))
-        .boxed()
-        .toList();
+                || (role != ColumnRole.WEIGHT && ColumnNames.findRole(name) == role));
   }
 
   @Override

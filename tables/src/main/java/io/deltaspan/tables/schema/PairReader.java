@@ -63,7 +63,10 @@ final class PairReader extends OutputStream {
   private final NavigableMap<Integer, Long> lineOffsets = new TreeMap<>();
 
   private @Nullable FileLayout layout;
+
+  /** The lines after the preamble that have been parsed. */
   private long lineCount;
+
   private long memoryBytes;
 
   PairReader(
@@ -107,16 +110,16 @@ final class PairReader extends OutputStream {
     }
     FileLayout fileLayout = Objects.requireNonNull(layout);
     refuseThousandsPoints(fileLayout);
-    return createList(fileLayout.notes().stream().map(note -> note.format(fileName)).toList());
+    return createList(fileLayout.formatNotes(fileName));
   }
 
-  private IdList.LocalFile readWhole(byte[] head, InputStream input) throws IOException {
+  private LocalFile readWhole(byte[] head, InputStream input) throws IOException {
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     for (byte[] block = head; block.length > 0; block = input.readNBytes(CHUNK_BYTES)) {
       addMemory(3L * block.length);
       content.write(block);
     }
-    return new IdList.LocalFile(fileName, content.toByteArray());
+    return new LocalFile(fileName, content.toByteArray());
   }
 
   private void addMemory(long sizeBytes) {
@@ -124,7 +127,7 @@ final class PairReader extends OutputStream {
     memoryListener.accept(memoryBytes);
   }
 
-  private void readParquet(IdList.LocalFile file) {
+  private void readParquet(LocalFile file) {
     try (ParquetReader reader = new ParquetReader(file)) {
       FileLayout fileLayout = reader.detectLayout(columns);
       layout = fileLayout;
@@ -154,7 +157,6 @@ final class PairReader extends OutputStream {
       layout =
           new SchemaResolver(columns, options.skipLineCount(), false, null)
               .detectLayout(fileName, head);
-      lineCount = layout.preambleLineCount();
       text = Arrays.copyOfRange(text, layout.dataOffset(), text.length);
     }
     ParsedChunk chunk = new ChunkParser(text, endsFile, layout, values).parseChunk();
@@ -231,9 +233,7 @@ final class PairReader extends OutputStream {
   }
 
   private String locateLine(long lineIndex) {
-    return Objects.requireNonNull(layout).dialect() == FileLayout.Dialect.PARQUET
-        ? fileName + ", row " + (lineIndex + 1)
-        : InvalidRowException.describeLine(fileName, lineIndex + 1);
+    return Objects.requireNonNull(layout).describeLine(fileName, lineIndex);
   }
 
   private String locateRow(int row) {

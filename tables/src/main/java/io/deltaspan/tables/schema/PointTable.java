@@ -2,8 +2,6 @@ package io.deltaspan.tables.schema;
 
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.CellCoordinates;
 import io.deltaspan.tables.CsvText;
@@ -13,11 +11,8 @@ import io.deltaspan.tables.parquet.ParquetColumn;
 import io.deltaspan.tables.parquet.ParquetReader;
 import io.deltaspan.tables.parquet.ParquetRowWriter;
 import io.deltaspan.tables.values.InvalidRowException;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,26 +45,18 @@ public final class PointTable {
    */
   public PointTable(Path path, @Nullable List<String> columnOption, int skipLineCount) {
     ColumnResolver resolver = PointColumnResolver.forPoints(columnOption);
+    LocalFile file = LocalFile.readWhole(path);
     try {
-      IdList.LocalFile file = new IdList.LocalFile(path.toString(), Files.readAllBytes(path));
       if (ParquetReader.isParquet(file.bytes())) {
         readParquet(file, resolver);
       } else {
         readText(
-            new SchemaResolver(resolver, skipLineCount, false, null)
-                .readHead(file.getName(), IdList.decodeText(file), true),
+            file.readLines(new SchemaResolver(resolver, skipLineCount, false, null)),
             resolver,
             file.getName());
       }
     } catch (InvalidRowException e) {
       throw createError(path + ": " + e.getMessage());
-    } catch (IOException e) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          e instanceof NoSuchFileException
-              ? path + " does not exist"
-              : "cannot read " + path + ": " + e.getMessage(),
-          e);
     }
     if (longitudes.isEmpty()) {
       throw createError(path + " contains no points");
@@ -105,7 +92,7 @@ public final class PointTable {
             });
   }
 
-  private void readParquet(IdList.LocalFile file, ColumnResolver resolver) {
+  private void readParquet(LocalFile file, ColumnResolver resolver) {
     try (ParquetReader reader = new ParquetReader(file)) {
       Table table = reader.openTable(_ -> true);
       List<String> omittedNames = new ArrayList<>();

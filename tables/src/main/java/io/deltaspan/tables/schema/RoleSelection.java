@@ -75,7 +75,7 @@ final class RoleSelection {
   /** Takes the column that has the base's name for {@code role}, if there is one. */
   private void selectBaseColumn(ColumnRole role) {
     List<Integer> similar = findUsableColumns(role, name -> base.hasName(role, name));
-    selectColumn(role, preferColumns(similar, base.listNames(role)::contains));
+    selectColumn(role, ColumnNames.preferColumns(header, similar, base.listNames(role)::contains));
     String name = findName(role);
     // The rows of an exported snapshot have these names, and each in its own role.
     if (!similar.isEmpty()
@@ -129,7 +129,8 @@ final class RoleSelection {
     selectBaseColumn(DIRECTION);
     selectColumn(
         DIRECTION,
-        preferColumns(
+        ColumnNames.preferColumns(
+            header,
             testFirstValues(DIRECTION, name -> ColumnNames.matchesName(ColumnNames.BEARING, name)),
             ColumnNames.SECONDARY_DIRECTION.asMatchPredicate().negate()));
   }
@@ -306,11 +307,5 @@ final class RoleSelection {
         .filter(index -> condition.test(header.get(index)))
         .boxed()
         .toList();
-  }
-
-  private List<Integer> preferColumns(List<Integer> indexes, Predicate<String> condition) {
-    List<Integer> preferred =
-        indexes.stream().filter(index -> condition.test(header.get(index))).toList();
-    return preferred.isEmpty() ? indexes : preferred;
   }
 }

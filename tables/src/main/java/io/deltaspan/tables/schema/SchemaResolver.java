@@ -1,5 +1,6 @@
 package io.deltaspan.tables.schema;
 
+import static io.deltaspan.tables.schema.FileLayout.UNDECLARED;
 import static io.deltaspan.tables.values.InvalidRowException.createError;
 
 import io.deltaspan.tables.schema.FileLayout.Dialect;
@@ -98,24 +99,16 @@ public record SchemaResolver(
   private FileLayout detectTable(FileHead head) {
     TableDetector.ResolvedTable resolved = new TableDetector(head, columns).detectTable(firstPart);
     TextTable table = resolved.table();
-    List<ColumnRole> roles = resolved.columns().roles();
     boolean inheritsComma =
         firstPart != null
             && firstPart.decimalComma()
             && head.getNotes().stream()
                 .anyMatch(note -> note.kind() == InputNote.Kind.INHERITED_HEADER);
-    return new FileLayout(
-        Dialect.EDGE_LIST,
-        table.getSeparator(),
-        roles,
-        resolved.columns().declinedRoles(),
-        table.getHeader(),
-        inheritsComma || hasDecimalComma(head, table, roles),
-        head.getOffset(table.getFirstLineIndex()),
-        table.getFirstLineIndex(),
-        FileLayout.UNDECLARED,
-        FileLayout.UNDECLARED,
-        head.getNotes());
+    FileLayout layout =
+        table.createLayout(Dialect.EDGE_LIST, resolved.columns(), UNDECLARED, UNDECLARED);
+    return inheritsComma || hasDecimalComma(head, table, layout.roles())
+        ? layout.withDecimalComma()
+        : layout;
   }
 
   private static boolean hasDecimalComma(FileHead head, TextTable table, List<ColumnRole> roles) {
@@ -164,8 +157,8 @@ public record SchemaResolver(
                 Dialect.DIMACS,
                 columns.resolveFixedRoles("DIMACS", 3),
                 first.index(),
-                FileLayout.UNDECLARED,
-                FileLayout.UNDECLARED))
+                UNDECLARED,
+                UNDECLARED))
         : Optional.empty();
   }
 
@@ -220,17 +213,8 @@ public record SchemaResolver(
       int preambleLineCount,
       long declaredVertexCount,
       long declaredEdgeCount) {
-    return new FileLayout(
-        dialect,
-        Separator.WHITESPACE,
-        roles,
-        Map.of(),
-        List.of(),
-        false,
-        head.getOffset(preambleLineCount),
-        preambleLineCount,
-        declaredVertexCount,
-        declaredEdgeCount,
-        head.getNotes());
+    return new TextTable(head, Separator.WHITESPACE, List.of(), preambleLineCount)
+        .createLayout(
+            dialect, new TableRoles(roles, Map.of()), declaredVertexCount, declaredEdgeCount);
   }
 }

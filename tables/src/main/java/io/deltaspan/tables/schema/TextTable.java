@@ -42,6 +42,25 @@ final class TextTable implements Table {
     return new TextTable(head, separator, names, firstLineIndex);
   }
 
+  FileLayout createLayout(
+      FileLayout.Dialect dialect,
+      TableRoles columns,
+      long declaredVertexCount,
+      long declaredEdgeCount) {
+    return new FileLayout(
+        dialect,
+        separator,
+        columns.roles(),
+        columns.declinedRoles(),
+        header,
+        false,
+        head.getOffset(firstLineIndex),
+        firstLineIndex,
+        declaredVertexCount,
+        declaredEdgeCount,
+        head.getNotes());
+  }
+
   Separator getSeparator() {
     return separator;
   }

@@ -41,19 +41,9 @@ record TntpDetector(FileHead head, ColumnResolver columns) {
     List<String> header = head.locateErrors(firstRow, () -> findHeader(firstRow));
     TextTable table = new TextTable(head, Separator.TNTP, header, firstRow.index());
     TableRoles roles = head.locateErrors(firstRow, () -> columns.resolveRoles(table));
+    long edgeCount = linkCount.map(Tag::value).orElse(FileLayout.UNDECLARED);
     return Optional.of(
-        new FileLayout(
-            FileLayout.Dialect.TNTP,
-            Separator.TNTP,
-            roles.roles(),
-            roles.declinedRoles(),
-            header,
-            false,
-            firstRow.startOffset(),
-            firstRow.index(),
-            FileLayout.UNDECLARED,
-            linkCount.map(Tag::value).orElse(FileLayout.UNDECLARED),
-            head.getNotes()));
+        table.createLayout(FileLayout.Dialect.TNTP, roles, FileLayout.UNDECLARED, edgeCount));
   }
 
   /** Returns a note that the rule for zones was ignored, or throws unless the user allows that. */
