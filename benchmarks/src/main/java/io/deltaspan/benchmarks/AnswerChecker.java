@@ -108,11 +108,9 @@ final class AnswerChecker {
   }
 
   void refuseExpectedValues() {
-    if (expectedDistanceSum != null || expectedForestWeight != null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "--expected-distance-sum and --expected-forest-weight do not apply to a changed graph");
-    }
+    ReportCommand.requireUsage(
+        expectedDistanceSum == null && expectedForestWeight == null,
+        "--expected-distance-sum and --expected-forest-weight do not apply to a changed graph");
   }
 
   /** Checks a depot run on a snapshot of its own by certificate. */

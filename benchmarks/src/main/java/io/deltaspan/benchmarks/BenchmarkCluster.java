@@ -94,9 +94,7 @@ final class BenchmarkCluster implements AutoCloseable {
 
   /** Returns the CPU time of all nodes, or NaN for an existing cluster. */
   double sumCpuSeconds() {
-    return temporary == null
-        ? Double.NaN
-        : getLocalCluster().getNodes().stream().mapToDouble(ProcessUsage::readCpuSeconds).sum();
+    return temporary == null ? Double.NaN : ProcessUsage.sumCpuSeconds(getLocalCluster());
   }
 
   /** Returns the nodes of the leader's machine, or of the last other one. */

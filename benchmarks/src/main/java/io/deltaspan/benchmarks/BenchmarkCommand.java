@@ -6,24 +6,19 @@ import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** The {@code bin/benchmark} command. */
 @Command(
@@ -49,7 +44,7 @@ import picocli.CommandLine.Spec;
       "  bin/benchmark --edges edges.wel --sources-file sources.txt --jobs depots,mst \\",
       "    --gapbs gapbs/sssp --gapbs-graph edges.wsg"
     })
-public final class BenchmarkCommand implements Callable<Integer> {
+public final class BenchmarkCommand extends ReportCommand {
   /** The jar of the client and the nodes, which {@code --build} in bin/benchmark selects. */
   static final String PRODUCT_JAR_PROPERTY = "benchmark.product.jar";
 
@@ -97,7 +92,6 @@ public final class BenchmarkCommand implements Callable<Integer> {
   @Mixin ClusterOptions clusterOptions;
   @Mixin AnswerChecker checker;
   @Mixin Peers peers;
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Measurements measurements = new Measurements();
 
@@ -167,11 +161,10 @@ public final class BenchmarkCommand implements Callable<Integer> {
     peers.validateOptions();
 
     Set<Scenario> scenarios = EnumSet.copyOf(requestedScenarios);
-    if ((scenarios.contains(Scenario.READS) || scenarios.contains(Scenario.TABLES))
-        && checker.oracleSourceCount == 0) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "the jobs 'reads' and 'tables' need --oracle-sources above 0");
-    }
+    requireUsage(
+        checker.oracleSourceCount != 0
+            || !(scenarios.contains(Scenario.READS) || scenarios.contains(Scenario.TABLES)),
+        "the jobs 'reads' and 'tables' need --oracle-sources above 0");
     if (scenarios.stream().anyMatch(Scenario::requiresDepotRun)) {
       scenarios.add(Scenario.DEPOTS);
     }
@@ -198,9 +191,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
   private void printReport(
       LocalCluster cluster, Snapshot snapshot, Set<Scenario> scenarios, List<String> depots) {
-    PrintWriter output = commandSpec.commandLine().getOut();
-    output.printf(
-        Locale.ROOT,
+    printOutput(
         "%s; %d depots%n%s%n%d processors; %s%n%n%s%n%n%s%n%n",
         workload.getDescription(),
         depots.size(),
@@ -217,8 +208,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
       }
     }
     printSpeedup(FIRST_NIGHT, GAPBS_TIME, depots.size());
-    output.println(checker.describeChecks());
-    output.flush();
+    printOutput("%s%n", checker.describeChecks());
   }
 
   /** Compares with {@code peerRunCount} runs of the peer, if both sides were measured. */
@@ -227,17 +217,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
     if (measurements.contains(name) && measurements.contains(peerName)) {
       double speedup =
           peerRunCount * measurements.getMedian(peerName) / measurements.getMedian(name);
-      commandSpec
-          .commandLine()
-          .getOut()
-          .printf(
-              Locale.ROOT,
-              "speedup of %s: %.2f (%d x %s / %s)%n",
-              label,
-              speedup,
-              peerRunCount,
-              peerName,
-              name);
+      printOutput(
+          "speedup of %s: %.2f (%d x %s / %s)%n", label, speedup, peerRunCount, peerName, name);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.benchmarks;
 
 import io.deltaspan.api.Job;
 import io.deltaspan.api.JobQuery;
-import io.deltaspan.api.SsspRequest;
 import io.deltaspan.api.VerifyRequest;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
@@ -23,14 +22,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Measures a cluster of five 512 MiB nodes that has kept the results of many depot runs. */
 @Command(
@@ -39,7 +36,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     mixinStandardHelpOptions = true,
     footer = {"%nExample:", "  bin/benchmark catalog-growth --jobs 100000"})
-final class CatalogGrowthCommand implements Callable<Integer> {
+final class CatalogGrowthCommand extends ReportCommand {
   private static final String SNAPSHOT = "roads";
   private static final int VERTEX_COUNT = 600;
   private static final int DEPOT_COUNT = 500;
@@ -73,8 +70,6 @@ final class CatalogGrowthCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Where the cluster's temporary directory goes.")
   Path workDirectory = LocalFiles.getTemporaryDirectory();
-
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Measurements measurements = new Measurements();
 
@@ -124,16 +119,12 @@ final class CatalogGrowthCommand implements Callable<Integer> {
         measurements.addValue("largest live heap MiB", measureLargestHeap(cluster) / 0x1p20);
       }
     }
-    commandSpec
-        .commandLine()
-        .getOut()
-        .printf(
-            "%d kept jobs of %d depots; %d processors%n%n%s%n",
-            copyCount,
-            DEPOT_COUNT,
-            Runtime.getRuntime().availableProcessors(),
-            measurements.formatValues());
-    commandSpec.commandLine().getOut().flush();
+    printOutput(
+        "%d kept jobs of %d depots; %d processors%n%n%s%n",
+        copyCount,
+        DEPOT_COUNT,
+        Runtime.getRuntime().availableProcessors(),
+        measurements.formatValues());
     return CommandLine.ExitCode.OK;
   }
 
@@ -157,9 +148,7 @@ final class CatalogGrowthCommand implements Callable<Integer> {
     List<String> depots =
         new ArrayList<>(IntStream.range(0, VERTEX_COUNT).mapToObj(Integer::toString).toList());
     Collections.shuffle(depots, random);
-    return awaitJob(
-        client,
-        client.submitSssp(new SsspRequest(SNAPSHOT, depots.subList(0, DEPOT_COUNT), null, false)));
+    return Refresh.runDepots(client, SNAPSHOT, depots.subList(0, DEPOT_COUNT), List.of());
   }
 
   /** Returns the ids of all jobs. */
@@ -190,8 +179,8 @@ final class CatalogGrowthCommand implements Callable<Integer> {
     checkThat(
         originals.stream().anyMatch(job -> Objects.equals(job.summary(), copy.summary())),
         jobId + " has the summary of no original");
-    Job.Summary verdict =
-        awaitJob(client, client.submitVerify(new VerifyRequest(jobId, null))).summary();
+    Job verification = client.submitVerify(new VerifyRequest(jobId, null));
+    Job.Summary verdict = client.awaitCompletion(verification, ProgressListener.NONE).summary();
     checkThat(
         verdict != null && Boolean.TRUE.equals(verdict.valid()), jobId + " is invalid: " + verdict);
   }
@@ -206,10 +195,6 @@ final class CatalogGrowthCommand implements Callable<Integer> {
   private static List<Job> listPage(
       DeltaspanClient client, @Nullable String state, @Nullable String before) {
     return client.streamJobs(new JobQuery(state, null, null, null, before, PAGE_SIZE)).toList();
-  }
-
-  private static Job awaitJob(DeltaspanClient client, Job job) {
-    return client.awaitCompletion(job, ProgressListener.NONE);
   }
 
   /** The last line of a class histogram is "Total", the instances, and their bytes. */

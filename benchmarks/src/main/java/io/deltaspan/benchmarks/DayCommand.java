@@ -4,8 +4,6 @@ import io.deltaspan.api.Snapshot;
 import io.deltaspan.benchmarks.DayTraffic.Submission;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.testing.SequentialDijkstra;
 import java.io.IOException;
@@ -15,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -24,7 +21,6 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Times what-ifs and reads that arrive at random, and then checks all of their answers. */
 @Command(
@@ -32,7 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Time what-ifs that arrive at random, up to their tables, beside reads.",
     sortOptions = false,
     footer = {"%nExample:", "  bin/benchmark day --scale 24 --nodes 8 --rate 20"})
-final class DayCommand implements Callable<Integer> {
+final class DayCommand extends ReportCommand {
   /** Whose machine is killed. */
   enum Role {
     WORKER,
@@ -86,16 +82,14 @@ final class DayCommand implements Callable<Integer> {
 
   @Mixin BenchmarkCluster cluster;
   @Mixin AnswerChecker checker = new AnswerChecker(2, 2);
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Samples samples = new Samples();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (killedRole != null && (cluster.configFile != null || isSequential)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--kill cannot be combined with --config or --one-at-a-time");
-    }
+    requireUsage(
+        killedRole == null || (cluster.configFile == null && !isSequential),
+        "--kill cannot be combined with --config or --one-at-a-time");
     checker.refuseExpectedValues();
     BaseGraph graph = BaseGraph.open(workload);
     List<String> depots = workload.listDepots(graph);
@@ -248,26 +242,22 @@ final class DayCommand implements Callable<Integer> {
     for (String name : List.of("local_indexed_s", "local_table_s", "local_result_mb")) {
       summary.add(formatPercentile(name, 50));
     }
-    commandSpec
-        .commandLine()
-        .getOut()
-        .printf(
-            "%s; %s; tables of %s; checksum of the changes %08x%n%n%s%n%n"
-                + "Each result was checked: %d depots by %s, and each read against the table.%n"
-                + "%s misses=%d%n",
-            workload.getDescription(),
-            nodes,
-            tableSize,
-            submissions.stream()
-                .map(each -> List.of(each.whatIf().oldEdges(), each.whatIf().newEdges()))
-                .toList()
-                .hashCode(),
-            samples.formatPercentiles(),
-            checker.oracleSourceCount > 0 ? checker.oracleSourceCount : checker.verifiedSourceCount,
-            checker.oracleSourceCount > 0 ? "Dijkstra" : "certificate",
-            summary,
-            missCount)
-        .flush();
+    printOutput(
+        "%s; %s; tables of %s; checksum of the changes %08x%n%n%s%n%n"
+            + "Each result was checked: %d depots by %s, and each read against the table.%n"
+            + "%s misses=%d%n",
+        workload.getDescription(),
+        nodes,
+        tableSize,
+        submissions.stream()
+            .map(each -> List.of(each.whatIf().oldEdges(), each.whatIf().newEdges()))
+            .toList()
+            .hashCode(),
+        samples.formatPercentiles(),
+        checker.oracleSourceCount > 0 ? checker.oracleSourceCount : checker.verifiedSourceCount,
+        checker.oracleSourceCount > 0 ? "Dijkstra" : "certificate",
+        summary,
+        missCount);
   }
 
   private String formatPercentile(String name, int percent) {

@@ -2,6 +2,7 @@ package io.deltaspan.benchmarks;
 
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
+import io.deltaspan.cli.launcher.Polling;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -41,7 +42,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -191,12 +191,8 @@ final class JobCopier implements AutoCloseable {
   }
 
   private static void waitUntil(String description, BooleanSupplier condition) {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "timeout waiting until " + description);
-      }
-      LockSupport.parkNanos(100_000_000);
+    if (!Polling.waitUntil(TIMEOUT, condition)) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, "timeout waiting until " + description);
     }
   }
 

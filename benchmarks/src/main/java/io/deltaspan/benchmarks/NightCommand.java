@@ -4,8 +4,6 @@ import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.testing.SequentialDijkstra;
 import io.deltaspan.testing.TestGraph;
@@ -14,13 +12,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Times a chain of refreshes, and checks each on the changed graph. */
 @Command(
@@ -28,7 +24,7 @@ import picocli.CommandLine.Spec;
     description = "Time refreshes that reprice 90%% of the edges, up to the durable depot run.",
     sortOptions = false,
     footer = {"%nExample:", "  bin/benchmark night --scale 24 --nodes 8"})
-final class NightCommand implements Callable<Integer> {
+final class NightCommand extends ReportCommand {
   private static final int CHECKED_PATH_EDGE_COUNT = 64;
 
   @Mixin Workload workload;
@@ -67,21 +63,17 @@ final class NightCommand implements Callable<Integer> {
 
   @Mixin BenchmarkCluster cluster;
   @Mixin AnswerChecker checker;
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Measurements measurements = new Measurements();
 
   @Override
   public Integer call() throws IOException {
-    if ((partIndex != null || isWritten) && changesDirectory == null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--part and --written require --changes-dir");
-    }
-    if (partIndex != null && (partIndex < 0 || partIndex >= partCount)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "--part must be from 0 to " + (partCount - 1) + ", but is " + partIndex);
-    }
+    requireUsage(
+        changesDirectory != null || (partIndex == null && !isWritten),
+        "--part and --written require --changes-dir");
+    requireUsage(
+        partIndex == null || (partIndex >= 0 && partIndex < partCount),
+        "--part must be from 0 to " + (partCount - 1) + ", but is " + partIndex);
     checker.refuseExpectedValues();
     BaseGraph graph = BaseGraph.open(workload);
     NightChanges changes = new NightChanges(graph, workload.options.seed, nightCount);
@@ -111,17 +103,13 @@ final class NightCommand implements Callable<Integer> {
           checker.checkChangedGraph(createOracle(base, changes, night), depotRuns.get(night - 1));
         }
       }
-      commandSpec
-          .commandLine()
-          .getOut()
-          .printf(
-              "%s; %s%n%n%s%n%n%s%nnight: %s%n",
-              workload.getDescription(),
-              nodes,
-              measurements.formatValues(),
-              checker.describeSamples(),
-              measurements.formatMedians())
-          .flush();
+      printOutput(
+          "%s; %s%n%n%s%n%n%s%nnight: %s%n",
+          workload.getDescription(),
+          nodes,
+          measurements.formatValues(),
+          checker.describeSamples(),
+          measurements.formatMedians());
     }
     return CommandLine.ExitCode.OK;
   }

@@ -8,14 +8,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /**
  * Runs one workload on local clusters of growing size, and prints what each node and the leader
@@ -30,7 +27,7 @@ import picocli.CommandLine.Spec;
       "%nExample:",
       "  bin/benchmark node-scaling --node-counts 8,64,250,1000 --scale 22 --kill-machines 2"
     })
-final class NodeScalingCommand implements Callable<Integer> {
+final class NodeScalingCommand extends ReportCommand {
   private static final int MAX_MACHINE_COUNT = 50;
 
   @Option(
@@ -59,7 +56,6 @@ final class NodeScalingCommand implements Callable<Integer> {
 
   @Mixin Workload workload;
   @Mixin AnswerChecker checker;
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Map<String, List<Object>> rowsByName = new LinkedHashMap<>();
 
@@ -91,18 +87,13 @@ final class NodeScalingCommand implements Callable<Integer> {
     }
     TextTable table = new TextTable();
     rowsByName.values().forEach(row -> table.addRow(row.toArray()));
-    commandSpec
-        .commandLine()
-        .getOut()
-        .printf(
-            Locale.ROOT,
-            "%s; %d depots; %d processors%n%n%s%n%n%s%n",
-            workload.getDescription(),
-            depots.size(),
-            Runtime.getRuntime().availableProcessors(),
-            table,
-            checker.describeChecks())
-        .flush();
+    printOutput(
+        "%s; %d depots; %d processors%n%n%s%n%n%s%n",
+        workload.getDescription(),
+        depots.size(),
+        Runtime.getRuntime().availableProcessors(),
+        table,
+        checker.describeChecks());
     return CommandLine.ExitCode.OK;
   }
 

@@ -56,11 +56,10 @@ final class Peers {
   @Nullable Path pbbsGraph;
 
   void validateOptions() {
-    if ((gapbsBinary == null) != (gapbsGraph == null)
-        || (pbbsBinary == null) != (pbbsGraph == null)) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "pass --gapbs with --gapbs-graph, and --pbbs with --pbbs-graph");
-    }
+    ReportCommand.requireUsage(
+        (gapbsBinary == null) == (gapbsGraph == null)
+            && (pbbsBinary == null) == (pbbsGraph == null),
+        "pass --gapbs with --gapbs-graph, and --pbbs with --pbbs-graph");
   }
 
   /** Returns the mean seconds per source, over depots that differ between repeats. */

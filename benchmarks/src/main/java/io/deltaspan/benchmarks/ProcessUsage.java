@@ -1,5 +1,6 @@
 package io.deltaspan.benchmarks;
 
+import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,6 +48,10 @@ record ProcessUsage(long socketCount, long threadCount, long memoryBytes, double
             .orElseThrow()
             .toMillis()
         / 1e3;
+  }
+
+  static double sumCpuSeconds(LocalCluster cluster) {
+    return cluster.getNodes().stream().mapToDouble(ProcessUsage::readCpuSeconds).sum();
   }
 
   private static boolean isSocket(Path descriptor) {

@@ -18,20 +18,16 @@ import io.deltaspan.control.placement.Transfer;
 import io.deltaspan.storage.PlacementTable;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.storage.StoredParts;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /**
  * Times the leader's share of a repair on a synthetic catalog: inventories, status requests,
@@ -43,7 +39,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     showDefaultValues = true,
     footer = {"%nExample:", "  bin/benchmark repair-planning --nodes 400 --jobs 1200"})
-final class RepairPlanningCommand implements Callable<Integer> {
+final class RepairPlanningCommand extends ReportCommand {
   private static final int STATUS_REPEATS = 5;
 
   @Option(
@@ -73,16 +69,13 @@ final class RepairPlanningCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Selects the lost machines.")
   long seed = 1;
 
-  @Spec CommandLine.Model.CommandSpec commandSpec;
-
   private final Set<Integer> lostIds = new HashSet<>();
 
   @Override
   public Integer call() {
-    if (nodeCount < 3 + SyntheticCatalog.REPLICA_COUNT) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--nodes must be at least 6, but is " + nodeCount);
-    }
+    requireUsage(
+        nodeCount >= 3 + SyntheticCatalog.REPLICA_COUNT,
+        "--nodes must be at least 6, but is " + nodeCount);
     long emptyHeapBytes = measureHeap();
     SyntheticCatalog catalog = new SyntheticCatalog(nodeCount);
     for (int index = 0; index < snapshotCount; index++) {
@@ -110,18 +103,10 @@ final class RepairPlanningCommand implements Callable<Integer> {
           .forEach(lostIds::add);
       table.addRow(timeRepair(catalog, lostCount));
     }
-    PrintWriter output = commandSpec.commandLine().getOut();
-    output.printf(
-        Locale.ROOT,
+    printOutput(
         "%d nodes, %d snapshots and %d jobs of %d parts; the catalog takes %.1f MiB%n%n%s%n%n"
             + "every lost copy was planned once, the last copies first%n",
-        nodeCount,
-        snapshotCount,
-        jobCount,
-        partCount,
-        heapBytes / 0x1p20,
-        table);
-    output.flush();
+        nodeCount, snapshotCount, jobCount, partCount, heapBytes / 0x1p20, table);
     return CommandLine.ExitCode.OK;
   }
 

@@ -216,7 +216,9 @@ record ResultReadTimer(
   }
 
   private double exportFile(ExportRequest request, Path file) {
-    return measureSeconds(() -> client.exportResult(jobId, request, file, ProgressListener.NONE));
+    long startNanos = System.nanoTime();
+    client.exportResult(jobId, request, file, ProgressListener.NONE);
+    return Measurements.getSecondsSince(startNanos);
   }
 
   static void readRows(Path parquetFile, Consumer<RowReader> consumer) throws IOException {
@@ -238,11 +240,5 @@ record ResultReadTimer(
             : row.getValue(2) instanceof BigDecimal decimal
                 ? decimal.stripTrailingZeros().toPlainString()
                 : Objects.toString(row.getValue(2), null));
-  }
-
-  private static double measureSeconds(Runnable action) {
-    long startNanos = System.nanoTime();
-    action.run();
-    return Measurements.getSecondsSince(startNanos);
   }
 }

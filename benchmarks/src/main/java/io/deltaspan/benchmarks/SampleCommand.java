@@ -1,12 +1,10 @@
 package io.deltaspan.benchmarks;
 
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import picocli.CommandLine;
@@ -18,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sample",
     description = "Print this machine's CPU and network counters until a node's process ends.")
-final class SampleCommand implements Callable<Integer> {
+final class SampleCommand extends ReportCommand {
   /** The columns of a line. CPU times are in ticks of Linux's {@code /proc}. */
   enum Counter {
     EPOCH_MILLIS,
@@ -38,15 +36,11 @@ final class SampleCommand implements Callable<Integer> {
   @Option(names = "--interface", description = "The network interface (default: eth0).")
   String interfaceName = "eth0";
 
-  @CommandLine.Spec CommandLine.Model.CommandSpec commandSpec;
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PrintWriter output = commandSpec.commandLine().getOut();
     ProcessHandle node = ProcessHandle.of(pid).orElseThrow();
     while (node.isAlive()) {
-      output.println(readSample().mapToObj(Long::toString).collect(Collectors.joining(" ")));
-      output.flush();
+      printOutput("%s%n", readSample().mapToObj(Long::toString).collect(Collectors.joining(" ")));
       Thread.sleep(INTERVAL);
     }
     return CommandLine.ExitCode.OK;

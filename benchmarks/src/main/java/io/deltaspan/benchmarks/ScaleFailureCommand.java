@@ -5,25 +5,19 @@ import io.deltaspan.cli.TextTable;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.TemporaryCluster;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.runtime.Optimization;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /**
  * Runs every {@link ScaleFailureCase}, on one cluster per disabled optimization, and prints a
@@ -35,7 +29,7 @@ import picocli.CommandLine.Spec;
         "Provoke the failures that appear at scale, with all optimizations and with each one off.",
     sortOptions = false,
     footer = {"%nExample:", "  bin/benchmark scale-failures --nodes 64 --scale 22"})
-final class ScaleFailureCommand implements Callable<Integer> {
+final class ScaleFailureCommand extends ReportCommand {
   private static final String ALL_OPTIMIZATIONS = "-";
 
   @Option(
@@ -61,7 +55,6 @@ final class ScaleFailureCommand implements Callable<Integer> {
 
   @Mixin RunOptions runOptions;
   @Mixin ClusterOptions clusterOptions;
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   private final Map<ScaleFailureCase, List<Object[]>> rowsByCase = new LinkedHashMap<>();
   private final Map<String, AnswerChecker> checkersByModel = new HashMap<>();
@@ -74,11 +67,9 @@ final class ScaleFailureCommand implements Callable<Integer> {
             .filter(each -> failures.isEmpty() || failures.contains(each.failure()))
             .filter(each -> models.isEmpty() || models.contains(each.model()))
             .toList();
-    if (cases.isEmpty()) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT,
-          "--failures %s and --models %s select no case".formatted(failures, models));
-    }
+    requireUsage(
+        !cases.isEmpty(),
+        "--failures %s and --models %s select no case".formatted(failures, models));
     cases.forEach(each -> rowsByCase.put(each, new ArrayList<>()));
     runCluster(ALL_OPTIMIZATIONS, cases);
     for (Optimization optimization : Optimization.values()) {
@@ -174,15 +165,12 @@ final class ScaleFailureCommand implements Callable<Integer> {
         "receive_imbalance",
         "seconds");
     rowsByCase.values().forEach(rows -> rows.forEach(table::addRow));
-    PrintWriter output = commandSpec.commandLine().getOut();
-    output.printf(
-        Locale.ROOT,
+    printOutput(
         "scale %d, seed %d; %s%n%n%s%n%n%s%n",
         runOptions.scale,
         runOptions.seed,
         clusterDescription,
         table,
         checkersByModel.values().iterator().next().describeChecks());
-    output.flush();
   }
 }

@@ -48,12 +48,12 @@ final class ScenarioRunner {
     long startNanos = System.nanoTime();
     Job load = workload.loadSnapshot(client);
     measurements.addJob("load", Measurements.getSecondsSince(startNanos), load);
-    double startCpuSeconds = sumNodeCpuSeconds();
+    double startCpuSeconds = ProcessUsage.sumCpuSeconds(cluster);
     startNanos = System.nanoTime();
     Snapshot snapshot = Refresh.awaitIndex(client, Workload.SNAPSHOT);
     if (snapshot.indexJobId() != null) {
       double seconds = Measurements.getSecondsSince(startNanos);
-      double cpuSeconds = sumNodeCpuSeconds() - startCpuSeconds;
+      double cpuSeconds = ProcessUsage.sumCpuSeconds(cluster) - startCpuSeconds;
       measurements.addJob("index", seconds, client.getJob(snapshot.indexJobId()));
       int coreCount = Math.min(cluster.countWorkers(), Runtime.getRuntime().availableProcessors());
       double megavertexCount = snapshot.vertexCount() / 1e6;
@@ -62,10 +62,6 @@ final class ScenarioRunner {
       measurements.addValue("planning s", BenchmarkCluster.awaitPlans(client));
     }
     return snapshot;
-  }
-
-  private double sumNodeCpuSeconds() {
-    return cluster.getNodes().stream().mapToDouble(ProcessUsage::readCpuSeconds).sum();
   }
 
   void timeScenario(Scenario scenario, List<String> sources, @Nullable String delta)

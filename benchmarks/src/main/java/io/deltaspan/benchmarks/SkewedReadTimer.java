@@ -3,7 +3,6 @@ package io.deltaspan.benchmarks;
 import io.deltaspan.api.Distance;
 import io.deltaspan.api.ExportRequest;
 import io.deltaspan.api.Job;
-import io.deltaspan.api.SsspRequest;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import io.deltaspan.common.Futures;
@@ -120,8 +119,7 @@ final class SkewedReadTimer {
 
   private double timeDepotRun() {
     long startNanos = System.nanoTime();
-    SsspRequest request = new SsspRequest(Workload.SNAPSHOT, depots, null, false);
-    Job job = client.awaitCompletion(client.submitSssp(request), ProgressListener.NONE);
+    Job job = Refresh.runDepots(client, Workload.SNAPSHOT, depots, List.of());
     checker.checkSummaries(job);
     client.deleteJob(job.jobId());
     return Measurements.getSecondsSince(startNanos);

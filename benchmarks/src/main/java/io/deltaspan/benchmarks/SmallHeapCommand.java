@@ -1,22 +1,17 @@
 package io.deltaspan.benchmarks;
 
 import io.deltaspan.api.Job;
-import io.deltaspan.api.SsspRequest;
 import io.deltaspan.cli.launcher.ClusterOptions;
 import io.deltaspan.cli.launcher.LocalCluster;
 import io.deltaspan.cli.launcher.LocalNode;
 import io.deltaspan.cli.launcher.TemporaryCluster;
 import io.deltaspan.client.DeltaspanClient;
-import io.deltaspan.client.ProgressListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Compares the CPU time of a depot run near the least memory with that in an ample heap. */
 @Command(
@@ -24,13 +19,12 @@ import picocli.CommandLine.Spec;
     description = "Compare the CPU time of a depot run on one node of 96 MiB and of 512 MiB.",
     sortOptions = false,
     footer = {"%nExample:", "  bin/benchmark small-heap --model float --scale 18 --sources 1024"})
-final class SmallHeapCommand implements Callable<Integer> {
+final class SmallHeapCommand extends ReportCommand {
   private static final long AMPLE_HEAP_MIB = 512;
   private static final long SMALL_HEAP_MIB = 96;
 
   @Mixin Workload workload;
   @Mixin AnswerChecker checker;
-  @Spec CommandLine.Model.CommandSpec commandSpec;
 
   @Option(
       names = "--repeats",
@@ -66,7 +60,7 @@ final class SmallHeapCommand implements Callable<Integer> {
         measurements.addValue("CPU ratio", smallSeconds / ampleSeconds);
       }
     }
-    commandSpec.commandLine().getOut().println(measurements.formatValues());
+    printOutput("%s%n", measurements.formatValues());
     return measurements.getMedian("CPU ratio") < maxRatio ? 0 : 1;
   }
 
@@ -78,8 +72,7 @@ final class SmallHeapCommand implements Callable<Integer> {
     DeltaspanClient client = cluster.createClient();
     LocalNode node = cluster.getNodes().getFirst();
     double startSeconds = ProcessUsage.readCpuSeconds(node);
-    Job submitted = client.submitSssp(new SsspRequest(Workload.SNAPSHOT, depots, null, false));
-    Job job = client.awaitCompletion(submitted, ProgressListener.NONE);
+    Job job = Refresh.runDepots(client, Workload.SNAPSHOT, depots, List.of());
     double cpuSeconds = ProcessUsage.readCpuSeconds(node) - startSeconds;
     measurements.addValue(heapMib + " MiB CPU s", cpuSeconds);
     measurements.addValue(heapMib + " MiB stages", (double) job.metrics().stepCount());

@@ -10,7 +10,6 @@ import static io.deltaspan.benchmarks.SampleCommand.Counter.STOLEN;
 
 import io.deltaspan.benchmarks.SampleCommand.Counter;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -19,7 +18,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -35,7 +33,7 @@ import picocli.CommandLine.Parameters;
       "%nExample:",
       "  bin/benchmark timeline --phase index=2027-01-10T05:36:31Z/2027-01-10T05:37:04Z samples/*"
     })
-final class TimelineCommand implements Callable<Integer> {
+final class TimelineCommand extends ReportCommand {
   /** A machine has finished a phase when its node has used this share of its user time in it. */
   private static final double FINISHED_SHARE = 0.98;
 
@@ -46,8 +44,6 @@ final class TimelineCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "FILE", arity = "1..*", description = "One machine's samples each.")
   List<Path> files = List.of();
-
-  @CommandLine.Spec CommandLine.Model.CommandSpec commandSpec;
 
   /** Has the samples of one machine, by counter and then by time. */
   private static final class Machine {
@@ -102,20 +98,19 @@ final class TimelineCommand implements Callable<Integer> {
     for (Path file : files) {
       machines.add(new Machine(file));
     }
-    PrintWriter output = commandSpec.commandLine().getOut();
-    output.println(
-        "| Phase | Seconds | Half; 90%; last | Computing | Kernel | Stolen | Disk | Waiting | Sent, GB | The last machine |");
-    output.println("|---".repeat(10) + "|");
+    printOutput(
+        "| Phase | Seconds | Half; 90%%; last | Computing | Kernel | Stolen | Disk | Waiting | Sent, GB | The last machine |%n");
+    printOutput("%s%n", "|---".repeat(10) + "|");
     intervalsByPhase.forEach(
         (name, interval) -> {
           String[] instants = interval.split("/", 2);
-          output.println(
+          printOutput(
+              "%s%n",
               formatPhase(
                   name,
                   Instant.parse(instants[0]).toEpochMilli(),
                   Instant.parse(instants[1]).toEpochMilli()));
         });
-    output.flush();
     return CommandLine.ExitCode.OK;
   }
 

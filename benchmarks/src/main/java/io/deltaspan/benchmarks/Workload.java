@@ -5,8 +5,6 @@ import io.deltaspan.api.Job;
 import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.LoadOptions;
 import io.deltaspan.client.ProgressListener;
-import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.ErrorCode;
 import io.deltaspan.format.EdgeBatch;
 import io.deltaspan.tables.generate.GraphGenerator;
 import io.deltaspan.tables.schema.IdList;
@@ -70,9 +68,7 @@ final class Workload {
           .limit(count)
           .toList();
     }
-    if (edgesFile != null) {
-      throw new DeltaspanException(ErrorCode.INVALID_INPUT, "--edges requires --sources-file");
-    }
+    ReportCommand.requireUsage(edgesFile == null, "--edges requires --sources-file");
     return LongStream.of(
             findSkewedWorkload()
                 .map(skewed -> skewed.drawDepots(getSideLength(), count, options.seed))
