@@ -34,8 +34,4 @@ public record TokenRequest(
   public TokenRequest(String name, boolean admin) {
     this(name, null, admin, false, null);
   }
-
-  public TokenRequest(String name, Role role) {
-    this(name, role, false, false, null);
-  }
 }

@@ -81,11 +81,7 @@ abstract class BaseCommand {
 
   /** Prints each note once per command. */
   private void printNotes(List<String> notes) {
-    for (String note : notes) {
-      if (printedNotes.add(note)) {
-        getConsole().printNote("note: " + note);
-      }
-    }
+    getConsole().printNotes(notes.stream().filter(printedNotes::add).toList());
   }
 
   static void requireUsage(boolean condition, String message) {

@@ -11,7 +11,9 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +50,13 @@ record Console(OutputStream output, PrintStream error, boolean json) {
     }
   }
 
+  /** Writes a command's only output, whose name is its result under {@code --json}. */
+  void writeOutput(Path file, OutputFiles.ContentWriter writer) {
+    if (writeFile(file, writer) && json) {
+      printResult(Map.of("output", file.toString()), "");
+    }
+  }
+
   static DeltaspanException describeOutputFailure(IOException failure) {
     return new DeltaspanException(
         ErrorCode.INTERNAL, "cannot write to standard output: " + failure.getMessage(), failure);
@@ -55,6 +64,10 @@ record Console(OutputStream output, PrintStream error, boolean json) {
 
   void printNote(String message) {
     error.println(message);
+  }
+
+  void printNotes(List<String> notes) {
+    notes.forEach(note -> printNote("note: " + note));
   }
 
   /** Returns a listener that prints a line every few seconds, and so nothing for quick work. */

@@ -9,7 +9,6 @@ import io.deltaspan.client.DeltaspanClient;
 import io.deltaspan.client.ProgressListener;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -172,11 +171,8 @@ final class ExportCommand extends BaseCommand implements Runnable {
       requireKnownExtension(outputFile, format);
       ExportRequest request = createRequest(outputFile.toString());
       DeltaspanClient client = createClient();
-      if (console.writeFile(
-              outputFile, output -> client.exportResult(jobId, request, output, listener))
-          && console.json()) {
-        console.printResult(Map.of("output", outputFile.toString()), "");
-      }
+      console.writeOutput(
+          outputFile, output -> client.exportResult(jobId, request, output, listener));
     }
   }
 

@@ -7,7 +7,6 @@ import io.deltaspan.client.ProgressListener;
 import io.deltaspan.tables.schema.LocalFile;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -94,10 +93,7 @@ final class FlowsCommand extends BaseCommand implements Runnable {
     Console console = getConsole();
     ProgressListener listener = console.createProgressListener(jobId);
     DeltaspanClient client = createClient();
-    if (console.writeFile(
-            outputFile, output -> client.exportFlows(jobId, request, demands, output, listener))
-        && console.json()) {
-      console.printResult(Map.of("output", outputFile.toString()), "");
-    }
+    console.writeOutput(
+        outputFile, output -> client.exportFlows(jobId, request, demands, output, listener));
   }
 }

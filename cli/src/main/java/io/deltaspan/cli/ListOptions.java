@@ -67,7 +67,7 @@ final class ListOptions {
             file,
             new IdList.Options(column, skipLineCount, keepTotals),
             () -> snapshot.get().idType().equals("text"));
-    list.notes().forEach(note -> console.printNote("note: " + note));
+    console.printNotes(list.notes());
     return list.ids();
   }
 
@@ -86,7 +86,7 @@ final class ListOptions {
                     options,
                     () -> snapshot.get().idType().equals("text"),
                     _ -> {}));
-    list.notes().forEach(note -> console.printNote("note: " + note));
+    console.printNotes(list.notes());
     return new ExportRequest.Pairs(
         Arrays.stream(list.sources()).mapToObj(list.ids()::get).toList(),
         Arrays.stream(list.vertices()).mapToObj(list.ids()::get).toList());

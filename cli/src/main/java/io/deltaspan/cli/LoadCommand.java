@@ -101,9 +101,7 @@ final class LoadCommand extends BaseCommand implements Runnable {
     }
     try (load) {
       LoadPreview preview = load.previewInput();
-      preview
-          .files()
-          .forEach(file -> file.notes().forEach(note -> getConsole().printNote("note: " + note)));
+      preview.files().forEach(file -> getConsole().printNotes(file.notes()));
       getConsole().printResult(preview, LoadPreviewFormat.formatPreview(preview));
     }
   }

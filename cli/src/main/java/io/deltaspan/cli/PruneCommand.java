@@ -58,14 +58,10 @@ final class PruneCommand extends BaseCommand implements Runnable {
 
   @Override
   public void run() {
-    if (minAge == null && keptCount == null) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "prune needs --older-than, --keep-latest or both");
-    }
-    if (keptCount != null && keptCount < 0) {
-      throw new DeltaspanException(
-          ErrorCode.INVALID_INPUT, "--keep-latest must be at least 0, not " + keptCount);
-    }
+    requireUsage(
+        minAge != null || keptCount != null, "prune needs --older-than, --keep-latest or both");
+    requireUsage(
+        keptCount == null || keptCount >= 0, "--keep-latest must be at least 0, not " + keptCount);
     DeltaspanClient client = createClient();
     PrunePlan plan =
         client.planPrune(

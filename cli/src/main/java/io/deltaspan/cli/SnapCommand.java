@@ -75,7 +75,7 @@ final class SnapCommand extends BaseCommand implements Runnable {
         "snap writes only CSV and Parquet");
     Console console = getConsole();
     PointTable table = new PointTable(file, columns, skipLineCount);
-    table.notes.forEach(note -> console.printNote("note: " + note));
+    console.printNotes(table.notes);
     DeltaspanClient client = createClient();
     boolean hasTextIds = client.getSnapshot(snapshot).idType().equals("text");
     List<SnappedPoints.Point> points =

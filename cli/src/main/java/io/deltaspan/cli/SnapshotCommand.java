@@ -78,13 +78,10 @@ final class SnapshotCommand extends BaseCommand {
             verbatimIds);
     DeltaspanClient client = createClient();
     Console console = getConsole();
-    if (console.writeFile(
-            outputFile,
-            output ->
-                client.exportSnapshot(name, request, output, console.createProgressListener(name)))
-        && console.json()) {
-      console.printResult(Map.of("output", outputFile.toString()), "");
-    }
+    console.writeOutput(
+        outputFile,
+        output ->
+            client.exportSnapshot(name, request, output, console.createProgressListener(name)));
   }
 
   @Command(

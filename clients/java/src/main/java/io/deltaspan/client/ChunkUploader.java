@@ -8,7 +8,6 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.tables.ContentDigest;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -188,14 +187,7 @@ final class ChunkUploader {
   private void sendReleases() {
     try {
       for (UploadedChunk chunk : storedChunks) {
-        transport.send(
-            new HttpCall<>(
-                "DELETE",
-                "/v1/uploads/" + chunk.chunkId(),
-                null,
-                null,
-                HttpCall.CONTROL_TIMEOUT,
-                InputStream::readAllBytes));
+        transport.send(HttpCall.createEmpty("DELETE", "/v1/uploads/" + chunk.chunkId()));
       }
     } catch (DeltaspanException _) {
       // The remaining chunks expire.

@@ -1,7 +1,9 @@
 package io.deltaspan.client;
 
+import static io.deltaspan.client.HttpCall.CONTROL_TIMEOUT;
+import static io.deltaspan.client.HttpCall.DATA_TIMEOUT;
+
 import io.deltaspan.api.AuditEvent;
-import io.deltaspan.api.BackupRequest;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -41,7 +43,6 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
 import io.deltaspan.common.Priority;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -141,14 +142,7 @@ public final class DeltaspanClient {
   }
 
   private <T> T sendRepair(String method, String path, Class<T> responseType) {
-    return transport.send(
-        new HttpCall<>(
-            method,
-            path,
-            null,
-            null,
-            HttpCall.DATA_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(responseType)));
+    return send(method, path, null, null, DATA_TIMEOUT, responseType);
   }
 
   /** Lets jobs and garbage collection continue after a rebuild or a lost commit. */
@@ -243,31 +237,12 @@ public final class DeltaspanClient {
     return submitJob("verify", request, createIdempotencyKey());
   }
 
-  public Job submitBackup(BackupRequest request) {
-    return submitJob("backup", request, createIdempotencyKey());
-  }
-
-  public Job submitVerifyBackup(BackupRequest request) {
-    return submitJob("verify_backup", request, createIdempotencyKey());
-  }
-
-  public Job submitRestore(BackupRequest request) {
-    return submitJob("restore", request, createIdempotencyKey());
-  }
-
   /**
    * Submits {@code request} to {@code /v1/jobs/KIND}; the same key returns the same job, or {@code
    * CONFLICT} if that had another request.
    */
   public Job submitJob(String kind, Object request, String idempotencyKey) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            "/v1/jobs/" + kind,
-            HttpCall.Body.encodeJson(request),
-            idempotencyKey,
-            HttpCall.CONTROL_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(Job.class)));
+    return send("POST", "/v1/jobs/" + kind, request, idempotencyKey, CONTROL_TIMEOUT, Job.class);
   }
 
   private static String createIdempotencyKey() {
@@ -340,8 +315,7 @@ public final class DeltaspanClient {
   }
 
   public Job cancelJob(String jobId) {
-    return sendWithoutBody(
-        "POST", getJobPath(jobId) + "/cancel", HttpCall.ResponseReader.decodeJson(Job.class));
+    return send("POST", getJobPath(jobId) + "/cancel", null, null, CONTROL_TIMEOUT, Job.class);
   }
 
   public void deleteJob(String jobId) {
@@ -365,14 +339,7 @@ public final class DeltaspanClient {
   /** Each edge also has the sum of each of the attributes {@code sum} up to its target. */
   public ShortestPath getPath(String jobId, String source, String vertex, List<String> sum) {
     String path = getJobPath(jobId) + "/path" + encodeVertexQuery(source, vertex, sum);
-    return transport.send(
-        new HttpCall<>(
-            "GET",
-            path,
-            null,
-            null,
-            HttpCall.DATA_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(ShortestPath.class)));
+    return send("GET", path, null, null, DATA_TIMEOUT, ShortestPath.class);
   }
 
   /**
@@ -392,12 +359,7 @@ public final class DeltaspanClient {
       OutputStream output,
       ProgressListener listener)
       throws IOException {
-    String query =
-        Json.toTree(request)
-            .propertyStream()
-            .filter(field -> field.getValue().isValueNode())
-            .map(field -> field.getKey() + "=" + encode(field.getValue().asText()))
-            .collect(Collectors.joining("&", "/flows?", encodeList("columns", request.columns())));
+    String query = "/flows?" + encodeQuery(request) + encodeList("columns", request.columns());
     new FlowDownloader(transport, listener).download(getJobPath(jobId) + query, demands, output);
   }
 
@@ -488,18 +450,10 @@ public final class DeltaspanClient {
 
   /** Submits a new build of the snapshot's index, or returns the one that is under way. */
   public Job submitReindex(String name, @Nullable Priority priority) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            "/v1/snapshots/"
-                + encode(name)
-                + "/reindex?snapshot_id="
-                + getSnapshot(name).snapshotId()
-                + (priority == null ? "" : "&priority=" + priority),
-            null,
-            createIdempotencyKey(),
-            HttpCall.CONTROL_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(Job.class)));
+    String query = priority == null ? "" : "&priority=" + priority;
+    String path =
+        "/v1/snapshots/" + encode(name) + "/reindex?snapshot_id=" + getSnapshot(name).snapshotId();
+    return send("POST", path + query, null, createIdempotencyKey(), CONTROL_TIMEOUT, Job.class);
   }
 
   public Snapshot getSnapshot(String name) {
@@ -577,26 +531,14 @@ public final class DeltaspanClient {
 
   /** Creates a user's token; only this response contains the secret. */
   public Token createToken(TokenRequest request) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            "/v1/tokens",
-            HttpCall.Body.encodeJson(request),
-            createIdempotencyKey(),
-            HttpCall.CONTROL_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(Token.class)));
+    return send(
+        "POST", "/v1/tokens", request, createIdempotencyKey(), CONTROL_TIMEOUT, Token.class);
   }
 
   /** Creates a short-lived, read-only token of this client's user. */
   public DashboardToken createDashboardToken(DashboardTokenRequest request) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            "/v1/dashboard-tokens",
-            HttpCall.Body.encodeJson(request),
-            null,
-            HttpCall.CONTROL_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(DashboardToken.class)));
+    return send(
+        "POST", "/v1/dashboard-tokens", request, null, CONTROL_TIMEOUT, DashboardToken.class);
   }
 
   public List<Usage> listUsage() {
@@ -632,27 +574,32 @@ public final class DeltaspanClient {
   }
 
   private <T> T get(String path, Class<T> responseType) {
-    return sendWithoutBody("GET", path, HttpCall.ResponseReader.decodeJson(responseType));
+    return send("GET", path, null, null, CONTROL_TIMEOUT, responseType);
   }
 
   private <T> T post(String path, Object body, Class<T> responseType) {
-    return transport.send(
-        new HttpCall<>(
-            "POST",
-            path,
-            HttpCall.Body.encodeJson(body),
-            null,
-            HttpCall.DATA_TIMEOUT,
-            HttpCall.ResponseReader.decodeJson(responseType)));
+    return send("POST", path, body, null, DATA_TIMEOUT, responseType);
   }
 
   private void sendWithoutResponse(String method, String path) {
-    sendWithoutBody(method, path, InputStream::readAllBytes);
+    transport.send(HttpCall.createEmpty(method, path));
   }
 
-  private <T> T sendWithoutBody(String method, String path, HttpCall.ResponseReader<T> reader) {
+  private <T> T send(
+      String method,
+      String path,
+      @Nullable Object body,
+      @Nullable String idempotencyKey,
+      Duration readTimeout,
+      Class<T> responseType) {
     return transport.send(
-        new HttpCall<>(method, path, null, null, HttpCall.CONTROL_TIMEOUT, reader));
+        new HttpCall<>(
+            method,
+            path,
+            body == null ? null : HttpCall.Body.encodeJson(body),
+            idempotencyKey,
+            readTimeout,
+            HttpCall.ResponseReader.decodeJson(responseType)));
   }
 
   private static String getSnapshotPath(String name, long snapshotId) {
@@ -671,9 +618,11 @@ public final class DeltaspanClient {
     return entries.isEmpty() ? "" : "&" + name + "=" + encode(String.join(",", entries));
   }
 
-  private static String encodeQuery(JobQuery query) {
+  /** Encodes the scalar fields of a record. */
+  private static String encodeQuery(Object query) {
     return Json.toTree(query)
         .propertyStream()
+        .filter(field -> field.getValue().isValueNode())
         .map(field -> field.getKey() + "=" + encode(field.getValue().asText()))
         .collect(Collectors.joining("&"));
   }

@@ -33,6 +33,11 @@ record HttpCall<T>(
   private static final Pattern ACTION_PATH =
       Pattern.compile("[^?]*/(cancel|drain|rebuild|recover|resume|server-export)(\\?.*)?");
 
+  /** Returns a call without a body, whose response is not decoded. */
+  static HttpCall<byte[]> createEmpty(String method, String path) {
+    return new HttpCall<>(method, path, null, null, CONTROL_TIMEOUT, InputStream::readAllBytes);
+  }
+
   /**
    * Returns how long the call is repeated while nodes answer {@code BUSY}. A submission or an
    * upload is not, since a full queue or disk does not clear in seconds.

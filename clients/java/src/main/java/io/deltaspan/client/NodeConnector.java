@@ -60,9 +60,7 @@ final class NodeConnector {
   private static final int TLS_ALERT_RECORD_TYPE = 21;
   private static final String HEALTH_PATH = "/v1/health";
   private static final String PLAIN_PROBE = "GET /v1/health HTTP/1.0\r\n\r\n";
-  private static final HttpCall<byte[]> IDENTITY_CALL =
-      new HttpCall<>(
-          "GET", "/v1/identity", null, null, HttpCall.CONTROL_TIMEOUT, InputStream::readAllBytes);
+  private static final HttpCall<byte[]> IDENTITY_CALL = HttpCall.createEmpty("GET", "/v1/identity");
 
   private final String userName;
   private final String token;
