@@ -7,7 +7,6 @@ import io.deltaspan.format.PartSource;
 import io.deltaspan.format.snapshot.CellLayout;
 import io.deltaspan.format.snapshot.PackedCell;
 import io.deltaspan.format.snapshot.SnapshotReader;
-import java.util.Arrays;
 
 /**
  * The edges of a cell in ascending order of (weight, edge id), read in place. It takes about a
@@ -109,19 +108,6 @@ public final class EdgesByWeight {
   public void unpackEnds(int start, int count, int[] sources, int[] targets) {
     cell.edgeSources().unpackInts(start, count, sources);
     cell.edgeTargets().unpackInts(start, count, targets);
-  }
-
-  /** Like {@link #unpackEnds}, for {@link #getWeight}; {@code count} is positive. */
-  public void unpackWeights(int start, int count, long[] weights) {
-    PackedColumn column = cell.weights();
-    long firstWeight = column.getValue(start);
-    if (firstWeight == column.getValue(start + count - 1)) {
-      Arrays.fill(weights, 0, count, firstWeight);
-    } else {
-      for (int index = 0; index < count; index++) {
-        weights[index] = column.getValue(start + index);
-      }
-    }
   }
 
   /** Returns the number of edges whose (weight, edge id) is at most the given one. */

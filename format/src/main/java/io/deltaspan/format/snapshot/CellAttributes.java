@@ -19,9 +19,6 @@ public final class CellAttributes {
   /** Replaces the decimal count of a column of doubles. */
   private static final int DOUBLES = 127;
 
-  private record ColumnKey(String name, WeightFormat format)
-      implements PartSource.DerivedKey<long[]> {}
-
   private CellAttributes() {}
 
   public static int getPartId(int cell) {
@@ -52,15 +49,6 @@ public final class CellAttributes {
       Arrays.setAll(values, row -> convertValue(values[row], stored, attribute.format()));
     }
     return values;
-  }
-
-  /** Like {@link #readColumn}, but from the node's cache; the caller must not change the array. */
-  public static long[] loadColumn(PartSource parts, int cell, EdgeAttribute attribute) {
-    return parts.getComposed(
-        getPartId(cell),
-        new ColumnKey(attribute.name(), attribute.format()),
-        () -> readColumn(parts, cell, attribute),
-        values -> 8L * values.length);
   }
 
   /** Converts {@code value} to a format with at least as many decimals, or to doubles. */

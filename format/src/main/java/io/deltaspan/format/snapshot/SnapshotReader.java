@@ -1,6 +1,5 @@
 package io.deltaspan.format.snapshot;
 
-import io.deltaspan.common.Hashing;
 import io.deltaspan.format.PartSource;
 import io.deltaspan.format.legacy.ReleasedSnapshotReader;
 import java.util.UUID;
@@ -58,11 +57,6 @@ public interface SnapshotReader {
 
   /** Returns a digest of the cell's topology, which no change of weights alters. */
   UUID readTopologyDigest(int cell);
-
-  /** Returns a SHA-256 that identifies the cell's topology and weights, without decoding them. */
-  default byte[] computeCellDigest(int cell) {
-    return Hashing.computeSha256(parts().readPart(cell));
-  }
 
   /**
    * Returns a value that depends only on {@code key} and the cell, from the node's cache when it is
