@@ -22,8 +22,7 @@ from deltaspan.loading import (
     Load,
     add_derivation_options,
     add_graph_options,
-    format_columns,
-    format_direction_values,
+    format_load_options,
     list_removals,
 )
 from deltaspan.messages import translate_options
@@ -175,29 +174,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
             wait_for_index: Also wait for the index that accelerates shortest paths.
             priority: The priority of the load and of its index build.
         """
-        body = {
-            "name": name,
-            "directed": directed,
-            "columns": format_columns(columns),
-            "attributes": format_columns(attributes),
-            "vertex_columns": format_columns(vertex_columns),
-            "skip_lines": skip_lines or None,
-            "keep_totals": keep_totals or None,
-            "id_type": id_type,
-            "weight_type": weight_type,
-            "weight_decimals": weight_decimals,
-            "decimal_separator": decimal_separator,
-            "default_weight": format_weight(default_weight),
-            "skip_missing_weights": skip_missing_weights or None,
-            "direction_values": format_direction_values(direction_values),
-            "normalize_ids": normalize_ids or None,
-            "ignore_first_thru_node": ignore_first_thru_node or None,
-            "expected_edge_count": expected_edge_count,
-            "allow_missing_newline": allow_missing_newline or None,
-            "allow_uncommitted_files": allow_uncommitted_files or None,
-            "all_partitions": all_partitions or None,
-            "priority": priority,
-        }
+        body = format_load_options(locals())
         items = list_inputs(data)
         body = add_graph_options(items, body)
         items_by_change: dict[str | None, Sequence[Any]] = {None: items}
@@ -229,25 +206,8 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
         server_side: bool = False,
     ) -> LoadPreview:
         """Return how ``load_snapshot`` would read the start of ``data``, as ``--dry-run`` does."""
+        body = {"name": "", **format_load_options(locals())}
         items = list_inputs(data)
-        body = {
-            "name": "",
-            "directed": directed,
-            "columns": format_columns(columns),
-            "attributes": format_columns(attributes),
-            "skip_lines": skip_lines or None,
-            "keep_totals": keep_totals or None,
-            "id_type": id_type,
-            "weight_decimals": weight_decimals,
-            "decimal_separator": decimal_separator,
-            "default_weight": format_weight(default_weight),
-            "skip_missing_weights": skip_missing_weights or None,
-            "direction_values": format_direction_values(direction_values),
-            "ignore_first_thru_node": ignore_first_thru_node or None,
-            "allow_missing_newline": allow_missing_newline or None,
-            "allow_uncommitted_files": allow_uncommitted_files or None,
-            "all_partitions": all_partitions or None,
-        }
         body = add_graph_options(items, body)
         with tempfile.TemporaryDirectory(prefix="deltaspan-") as directory:
             load = Load(self, self._session, {None: items}, body, server_side, Path(directory))
@@ -313,28 +273,7 @@ class Client(BackupMethods, ExportMethods, TokenMethods):
             raise InvalidInputError(
                 "pass update_weights, remove_edges, add_edges, update_attributes or vertices"
             )
-        body = {
-            "name": name,
-            "base": _get_name(base),
-            "base_id": _get_id(base),
-            "columns": format_columns(columns),
-            "update_columns": format_columns(update_columns),
-            "remove_columns": format_columns(remove_columns),
-            "vertex_columns": format_columns(vertex_columns),
-            "skip_lines": skip_lines or None,
-            "keep_totals": keep_totals or None,
-            "id_type": id_type,
-            "weight_decimals": weight_decimals,
-            "decimal_separator": decimal_separator,
-            "default_weight": format_weight(default_weight),
-            "skip_missing_weights": skip_missing_weights or None,
-            "direction_values": format_direction_values(direction_values),
-            "normalize_ids": normalize_ids or None,
-            "allow_missing_newline": allow_missing_newline or None,
-            "allow_uncommitted_files": allow_uncommitted_files or None,
-            "all_partitions": all_partitions or None,
-            "priority": priority,
-        }
+        body = {"base": _get_name(base), "base_id": _get_id(base), **format_load_options(locals())}
         body = add_derivation_options(self, items_by_change.get("add_edges", ()), body)
         return self._run_load(items_by_change, body, server_side, if_absent, False, wait_for_index)
 

@@ -8,7 +8,7 @@ import json
 import numbers
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -28,13 +28,35 @@ from deltaspan.session import Session
 from deltaspan.tables import RANGE_INDEX_CAUSE, is_graph
 from deltaspan.transport import create_post, format_path, logger
 from deltaspan.upload import upload_files
-from deltaspan.values import require_exact_floats
+from deltaspan.values import format_weight, require_exact_floats
 
 if TYPE_CHECKING:
     from deltaspan.client import Client
 
 # A queued load loses its input whenever a holder fails, so it gets as many attempts as a step.
 _MAX_LOAD_ATTEMPTS = 100
+
+_PLAIN_FIELDS = (
+    "name",
+    "directed",
+    "id_type",
+    "weight_type",
+    "weight_decimals",
+    "decimal_separator",
+    "expected_edge_count",
+    "priority",
+)
+_FIELDS_OMITTED_IF_FALSE = (
+    "skip_lines",
+    "keep_totals",
+    "skip_missing_weights",
+    "normalize_ids",
+    "ignore_first_thru_node",
+    "allow_missing_newline",
+    "allow_uncommitted_files",
+    "all_partitions",
+)
+_COLUMN_FIELDS = ("columns", "update_columns", "remove_columns", "vertex_columns", "attributes")
 
 
 def format_columns(columns: Mapping[str, str | None] | Sequence[str] | None) -> list[str] | None:
@@ -47,6 +69,20 @@ def format_columns(columns: Mapping[str, str | None] | Sequence[str] | None) -> 
 
 def format_direction_values(values: Mapping[Any, str] | None) -> list[str] | None:
     return [f"{key}={meaning}" for key, meaning in (values or {}).items()] or None
+
+
+def format_load_options(arguments: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the fields of a ``LoadRequest`` that are among a method's ``arguments``."""
+    formatters: dict[str, Callable[[Any], Any]] = {
+        **dict.fromkeys(_PLAIN_FIELDS, lambda value: value),
+        **dict.fromkeys(_FIELDS_OMITTED_IF_FALSE, lambda value: value or None),
+        **dict.fromkeys(_COLUMN_FIELDS, format_columns),
+        "direction_values": format_direction_values,
+        "default_weight": format_weight,
+    }
+    return {
+        name: formatters[name](value) for name, value in arguments.items() if name in formatters
+    }
 
 
 def list_removals(data: Any, skip_lines: int) -> list[Any]:
