@@ -51,7 +51,7 @@ class TextIdInputTest extends LoadFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2.000", "1e+05", "NA", "NULL", "\\N", "#N/A", "\"1,234\""})
+  @ValueSource(strings = {"2.000", "1e+05", "NA", "NULL", "\\N", "#N/A", "\"1,234\"", "２", "1２"})
   void asksAboutIdThatMayBeADamagedInteger(String id) {
     String text = "1,2,3\n" + id + ",2,3\n";
     assertThat(loadAs("auto", text).error())

@@ -28,6 +28,9 @@ public final class NumberParser {
   private static final Pattern PRINTED_DOUBLE = Pattern.compile("(0|-?[1-9][0-9]{0,14})\\.0");
   private static final Pattern PLAIN_INTEGER = Pattern.compile("-?[0-9]+");
 
+  /** Has digits of any script, such as the full-width ones of a Japanese keyboard. */
+  private static final Pattern UNICODE_INTEGER = Pattern.compile("-?\\p{Nd}+");
+
   private NumberParser() {}
 
   /**
@@ -37,7 +40,9 @@ public final class NumberParser {
     return PRINTED_DOUBLE.matcher(name).matches()
         || NullMarkers.mayBeMissing(name)
         || (!PLAIN_INTEGER.matcher(name).matches()
-            && (DECIMAL.matcher(name).matches() || GROUPED.matcher(name).matches()));
+            && (DECIMAL.matcher(name).matches()
+                || GROUPED.matcher(name).matches()
+                || UNICODE_INTEGER.matcher(name).matches()));
   }
 
   /** Returns the id that {@code name} stands for if it is an integer printed as a double: 12.0. */
