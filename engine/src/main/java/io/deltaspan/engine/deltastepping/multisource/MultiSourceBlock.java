@@ -82,6 +82,31 @@ final class MultiSourceBlock {
     queue.clear();
   }
 
+  /**
+   * Takes over the unsaturated lanes of a finished search in {@code narrow}, which are exact, and
+   * queues those that an arc may take to the saturation.
+   */
+  void resumeSearch(RelaxationList list, RowStore narrow) {
+    long saturation = narrow.format.getSaturation();
+    long[] distance = new long[1];
+    for (int row = 0; row < graph.rowCount; row++) {
+      long lanes = narrow.findLanesBelow(row, saturation);
+      long maxWeight =
+          lanes == 0
+              ? 0
+              : Math.max(graph.localArcs.findMaxWeight(row), graph.cutArcs.findMaxWeight(row));
+      for (long rest = lanes; rest != 0; rest &= rest - 1) {
+        int lane = Long.numberOfTrailingZeros(rest);
+        distance[0] = narrow.getKey(row, lane);
+        if (distance[0] < saturation - maxWeight) {
+          store.setDistance(row, lane, distance);
+        } else {
+          addSeed(list, row, lane, distance);
+        }
+      }
+    }
+  }
+
   /** Lowers one lane to {@code distance}, as an arc of weight zero from a scratch row. */
   void addSeed(RelaxationList list, int row, int lane, long[] distance) {
     store.fillLanes(graph.rowCount, graph.rowCount + 1, ceiling);

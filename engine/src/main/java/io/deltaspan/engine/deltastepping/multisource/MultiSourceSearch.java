@@ -4,14 +4,17 @@ import io.deltaspan.engine.deltastepping.DeltaStepping;
 import io.deltaspan.engine.deltastepping.SearchOptions;
 import io.deltaspan.engine.deltastepping.SourceBatchSearch;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
+import io.deltaspan.engine.deltastepping.multisource.rows.RowStore;
 import io.deltaspan.format.WeightFormat;
 import io.deltaspan.format.snapshot.VertexAddress;
 import io.deltaspan.runtime.Exchange;
 import io.deltaspan.runtime.Reductions;
 import io.deltaspan.runtime.WorkCounters;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,8 +28,8 @@ import java.util.stream.Stream;
 /**
  * One worker's part of a search from many sources. It sorts the sources by address, so that those
  * of a block are near each other, chooses the {@link RowFormat}, and passes the blocks through a
- * {@link MultiSourceTable}. If a block saturates its lanes, the unfinished blocks restart with
- * wider ones, so no bound on the distances is needed.
+ * {@link MultiSourceTable}. If a block saturates its lanes, the unfinished blocks go on with wider
+ * ones, so no bound on the distances is needed. Those that are streamed start again.
  */
 public final class MultiSourceSearch implements SourceBatchSearch {
   /** With many hops, more lanes reach a row at more different times than they save scans. */
@@ -70,6 +73,10 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   private final int[] order;
 
   private final List<SourceBlock> retainedBlocks = new ArrayList<>();
+
+  /** The saturated rows of the blocks that resume with wider lanes. */
+  private final Deque<RowStore> narrowStores = new ArrayDeque<>();
+
   private SearchOptions options = SearchOptions.withInitialDelta(0);
   private long ceiling;
   private int maxLaneCount;
@@ -251,6 +258,10 @@ public final class MultiSourceSearch implements SourceBatchSearch {
       if (isSaturated) {
         laneBits = 2 * format.laneBits();
         graph.minLaneBits = laneBits;
+        if (retainsBlocks
+            && selectFormat(laneBits, memoryBytes).laneCount() == format.laneCount()) {
+          Arrays.stream(table.blocks).forEach(block -> narrowStores.add(block.store));
+        }
       } else if (table.isCancelled) {
         return Optional.empty();
       }
@@ -349,7 +360,8 @@ public final class MultiSourceSearch implements SourceBatchSearch {
         graph.hasPotentials()
             ? countBlocks.getAsInt() * graph.totals.arcCount()
             : table.reachedArcCount;
-    return work.withRelaxations(0, (isSaturated ? 0 : reachedArcCount) - work.reachedArcCount());
+    return work.withRelaxations(
+        0, (isSaturated && !retainsBlocks ? 0 : reachedArcCount) - work.reachedArcCount());
   }
 
   /** Collective: applies the limit once the next block to start would exceed it. */
@@ -371,6 +383,9 @@ public final class MultiSourceSearch implements SourceBatchSearch {
   private void startBlock(MultiSourceTable table, int position, int[] sources) {
     exchange.checkAborted();
     MultiSourceBlock block = table.startBlock(position);
+    if (!narrowStores.isEmpty()) {
+      block.resumeSearch(table.list, narrowStores.remove());
+    }
     for (int lane = 0; lane < sources.length; lane++) {
       for (Seed seed : seedsOfSource.get(sources[lane])) {
         block.addSeed(table.list, seed.row(), lane, seed.distance());

@@ -12,7 +12,9 @@ import io.deltaspan.engine.deltastepping.multisource.rows.RelaxationList;
 import io.deltaspan.engine.deltastepping.multisource.rows.RowFormat;
 import io.deltaspan.runtime.Exchange;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * A {@link DistanceTable} whose searches are blocks of sources. The sources of a block are the
@@ -54,6 +56,7 @@ final class MultiSourceTable implements DistanceTable {
   private final MultiSourceGraph graph;
 
   private final TileScanner scanner;
+  private final Supplier<MultiSourceBlock> blockFactory;
   private final BufferedOutbox earlyUpdates = new BufferedOutbox();
   private final long[] tileBudgets;
   private final double scansPerArc;
@@ -92,7 +95,7 @@ final class MultiSourceTable implements DistanceTable {
             && graph.getArcCount()
                 >= MultiSourceBlock.MIN_LONG_ROW_LENGTH * graph.totals.rowCount();
     blocks = new MultiSourceBlock[windowSize];
-    Arrays.setAll(blocks, _ -> new MultiSourceBlock(graph, format, ceiling, blendsPriorities));
+    blockFactory = () -> new MultiSourceBlock(graph, format, ceiling, blendsPriorities);
     scannedArcCounts = new long[windowSize];
     list = new RelaxationList(format.layout().getWordCount());
     updates = new RowUpdates(graph, format, ceiling, list);
@@ -126,6 +129,8 @@ final class MultiSourceTable implements DistanceTable {
 
   /** Returns the block at {@code position}, prepared for new sources. */
   MultiSourceBlock startBlock(int position) {
+    // A resumed search releases each narrow block before it allocates the next.
+    blocks[position] = Objects.requireNonNullElseGet(blocks[position], blockFactory);
     blocks[position].reset();
     resetLimits(blocks[position]);
     scannedArcCounts[position] = 0;

@@ -139,6 +139,14 @@ final class RowArcs {
     return minimum;
   }
 
+  long findMaxWeight(int row) {
+    long maximum = 0;
+    for (int arc = starts[row]; arc < starts[row + 1]; arc++) {
+      maximum = Math.max(maximum, getWeightWord(arc, 0));
+    }
+    return maximum;
+  }
+
   int countLightArcs(int row, long weightLimit) {
     int count = 0;
     for (int arc = starts[row]; arc < starts[row + 1]; arc++) {

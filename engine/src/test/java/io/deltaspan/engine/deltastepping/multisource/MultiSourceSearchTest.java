@@ -77,6 +77,76 @@ class MultiSourceSearchTest {
     }
   }
 
+  /** The distances exceed 16 bits after a few arcs, and with the larger factors 32 bits too. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void resumesRetainedBlocksWithWiderLanes(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long maxWeight = 1L << new int[] {14, 17, 29, 32}[random.nextInt(4)];
+    long[] triples = random.longs(3 * 300, 0, 150).toArray();
+    for (int index = 2; index < triples.length; index += 3) {
+      triples[index] = random.nextInt(10) == 0 ? 0 : random.nextLong(maxWeight);
+    }
+    TestGraph graph = TestGraph.fromTriples(random.nextBoolean(), triples);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1 + random.nextInt(5), 8, seed);
+    long[] sourceIds = graph.drawVertexIds(70, random);
+    int laneCount = random.nextBoolean() ? 16 : 64;
+
+    runRetainedSearch(graph, snapshot, sourceIds, 1 + random.nextInt(3), laneCount);
+  }
+
+  /** The last tenth of the path is beyond 32 bits. A restart would scan the rest twice. */
+  @Test
+  void scansOnlyTheSaturatedRowsAgain() {
+    long[] triples =
+        LongStream.range(0, 1100)
+            .flatMap(vertex -> LongStream.of(vertex, vertex + 1, Integer.MAX_VALUE / 1000))
+            .toArray();
+    TestGraph graph = TestGraph.fromTriples(true, triples);
+    TestSnapshot snapshot = TestSnapshots.createSnapshot(graph, 1, TestSnapshots.NO_HUBS, 0);
+
+    WorkCounters work = runRetainedSearch(graph, snapshot, new long[16], 1, 16);
+
+    assertThat(work.relaxationCount()).isBetween(1100L, 1110L);
+  }
+
+  private static WorkCounters runRetainedSearch(
+      TestGraph graph, TestSnapshot snapshot, long[] sourceIds, int workerCount, int laneCount) {
+    AssignedSnapshot assigned = snapshot.assignCells(workerCount);
+    long[][][] distances = new long[sourceIds.length][snapshot.layout().countCells()][];
+    WorkCounters counters =
+        TestWorkers.runWorkers(
+                workerCount,
+                0,
+                new MemoryArtifact(),
+                worker -> {
+                  Exchange exchange = worker.getExchange();
+                  MultiSourceSearch search =
+                      createSearch(exchange, assigned, TestJobs.findAddresses(snapshot, sourceIds));
+                  search.setLaneCount(laneCount);
+                  WorkCounters work = search.runSearch(_ -> {});
+                  for (int cell : assigned.getCellsOfRank(exchange.getRank())) {
+                    for (int source = 0; source < sourceIds.length; source++) {
+                      distances[source][cell] = new long[snapshot.addresses().size()];
+                      search.takeRows(cell, source, 1, distances[source][cell]);
+                    }
+                  }
+                  return work;
+                })
+            .getFirst();
+    verifyDistances(graph, snapshot, sourceIds, distances);
+    return counters;
+  }
+
+  private static void verifyDistances(
+      TestGraph graph, TestSnapshot snapshot, long[] sourceIds, long[][][] distances) {
+    SequentialDijkstra oracle = new SequentialDijkstra(graph);
+    for (int source = 0; source < sourceIds.length; source++) {
+      assertThat(TestJobs.selectDistances(snapshot, distances[source], oracle.getVertexIds()))
+          .isEqualTo(oracle.computeDistances(sourceIds[source]));
+    }
+  }
+
   /** A width that the processor lacks is emulated. */
   @ParameterizedTest
   @ValueSource(ints = {128, 256, 512})
@@ -287,11 +357,7 @@ class MultiSourceSearchTest {
                       .map(work -> work.add(WorkCounters.collectTraffic(exchange)));
                 })
             .getFirst();
-    SequentialDijkstra oracle = new SequentialDijkstra(graph);
-    for (int source = 0; counters.isPresent() && source < sourceIds.length; source++) {
-      assertThat(TestJobs.selectDistances(snapshot, distances[source], oracle.getVertexIds()))
-          .isEqualTo(oracle.computeDistances(sourceIds[source]));
-    }
+    counters.ifPresent(_ -> verifyDistances(graph, snapshot, sourceIds, distances));
     return counters;
   }
 

@@ -186,6 +186,11 @@ public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRo
   /** Like {@link #prefetchHeads}, for both ends of the rows from {@code rows[from]} on. */
   public abstract long prefetchRows(int[] rows, int from, int to);
 
+  /** Returns the first word of one lane. */
+  public final long getKey(int row, int lane) {
+    return getElement(findIndex(row) + lane);
+  }
+
   /** Sets one lane to {@code words}, whose key may exceed the saturation. */
   public final void setDistance(int row, int lane, long[] words) {
     setElement(findIndex(row) + lane, Math.min(words[0], format.getSaturation()));
