@@ -30,6 +30,9 @@ public final class SearchGraph {
   /** The arcs that a vector load may read past the last one. */
   private static final int PADDING_ARC_COUNT = LongVector.SPECIES_PREFERRED.length();
 
+  /** If sorting each row takes more, a radix sort of all edges is faster with AVX2. */
+  private static final int MAX_COMPARISONS_PER_ARC = 6;
+
   private record CacheKey(boolean directed, Direction direction, DistanceLayout arithmetic)
       implements PartSource.DerivedKey<SearchGraph> {}
 
@@ -195,7 +198,8 @@ public final class SearchGraph {
         new SearchGraph(layout, Arrays.copyOf(cursors, firstGhost + 1), wordCount, maxKey);
     boolean isSorted = hasSortedRows(directed, sources, keys);
     // Sorting each packed row avoids the cache misses of visiting the edges by weight.
-    int[] order = isSorted || graph.isPacked() ? null : RadixSort.sortRows(keys);
+    boolean sortsRows = !isSorted && graph.isPacked() && graph.hasShortRows();
+    int[] order = isSorted || sortsRows ? null : RadixSort.sortRows(keys);
     for (int position = 0; position < sources.length; position++) {
       int edge = order == null ? position : order[position];
       int source = sources[edge];
@@ -207,10 +211,19 @@ public final class SearchGraph {
         graph.setArc(cursors[target]++, source, weights, edge);
       }
     }
-    for (int vertex = 0; !isSorted && graph.isPacked() && vertex < firstGhost; vertex++) {
+    for (int vertex = 0; sortsRows && vertex < firstGhost; vertex++) {
       Arrays.sort(graph.weights, graph.rowStarts[vertex], graph.rowStarts[vertex + 1]);
     }
     return graph;
+  }
+
+  private boolean hasShortRows() {
+    long comparisonCount = 0;
+    for (int vertex = 0; vertex + 1 < rowStarts.length; vertex++) {
+      long length = rowStarts[vertex + 1] - rowStarts[vertex];
+      comparisonCount += length * (Long.SIZE - Long.numberOfLeadingZeros(length));
+    }
+    return comparisonCount <= (long) MAX_COMPARISONS_PER_ARC * getArcCount();
   }
 
   public CellLayout getLayout() {
