@@ -34,6 +34,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Derivations through the edge directory](edge-directory.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [One slow machine in a refresh](slow-machines.md)
+- [Machines whose hosts withhold processor time](stolen-time.md)
 - [The stored formats of 0.3.0](stored-formats.md)
 - [Layered stages, small stages and shared copies](layered-stages.md)
 - [Benchmarks of a night and a working day](night-and-day-benchmarks.md)

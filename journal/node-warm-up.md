@@ -75,3 +75,16 @@ and the Vector API's own methods, whose compiled code no optimized loop calls. H
 The low thresholds were a loss. A list of what to optimize leaves hot library code slow, which the second night shows, so `deploy/compiler-directives.json` lists what to exclude.
 Jackson is not in it, since lists of a million targets are JSON. Lower `FreqInlineSize` gains a little more, but a vector loop allocates if one of its helper methods is not inlined.
 A tiny `MaxNodeLimit` per package has the effect of an exclusion without a file, but only by making the compiler fail.
+
+## The first depot run after a restart
+
+`transport-24` on two nodes of three threads, which is the work per node of scale 26 on eight; a busy Xeon, commit 0a7c429a. The run starts 14 s after the nodes, so their [warm-up](sweep-warm-up.md) has ended. CPU seconds of both nodes, in three alternating series; all summaries were equal.
+
+| Options | Start and warm-up | First run | Median of the next four | Ratio |
+|---|---|---|---|---|
+| **The product's** | 28, 27, 26 | 14.4, 15.3, 15.2 | 6.9, 7.1, 6.5 | 2.1, 2.2, 2.3 |
+| A cache with method profiles, trained on this very work | 24, 26, 21 | 14.4, 15.7, 15.1 | 7.4, 7.3, 6.6 | 2.0, 2.2, 2.3 |
+| The same with the Vector API on the boot class path, so that classes are linked | 28, 26, 25 | 13.4, 11.9, 13.4 | 6.7, 6.2, 6.8 | 2.0, 1.9, 2.0 |
+
+The target is 2, and is missed by a tenth. The supported cache gains nothing. The other gains 14% with an arrangement that the JDK does not support, and was not kept. In another three series, touching the heap at the start changed nothing either: 2.2, 2.2 and 1.9 against 2.0, 2.2 and 2.2.
+Of a first run's 11.3 sampled seconds, the compilers had 3.0, decoding the index 1.2 and the collector 0.5.

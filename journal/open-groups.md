@@ -52,3 +52,21 @@ Blocks of up to eight sources use it, in base runs too, and a large top graph ge
 ## Not built
 
 A source whose distances on the changed cell's boundary stay equal needs no top search at all. That would save processor time, but no latency: one affected source needs the same load and search as 500 on as many cores.
+
+## Loading the top graph
+
+One node's flight recording of the day on 100 machines showed that a what-if waited 0.74 s on average, and up to 2.5 s, for the cores of the top graph, before a search of 0.3 s. The lower levels' siblings differ with each change, so they are rarely cached.
+Building their rows took 0.4 core-seconds. The rest was the read: every node asked the first replica node for up to 4.4 MB per core, and after 50 ms the two others as well.
+
+| Change | Its own gain |
+|---|---|
+| A packed graph is filled in the order of its edges, and each row is sorted | Five stored cores of the full size, 7.3 M arcs, built side by side: 38 to 72 ms instead of 77 to 131 once compiled, and 265 instead of 355 in a new JVM. With AVX2, which cannot sort longs, the whole load takes 15% less processor time. Long rows lost 60% there, and so keep the radix sort |
+| The radix sort, with the edges gathered in blocks | None; not kept |
+| Each chunk of 128 KiB is a value of the dataflow, with an owner of its own | By design, the replica nodes send a core once instead of 100 times, and an owner sends about 25 MB. Loopback cannot show it, so it was **not timed** |
+
+The chunks also carry the stripes of a base's top graph, and replace the 16 stripes in which the last levels' programs were read.
+
+## The size of a result
+
+A what-if's result still has its table, at 1.5 bytes per distance, and the cores of all members of the top graph. Even without open groups it has 13.4 MB at scale 24, against the 43 MB of release 0.2.0, so **the target of a tenth is missed**; the table alone is a fifth.
+Only differences from the base's result would meet it. They were not built: the base does not store the members' cores, so a read would sweep two results on two indexes.

@@ -25,7 +25,7 @@ The others go to their other replica nodes, which read them locally.
 
 | Not built | Why |
 |---|---|
-| A speed per node, kept by the leader, for all stages | Stolen time changed from 11 to 51% within minutes, and a load has no history |
+| A speed per node, kept by the leader, for all stages | Stolen time changed from 11 to 51% within minutes, and a load has no history. [Built later](stolen-time.md) |
 | Stealing cells during the writing | The slow node would send 5 MB of rows to save 80 ms and two copies of 1.3 MB |
 | Sending a cell's weights without their ids, 2 instead of 6.4 bytes per row | The directory keeps the entries of dropped rows, so it needs a second encoding for when the counts differ. It would save about 1 s on 100 machines |
 

@@ -88,3 +88,16 @@ Beside what-ifs, the tail is not the reads' own work. On the EPYC (`transport-26
 A read passes between about 25 threads on four nodes, and each may wait for a processor or a collection. The third row's gain is mixed with further compilation. It is not in the product, since any other process would then starve the jobs.
 
 With one client for each kind of read (`float-22`, five nodes), the slowest read took 0.18 s when a worker was paused, 0.13 s when it was killed, 0.27 s when the leader was killed, and 0.82 s when it was paused. None failed.
+
+### Scheduling the task threads
+
+`transport-25` on three nodes of two threads and six cores, with 20 reads a second beside back-to-back depot runs. The same processes took each setting in turn, for 285 distances each; later series are warmer.
+
+| Task threads; three series, ms | `distance`, p50 | p99 | `path`, p50 | Depot run |
+|---|---|---|---|---|
+| As they are | 16.5, 11.1, 9.5 | 105, 40, 36 | 124, 63, 66 | 2,900, 2,300, 1,900 |
+| Time slices of 20 ms, so that others preempt them at equal weight | 13.1, 9.1, 8.9 | 89, 60, 44 | 70, 54, 64 | 2,400, 2,100, 2,000 |
+| Nice 10 | 8.3, 6.3, 6.4 | 49, 26, 25 | 72, 37, 41 | 2,400, 1,800, 1,900 |
+
+Nice gains a third and still misses the 20 ms. It was not built: a thread inherits the value and cannot undo it, so the timers and carrier threads that a task happens to start would starve beside a collective stage's workers.
+After its table, a result's first read on a node is not the cause, at 5 to 17 ms against 6. A JVM's first reads are one, at 50 ms and 450 ms for a route.

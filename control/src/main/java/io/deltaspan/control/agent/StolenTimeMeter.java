@@ -11,7 +11,7 @@ final class StolenTimeMeter {
 
   /**
    * A sample counts half as much after each processor has asked for this many further ticks: 10 s
-   * at full load. An idle machine thus remembers its last job (journal/slow-machines.md).
+   * at full load. An idle machine thus remembers its last job (journal/stolen-time.md).
    */
   private static final double HALF_LIFE_TICKS = 1000;
 

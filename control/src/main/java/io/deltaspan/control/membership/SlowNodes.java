@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Finds the nodes that get much less processor time than the median node, so that stages give them
- * less work. They are not excluded (journal/slow-machines.md). Not thread-safe.
+ * less work. They are not excluded (journal/stolen-time.md). Not thread-safe.
  */
 final class SlowNodes {
   // A node is slow from the first speed until the second. Each change moves work to cold caches.
