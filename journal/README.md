@@ -38,6 +38,8 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [The stored formats of 0.3.0](stored-formats.md)
 - [Layered stages, small stages and shared copies](layered-stages.md)
 - [Benchmarks of a night and a working day](night-and-day-benchmarks.md)
+- [What each benchmark measures](benchmark-methods.md)
+- [The final measurements of 0.3.0](final-measurements.md), and [earlier ones](earlier-measurements.md)
 
 ## Shortest paths
 

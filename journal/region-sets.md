@@ -122,5 +122,5 @@ Not built:
 - One durable copy of each sweep, and three of the cores. That would remove nearly all of the index's traffic, but a read would have to contract a lost cell to exactly its stored core.
 - Exact sums modulo 2^64 in the sweep, with three operations per arc instead of seven. Candidates must differ by under 2^63 units, which holds for the short arcs of `float`, but for no directed graph.
 
-Three alternating runs of fabbd647 with seed 6211 then gave 2.5 times the release's speed on the first night and 3.3 on the second ([Performance](../docs/performance.md#changed-weights)).
+Three alternating runs of fabbd647 with seed 6211 then gave 2.5 times the release's speed on the first night and 3.3 on the second ([the runs](earlier-measurements.md#changed-weights)).
 The single run of 4abba86e lies within their range, so they show no regression.

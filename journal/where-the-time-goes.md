@@ -11,7 +11,7 @@ For the load, a refresh, a depot run and a what-if: when do half, 90% and all of
 ## Method
 
 `transport-31`, seed 5309, on 40 virtual machines of 8 EPYC cores and 32 GB, with TLS, and a client machine. The network runs through tunnels that use the machines' cores, with 2 ms per round trip.
-The commands are those of [Benchmarks](../docs/benchmarks.md#a-night-and-a-working-day), and one depot of each result was checked by certificate.
+The commands are those of [the night and the day](night-and-day-benchmarks.md), and one depot of each result was checked by certificate.
 
 Every machine recorded `/proc/stat`, its node's CPU time, and its interface's and disk's counters ten times a second. A machine has *finished* a phase when it has used 98% of its user time in it.
 *Computing* is the node's user time. *Kernel* is its system time and that of the tunnels: sending, writing and page faults. *Stolen* is time that the host took, and *disk* is idle time with I/O outstanding.

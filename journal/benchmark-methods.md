@@ -1,12 +1,6 @@
-# Benchmarks
+# What each benchmark measures
 
-`bin/benchmark` runs from a checkout. [Performance](performance.md) has its results.
-
-```
-bin/benchmark --scale 22 --seed 7 --nodes 8 --jobs depots,one-source,no-index,mst,reads,export,kill-leader
-bin/benchmark --edges edges.wel --sources-file sources.txt --nodes 8 \
-    --gapbs gapbs/sssp --gapbs-graph edges.wsg --pbbs pbbs/MST --pbbs-graph edges.pbbs
-```
+The workloads and checks of `bin/benchmark` in detail, as of 0.3.0. [Performance](../docs/performance.md) has the results.
 
 It starts a temporary cluster with the options of `cluster start`, loads the graph once, and runs the jobs and then the
 peers `--repeats` times, alternately. A job's time is from submission to completion, as the client sees it; the first
@@ -43,7 +37,7 @@ GAPBS's edge count is.
 | `pause-worker`, `pause-leader` | The depot run with one machine paused from half of the fault-free time until the job is complete |
 | `kill-worker`, `kill-leader` | The depot run with one machine killed after half of the fault-free time; repeated if it completes before the kill |
 
-`bin/benchmark scale-failures` prints the counters of the [scale failures](shortest-paths.md#reproducing-the-scale-failures)
+`bin/benchmark scale-failures` prints the counters of the scale failures
 with each optimization on and off.
 
 Every run is checked outside the timed part, and a wrong answer ends the benchmark with exit code 1. A seeded sample of
@@ -60,7 +54,7 @@ bin/benchmark day --edges roads.csv --directed --nodes 8 --rate 20
 bin/benchmark --build OTHER_CHECKOUT night --scale 26 --seed 7 --nodes 8 --memory-per-node 8g
 ```
 
-Both load a base, wait for its [plans](cell-index.md#building) (`base_planning_s`), and time [derivations](derived-snapshots.md) of it. Dijkstra runs at the end, when a temporary cluster has stopped. The last line of the output has `name=value` pairs, such as
+Both load a base, wait for its plans (`base_planning_s`), and time derivations of it. Dijkstra runs at the end, when a temporary cluster has stopped. The last line of the output has `name=value` pairs, such as
 `refresh_s` and `p95_local_s`. `--build DIR`, as the first arguments, takes the client and the nodes from another built checkout,
 so that two builds can be timed alternately on the same changes. The two commands therefore call only methods that both builds have.
 
@@ -96,7 +90,7 @@ bin/benchmark night --scale 31 --changes-dir /import/nights --written --server-s
 bin/benchmark day --scale 31 --config client.json --oracle-sources 0
 ```
 
-Each node needs one or more parts in an [import directory](input-files.md#uploads-and-import-directories), and the commands need the same `--seed` and `--nights`.
+Each node needs one or more parts in an import directory, and the commands need the same `--seed` and `--nights`.
 With `--config`, CPU times are `NaN`, and the base stays for the next run as the snapshot `benchmark`. With `--oracle-sources 0`, `verify` checks the depots;
 `day` then deletes nothing until it has ended, so that no certificate competes with the timed work.
 
@@ -137,7 +131,7 @@ bin/benchmark repair-planning --nodes 400 --snapshots 30 --jobs 1200 --parts 100
 ```
 
 `repair-planning` fills a real catalog with synthetic nodes and results, loses one machine and then two more, and times
-the leader's share of each [repair](placement.md#the-reconciler): comparing all nodes' listings, the slowest of five
+the leader's share of each repair: comparing all nodes' listings, the slowest of five
 status counts, and planning. Planning includes listing every copy and applying the moves; no data is copied and no message
 is sent. The benchmark fails unless each lost copy is planned once and the groups with the fewest copies come first.
 
