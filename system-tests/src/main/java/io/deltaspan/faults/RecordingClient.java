@@ -118,6 +118,16 @@ final class RecordingClient {
         actor, Operation.GET_SNAPSHOT, name, "", () -> client.getSnapshot(name));
   }
 
+  /** Waits until the index of snapshot {@code name} is no longer being built. */
+  void awaitIndex(String name) {
+    history.recordCall(
+        actor,
+        Operation.GET_SNAPSHOT,
+        name,
+        "",
+        () -> client.awaitIndex(name, ProgressListener.NONE));
+  }
+
   Event deleteSnapshot(String name) {
     return history.recordCall(
         actor,
