@@ -14,7 +14,7 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of non-negative 32-bit lanes. */
-final class IntRowStore extends RowStore {
+final class IntRowStore extends NarrowRowStore<int[]> {
   static final int SATURATION = Integer.MAX_VALUE - 1;
 
   private static final VectorSpecies<Integer> SPECIES = VectorSpecies.of(int.class, SHAPE);
@@ -32,15 +32,8 @@ final class IntRowStore extends RowStore {
 
   private final int[] values;
 
-  /** Allocated by the first transposition. */
-  private int[][] tiles = new int[0][];
-
-  /** From a column's first vector to its second; 0 if a row is one vector. */
-  private final int secondOffset;
-
   IntRowStore(RowFormat format, int rowCount) {
-    super(format, rowCount, 2 * LENGTH);
-    secondOffset = Math.min(LENGTH, wordStride - LENGTH);
+    super(format, rowCount, LENGTH);
     values = new int[countElements()];
   }
 
@@ -159,28 +152,20 @@ final class IntRowStore extends RowStore {
     return false;
   }
 
-  /** Each interleaving of a tile's halves rotates one bit of the row to the end of the index. */
   @Override
-  public void transposeRows(int[] rows, RowStore columns) {
-    int[] output = ((IntRowStore) columns).values;
-    tiles = tiles.length == 0 ? new int[2][TILE_ROW_COUNT * rowStride] : tiles;
-    for (int from = 0; from < rows.length; from += TILE_ROW_COUNT) {
-      int count = Math.min(TILE_ROW_COUNT, rows.length - from);
-      gatherRows(rows, from, count, tiles[0]);
-      int current = 0;
-      for (int bit = 1; bit < TILE_ROW_COUNT; bit *= 2, current ^= 1) {
-        interleaveHalves(tiles[current], tiles[current ^ 1]);
-      }
-      scatterLanes(tiles[current], count, output, firstIndex + from, rows.length);
-    }
+  int[] getValues() {
+    return values;
   }
 
-  private void scatterLanes(int[] tile, int count, int[] output, int start, int stride) {
+  @Override
+  int[] createArray(int length) {
+    return new int[length];
+  }
+
+  @Override
+  void scatterLanes(int[] tile, int[] output, int start, int stride) {
     int laneCount = format.laneCount();
-    for (int lane = 0; lane < laneCount && count < TILE_ROW_COUNT; lane++) {
-      System.arraycopy(tile, lane * TILE_ROW_COUNT, output, start + lane * stride, count);
-    }
-    for (int index = 0; index < count && count == TILE_ROW_COUNT; index += LENGTH) {
+    for (int index = 0; index < TILE_ROW_COUNT; index += LENGTH) {
       for (int lane = 0; lane < laneCount; lane++) {
         fromArray(SPECIES, tile, lane * TILE_ROW_COUNT + index)
             .intoArray(output, start + lane * stride + index);
@@ -188,7 +173,8 @@ final class IntRowStore extends RowStore {
     }
   }
 
-  private void gatherRows(int[] rows, int from, int count, int[] tile) {
+  @Override
+  void gatherRows(int[] rows, int from, int count, int[] tile) {
     for (int lane = 0; lane < rowStride; lane += LENGTH) {
       for (int index = 0; index < count; index++) {
         fromArray(SPECIES, values, findIndex(rows[from + index]) + lane)
@@ -197,7 +183,8 @@ final class IntRowStore extends RowStore {
     }
   }
 
-  private static void interleaveHalves(int[] input, int[] output) {
+  @Override
+  void interleaveHalves(int[] input, int[] output) {
     for (int index = 0, half = input.length / 2; index < half; index += LENGTH) {
       IntVector left = fromArray(SPECIES, input, index);
       IntVector right = fromArray(SPECIES, input, half + index);
@@ -205,15 +192,6 @@ final class IntRowStore extends RowStore {
       fromArray(SPECIES, INTERLEAVING, LENGTH)
           .selectFrom(left, right)
           .intoArray(output, 2 * index + LENGTH);
-    }
-  }
-
-  @Override
-  public void copyColumn(int lane, int count, long[] output) {
-    int first = firstIndex + lane * count;
-    for (int index = 0; index < count; index++) {
-      long value = getElement(first + index);
-      output[index] = value | (SATURATION - value) >> 63 >>> 1;
     }
   }
 
@@ -239,15 +217,6 @@ final class IntRowStore extends RowStore {
   @Override
   public void copyNarrowColumn(int lane, int count, int[] output) {
     System.arraycopy(values, firstIndex + lane * count, output, 0, count);
-  }
-
-  @Override
-  public void copyLane(
-      int lane, int[] rows, int from, int to, long[] output, int step, int offset) {
-    for (int index = from; index < to; index++) {
-      long value = getElement(findIndex(rows[index]) + lane);
-      output[index * step + offset] = value | (SATURATION - value) >> 63 >>> 1;
-    }
   }
 
   @Override

@@ -13,15 +13,12 @@ import io.deltaspan.format.DistanceLayout;
  * <p>Sums saturate at {@link RowFormat#getSaturation}. Lanes of less than 64 bits are exact unless
  * the finished search {@link #hasSaturatedLane}.
  */
-public abstract sealed class RowStore permits ShortRowStore, IntRowStore, LongRowStore {
+public abstract sealed class RowStore permits NarrowRowStore, LongRowStore {
   /** The bytes that must follow packed lanes, since a vector may be accessed at their last byte. */
   public static final int PACKING_SLACK_BYTES = 64;
 
   /** The rows that are transposed together, while they are in the first-level cache. */
   public static final int TRANSPOSED_ROW_COUNT = 128;
-
-  /** The rows of a tile of narrow lanes. Two tiles fit the first-level cache. */
-  static final int TILE_ROW_COUNT = 64;
 
   /** The header of an array of ints or shorts with compact object headers; longs add 4 bytes. */
   private static final int ARRAY_HEADER_BYTES = 12;

@@ -19,7 +19,7 @@ import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Rows of unsigned 16-bit lanes. */
-final class ShortRowStore extends RowStore {
+final class ShortRowStore extends NarrowRowStore<short[]> {
   static final int SATURATION = 0xfffe;
 
   private static final VectorSpecies<Short> SPECIES = VectorSpecies.of(short.class, SHAPE);
@@ -40,15 +40,8 @@ final class ShortRowStore extends RowStore {
 
   private final short[] values;
 
-  /** Allocated by the first transposition. */
-  private short[][] tiles = new short[0][];
-
-  /** From a column's first vector to its second; 0 if a row is one vector. */
-  private final int secondOffset;
-
   ShortRowStore(RowFormat format, int rowCount) {
-    super(format, rowCount, 2 * LENGTH);
-    secondOffset = Math.min(LENGTH, wordStride - LENGTH);
+    super(format, rowCount, LENGTH);
     values = new short[countElements()];
   }
 
@@ -143,28 +136,20 @@ final class ShortRowStore extends RowStore {
     return false;
   }
 
-  /** Each interleaving of a tile's halves rotates one bit of the row to the end of the index. */
   @Override
-  public void transposeRows(int[] rows, RowStore columns) {
-    short[] output = ((ShortRowStore) columns).values;
-    tiles = tiles.length == 0 ? new short[2][TILE_ROW_COUNT * rowStride] : tiles;
-    for (int from = 0; from < rows.length; from += TILE_ROW_COUNT) {
-      int count = Math.min(TILE_ROW_COUNT, rows.length - from);
-      gatherRows(rows, from, count, tiles[0]);
-      int current = 0;
-      for (int bit = 1; bit < TILE_ROW_COUNT; bit *= 2, current ^= 1) {
-        interleaveHalves(tiles[current], tiles[current ^ 1]);
-      }
-      scatterLanes(tiles[current], count, output, firstIndex + from, rows.length);
-    }
+  short[] getValues() {
+    return values;
   }
 
-  private void scatterLanes(short[] tile, int count, short[] output, int start, int stride) {
+  @Override
+  short[] createArray(int length) {
+    return new short[length];
+  }
+
+  @Override
+  void scatterLanes(short[] tile, short[] output, int start, int stride) {
     int laneCount = format.laneCount();
-    for (int lane = 0; lane < laneCount && count < TILE_ROW_COUNT; lane++) {
-      System.arraycopy(tile, lane * TILE_ROW_COUNT, output, start + lane * stride, count);
-    }
-    for (int index = 0; index < count && count == TILE_ROW_COUNT; index += LENGTH) {
+    for (int index = 0; index < TILE_ROW_COUNT; index += LENGTH) {
       for (int lane = 0; lane < laneCount; lane++) {
         fromArray(SPECIES, tile, lane * TILE_ROW_COUNT + index)
             .intoArray(output, start + lane * stride + index);
@@ -172,7 +157,8 @@ final class ShortRowStore extends RowStore {
     }
   }
 
-  private void gatherRows(int[] rows, int from, int count, short[] tile) {
+  @Override
+  void gatherRows(int[] rows, int from, int count, short[] tile) {
     for (int lane = 0; lane < rowStride; lane += LENGTH) {
       for (int index = 0; index < count; index++) {
         fromArray(SPECIES, values, findIndex(rows[from + index]) + lane)
@@ -181,7 +167,8 @@ final class ShortRowStore extends RowStore {
     }
   }
 
-  private static void interleaveHalves(short[] input, short[] output) {
+  @Override
+  void interleaveHalves(short[] input, short[] output) {
     for (int index = 0, half = input.length / 2; index < half; index += LENGTH) {
       ShortVector left = fromArray(SPECIES, input, index);
       ShortVector right = fromArray(SPECIES, input, half + index);
@@ -189,15 +176,6 @@ final class ShortRowStore extends RowStore {
       fromArray(SPECIES, INTERLEAVING, LENGTH)
           .selectFrom(left, right)
           .intoArray(output, 2 * index + LENGTH);
-    }
-  }
-
-  @Override
-  public void copyColumn(int lane, int count, long[] output) {
-    int first = firstIndex + lane * count;
-    for (int index = 0; index < count; index++) {
-      long value = getElement(first + index);
-      output[index] = value | (SATURATION - value) >> 63 >>> 1;
     }
   }
 
@@ -228,15 +206,6 @@ final class ShortRowStore extends RowStore {
           .convertShape(ZERO_EXTEND_S2I, INT_SPECIES, 0)
           .reinterpretAsInts()
           .intoArray(output, index);
-    }
-  }
-
-  @Override
-  public void copyLane(
-      int lane, int[] rows, int from, int to, long[] output, int step, int offset) {
-    for (int index = from; index < to; index++) {
-      long value = getElement(findIndex(rows[index]) + lane);
-      output[index * step + offset] = value | (SATURATION - value) >> 63 >>> 1;
     }
   }
 
