@@ -77,6 +77,24 @@ Yielding frees only the executor's threads. An update with over 32 tasks therefo
 The same work took a quarter fewer core-seconds and the scattered what-ifs were faster too, so the host's noise explains a part of the gain. It needs repeated runs, and runs with a killed node.
 After that measurement, short stages that ran before the update began were excluded, so that a night's refresh does not pause for its own derivation.
 
+## A killed machine
+
+`transport-26` on the 32-core host at commit 0a7c429a, 20 what-ifs with seed 7351, one run each in this order. Reads were checked against the tables, without certificates.
+
+| Killed | Local p50, p95 | The slowest before the kill | Restoring the shared parts |
+|---|---|---|---|
+| A worker | 5.0, 10.1 s | 6.1 s | 0.8 s for the snapshot and 0.5 s for the index |
+| The leader | 3.3, 6.6 s | 4.6 s | 0.7 and 0.4 s, after an election of 0.6 s |
+| Nothing | 3.6, 5.4 s | 5.3 s | |
+
+The guess was that the first derivation after a loss waits many seconds for the third copies of its base. It waits 1.2 s. The 17 s that were measured earlier belong to a commit without the pauses, whose p95 was 10 to 12 s without any kill.
+The first run had a new host, and was slower from its start. Its 10.1 s fell into 3 s in which two healthy nodes did not answer, 8 s after the kill; the cause is unknown, and the run was not repeated. So **8 s is shown only for the leader**.
+Nothing was changed for this case. On six cores that could not keep up, local what-ifs shared the threads equally and took 16 to 34 s, also those that were already late before the kill.
+
+## The table
+
+With 9,049 cells, a stored table of 500 by 10,000 takes 2.7 core-seconds on the nodes, two thirds of them to encode 6,000 Parquet row groups, and 0.1 s in the client. Spread over 100 machines that is little, so row groups of several cells were not built.
+
 ## Not built
 
 Repairing a cell's hierarchy, as [tried for groups](open-groups.md#options). Reading both versions, compiling and encoding would remain, an estimated 0.25 of a customization's 0.5 s.
