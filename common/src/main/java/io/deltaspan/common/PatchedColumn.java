@@ -195,6 +195,18 @@ public final class PatchedColumn {
     }
   }
 
+  /** Like the other overload, for values of {@code width} bits that exceptions would not shorten. */
+  public static void writeBlocks(ByteWriter output, int count, int width, BlockSource source) {
+    output.putVarLong(count);
+    long[] block = new long[Math.min(count, BLOCK_LENGTH)];
+    for (int start = 0; start < count; start += BLOCK_LENGTH) {
+      int length = Math.min(BLOCK_LENGTH, count - start);
+      source.fillBlock(block, start, length);
+      output.putVarLong(0).putByte(width).putByte(0);
+      output.putBits(block, 0, length, 0, width, Long.BYTES);
+    }
+  }
+
   private void writeBlock(ByteWriter output, long[] block, int length, int[] histograms) {
     if (Arrays.equals(block, 0, length - 1, block, 1, length)) {
       output.putVarLong(block[0]).putByte(0).putByte(0);
@@ -246,11 +258,13 @@ public final class PatchedColumn {
   /** Returns the number of offsets wider than {@code width}: at most 255, since one is 0. */
   private int collectExceptions(long[] offsets, int length, int width) {
     int count = 0;
+    long limit = (1L << width) - 1;
     for (int index = 0; index < length; index++) {
-      long high = offsets[index] >>> width;
-      highBits[count] = high;
       exceptionIndexes[count] = (byte) index;
-      count += (int) ((high | -high) >>> 63);
+      count += (int) (((limit - offsets[index]) | offsets[index]) >>> 63);
+    }
+    for (int exception = 0; exception < count; exception++) {
+      highBits[exception] = offsets[exceptionIndexes[exception] & 0xff] >>> width;
     }
     return count;
   }

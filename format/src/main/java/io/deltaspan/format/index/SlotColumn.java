@@ -23,6 +23,7 @@ final class SlotColumn {
     PatchedColumn.writeBlocks(
         codes,
         arcs.length / 2,
+        LOW_BITS + 1,
         (block, start, length) -> {
           int miss = missCount[0];
           for (int index = 0; index < length; index++) {

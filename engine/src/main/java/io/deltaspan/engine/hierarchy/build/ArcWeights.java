@@ -30,23 +30,25 @@ final class ArcWeights {
   /** The first distance is zero. */
   private long[] pool;
 
-  private int pooledCount = 1;
+  private int pooledCount;
 
-  /** The pool starts with room for {@code expectedCount} weights. */
-  ArcWeights(DistanceLayout arithmetic, long expectedCount) {
+  /** The pool starts with {@code inputs}, and has room for {@code expectedCount} weights in all. */
+  ArcWeights(DistanceLayout arithmetic, long[] inputs, long expectedCount) {
     this.arithmetic = arithmetic;
     pooled = arithmetic.getWordCount() > 1;
     wordCount = arithmetic.getWordCount();
-    pool = new long[pooled ? wordCount * (int) Math.min(1 + expectedCount, MAX_INITIAL_COUNT) : 0];
+    pooledCount = 1 + inputs.length / wordCount;
+    int capacity = (int) Math.max(pooledCount, Math.min(1 + expectedCount, MAX_INITIAL_COUNT));
+    pool = new long[pooled ? Math.multiplyExact(wordCount, capacity) : 0];
+    if (pooled) {
+      System.arraycopy(inputs, 0, pool, wordCount, inputs.length);
+      reservePoolEntry();
+    }
   }
 
-  long encodeWeight(long[] distances, int index) {
-    if (!pooled) {
-      return distances[index];
-    }
-    reservePoolEntry();
-    arithmetic.copyDistance(distances, index, pool, pooledCount);
-    return finishPoolEntry();
+  /** Returns the weight at {@code index} of the constructor's {@code inputs}. */
+  long encodeInput(long[] inputs, int index) {
+    return pooled ? createHandle(index + 1) : inputs[index];
   }
 
   private void reservePoolEntry() {
@@ -58,10 +60,9 @@ final class ArcWeights {
     }
   }
 
-  /** Returns the handle of the distance after the pool's last one, and keeps it unless it is 0. */
-  private long finishPoolEntry() {
-    long bits = Math.min(arithmetic.roundDistance(pool, pooledCount), MAX_DOUBLE_BITS);
-    return bits == 0 ? 0 : (bits & ~INDEX_MASK) | pooledCount++;
+  private long createHandle(int index) {
+    long bits = Math.min(arithmetic.roundDistance(pool, index), MAX_DOUBLE_BITS);
+    return bits == 0 ? 0 : (bits & ~INDEX_MASK) | index;
   }
 
   /** Stores the first {@code count} weights as the distances from {@code firstIndex}. */
@@ -81,7 +82,7 @@ final class ArcWeights {
     }
     reservePoolEntry();
     arithmetic.addDistances(pool, getIndex(left), pool, getIndex(right), pool, pooledCount);
-    return finishPoolEntry();
+    return createHandle(pooledCount++);
   }
 
   /** Stores in {@code output}, which may be {@code distances}, a distance plus {@code weight}. */

@@ -36,7 +36,7 @@ final class RemainingGraph {
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
 
   RemainingGraph(CoreCell cell, DistanceLayout arithmetic, boolean directed) {
-    weights = new ArcWeights(arithmetic, (long) WEIGHTS_PER_EDGE * cell.sources().length);
+    weights = new ArcWeights(arithmetic, cell.weights(), (long) WEIGHTS_PER_EDGE * cell.sources().length);
     this.directed = directed;
     vertexCount = cell.layout().getFirstGhost();
     int[] sources = cell.sources();
@@ -71,7 +71,7 @@ final class RemainingGraph {
     for (int edge = 0; edge < sources.length; edge++) {
       int source = sources[edge];
       int target = targets[edge];
-      long weight = weights.encodeWeight(cell.weights(), edge);
+      long weight = weights.encodeInput(cell.weights(), edge);
       if (Math.max(source, target) >= vertexCount) {
         putFixedEdge(source, target, weight);
       } else if (source != target) {

@@ -31,6 +31,9 @@ final class WitnessFinder {
 
   private static final int PAIRS_PER_RARE_TIE = 10;
 
+  /** While ties are rare, only one region in this many tests a vertex for the statistics. */
+  private static final int REGIONS_PER_RARE_SAMPLE = 4;
+
   /** A detour is a near tie if it is longer by at most 2 to the minus this. */
   private static final int NEAR_TIE_BITS = 8;
 
@@ -105,6 +108,9 @@ final class WitnessFinder {
 
   /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
   void beginRegion(int sampleRow) {
+    if (tiesRare && matrix.generation % REGIONS_PER_RARE_SAMPLE != 0) {
+      return;
+    }
     testedPairCount -= testedPairCount / 4;
     tiedPairCount -= tiedPairCount / 4;
     nearTieCount -= nearTieCount / 4;
