@@ -9,17 +9,29 @@ import io.deltaspan.common.ByteReader;
 import io.deltaspan.common.LittleEndian;
 import io.deltaspan.common.PatchedColumn;
 import java.nio.ByteBuffer;
-import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Restores the blocks of a {@link NumberRowEncoder}. Not thread-safe. */
 final class NumberRowDecoder {
   private static final int EIGHT_DIGITS = 100_000_000;
 
+  private static final int FOUR_DIGITS = 10_000;
+
+  /** The values of the four digits of each number, the first in the lowest byte. */
+  private static final int[] DIGIT_VALUES =
+      IntStream.range(0, FOUR_DIGITS)
+          .map(n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24)
+          .toArray();
+
   private final byte[] text = new byte[EncodedUpload.BLOCK_BYTES + MAX_DIGIT_COUNT];
+  private final long[] tokenCounts = new long[MAX_TOKEN_COUNT];
+
+  // The columns follow each other.
   private final long[] numbers = new long[MAX_TOKEN_COUNT];
   private final long[] shapes = new long[MAX_TOKEN_COUNT];
-  private final int[] lineStarts = new int[MAX_TOKEN_COUNT + 1];
-  private final long[] column = new long[MAX_TOKEN_COUNT];
+
+  /** The index of each column's next token. */
+  private final int[] cursors = new int[MAX_LINE_TOKEN_COUNT];
 
   /**
    * Returns the text of all of {@code input}, which is valid until the next call. Other input than
@@ -28,40 +40,43 @@ final class NumberRowDecoder {
   ByteBuffer decodeBlock(ByteReader input) {
     int length = input.getVarInt();
     input.getBytes(text, length);
-    int lineCount = PatchedColumn.readLongs(input, column, 0);
-    int columnCount = 0;
+    int lineCount = PatchedColumn.readLongs(input, tokenCounts, 0);
+    long columnCount = 0;
     for (int line = 0; line < lineCount; line++) {
-      int tokenCount = Objects.checkIndex((int) column[line], MAX_LINE_TOKEN_COUNT + 1);
-      lineStarts[line + 1] = lineStarts[line] + tokenCount;
-      columnCount = Math.max(columnCount, tokenCount);
+      columnCount = Math.max(columnCount, tokenCounts[line]);
     }
-    for (int index = 0; index < columnCount; index++) {
-      var _ = PatchedColumn.readLongs(input, column, 0);
-      scatterColumn(shapes, index, lineCount);
+    for (int column = 0, start = 0, end; column < columnCount; column++, start = end) {
+      cursors[column] = start;
+      var _ = PatchedColumn.readLongs(input, shapes, start);
       boolean hasDifferences = input.getByte() != 0;
-      int count = PatchedColumn.readLongs(input, column, 0);
-      for (int row = 1; hasDifferences && row < count; row++) {
-        column[row] = column[row - 1] + (column[row] >>> 1 ^ -(column[row] & 1));
+      end = start + PatchedColumn.readLongs(input, numbers, start);
+      if (hasDifferences && start < end) {
+        addDifferences(start, end);
       }
-      scatterColumn(numbers, index, lineCount);
     }
-    ByteBuffer block = ByteBuffer.wrap(text).position(printTokens(length, lineStarts[lineCount]));
+    ByteBuffer block = ByteBuffer.wrap(text).position(printLines(length, lineCount));
     return block.put(input.getBytes(input.getRemaining())).flip();
   }
 
-  private void scatterColumn(long[] values, int index, int lineCount) {
-    for (int line = 0, row = 0; line < lineCount; line++) {
-      int token = lineStarts[line] + index;
-      if (token < lineStarts[line + 1]) {
-        values[token] = column[row++];
-      }
+  private void addDifferences(int start, int end) {
+    long number = numbers[start];
+    for (int token = start + 1; token < end; token++) {
+      number += numbers[token] >>> 1 ^ -(numbers[token] & 1);
+      numbers[token] = number;
     }
   }
 
-  /** Prints the tokens from {@code start} on, and returns their end. */
-  private int printTokens(int start, int tokenCount) {
+  /** Prints the lines from {@code start} on, and returns their end. */
+  private int printLines(int start, int lineCount) {
     int offset = start;
-    for (int token = 0; token < tokenCount; token++) {
+    // One loop over the tokens: nested loops of two or three iterations compile badly.
+    for (int line = 0, column = 0; line < lineCount; ) {
+      if (column >= tokenCounts[line]) {
+        column = 0;
+        line++;
+        continue;
+      }
+      int token = cursors[column++]++;
       long number = numbers[token];
       long shape = shapes[token];
       int paddedCount = ((int) shape & 31) - 1;
@@ -81,11 +96,9 @@ final class NumberRowDecoder {
   /** Prints up to eight digits: {@code paddedCount} of them, unless that is negative. */
   private int printDigits(int offset, long number, int paddedCount) {
     long highQuad = (number * 109_951_163) >>> 40;
-    long quads = highQuad | (number - highQuad * 10_000) << 32;
-    long highPairs = ((quads * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long pairs = highPairs | (quads - highPairs * 100) << 16;
-    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
-    long digits = tens | (pairs - tens * 10) << 8;
+    long digits =
+        DIGIT_VALUES[(int) highQuad]
+            | (long) DIGIT_VALUES[(int) (number - highQuad * FOUR_DIGITS)] << 32;
     int naturalCount = Long.BYTES - (Long.numberOfTrailingZeros(digits | 1L << 56) >>> 3);
     int count = paddedCount < 0 ? naturalCount : paddedCount;
     LittleEndian.LONG.set(text, offset, (digits | ('0' * ONE_PER_BYTE)) >>> (-Byte.SIZE * count));

@@ -114,7 +114,13 @@ public final class PatchedColumn {
   }
 
   public static int[] readInts(ByteReader input) {
-    int[] values = new int[input.getVarInt()];
+    return readInts(input, new int[0]);
+  }
+
+  /** Returns the column in {@code reusable} if that has its length, or else in a new array. */
+  public static int[] readInts(ByteReader input, int[] reusable) {
+    int count = input.getVarInt();
+    int[] values = count == reusable.length ? reusable : new int[count];
     readBlocks(
         input,
         values.length,
@@ -127,8 +133,14 @@ public final class PatchedColumn {
   }
 
   public static long[] readAscendingLongs(ByteReader input) {
+    return readAscendingLongs(input, new long[0]);
+  }
+
+  /** Returns the column in {@code reusable} if that has its length, or else in a new array. */
+  public static long[] readAscendingLongs(ByteReader input, long[] reusable) {
     long firstValue = input.getLong();
-    long[] values = new long[input.getVarInt()];
+    int count = input.getVarInt();
+    long[] values = count == reusable.length ? reusable : new long[count];
     readGaps(input, firstValue, values, 0, values.length);
     return values;
   }
@@ -195,7 +207,9 @@ public final class PatchedColumn {
     }
   }
 
-  /** Like the other overload, for values of {@code width} bits that exceptions would not shorten. */
+  /**
+   * Like the other overload, for values of {@code width} bits that exceptions would not shorten.
+   */
   public static void writeBlocks(ByteWriter output, int count, int width, BlockSource source) {
     output.putVarLong(count);
     long[] block = new long[Math.min(count, BLOCK_LENGTH)];

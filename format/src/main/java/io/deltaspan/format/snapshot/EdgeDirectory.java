@@ -99,7 +99,9 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
   public long findLastShardId() {
     PageTable table = loadPageTable(countShards() - 1);
     int pageCount = table.firstIds.length;
-    long[] ids = EdgeEntries.readPage(readPages(table, pageCount - 1, pageCount)).edgeIds();
+    long[] ids =
+        EdgeEntries.readPage(readPages(table, pageCount - 1, pageCount), EdgeEntries.EMPTY)
+            .edgeIds();
     return ids[ids.length - 1];
   }
 
@@ -130,6 +132,7 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
           AscendingIds.findLowerBound(result.edgeIds(), starts[page - 1], firstIds[page]);
     }
     starts[pageCount] = result.getEntryCount();
+    EdgeEntries entries = EdgeEntries.EMPTY;
     // Each run of pages with ids is one read.
     for (int page = 0; page < pageCount; page++) {
       int endPage = page;
@@ -139,7 +142,8 @@ public record EdgeDirectory(PartSource parts, int overlayPartId, long[] shardFir
       if (page < endPage) {
         ByteReader input = readPages(table, page, endPage);
         for (; page < endPage; page++) {
-          EdgeEntries.readPage(input).resolveIds(result, starts[page], starts[page + 1]);
+          entries = EdgeEntries.readPage(input, entries);
+          entries.resolveIds(result, starts[page], starts[page + 1]);
         }
       }
     }

@@ -69,7 +69,7 @@ public record EdgeEntries(long[] edgeIds, int[] firstCells, int[] secondCells) {
     ByteReader input = new Part(content, "edge directory", Set.of()).openSection(ENTRIES);
     List<EdgeEntries> pages = new ArrayList<>();
     while (input.hasRemaining()) {
-      pages.add(readPage(input));
+      pages.add(readPage(input, EMPTY));
     }
     EdgeEntries all = allocateEntries(pages.stream().mapToInt(EdgeEntries::getEntryCount).sum());
     int count = 0;
@@ -93,12 +93,14 @@ public record EdgeEntries(long[] edgeIds, int[] firstCells, int[] secondCells) {
         output, cutEntries.size(), index -> secondCells[start + cutEntries.getInt(index)]);
   }
 
-  static EdgeEntries readPage(ByteReader input) {
-    long[] edgeIds = PatchedColumn.readAscendingLongs(input);
-    int[] firstCells = PatchedColumn.readInts(input);
+  /** Overwrites the arrays of {@code reusable} if they have the page's length. */
+  static EdgeEntries readPage(ByteReader input, EdgeEntries reusable) {
+    long[] edgeIds = PatchedColumn.readAscendingLongs(input, reusable.edgeIds);
+    int[] firstCells = PatchedColumn.readInts(input, reusable.firstCells);
     long[] cutEntries = PatchedColumn.readAscendingLongs(input);
     int[] cutCells = PatchedColumn.readInts(input);
-    int[] secondCells = new int[edgeIds.length];
+    int[] secondCells =
+        edgeIds.length == reusable.getEntryCount() ? reusable.secondCells : new int[edgeIds.length];
     Arrays.fill(secondCells, NO_CELL);
     for (int index = 0; index < cutEntries.length; index++) {
       secondCells[(int) cutEntries[index]] = cutCells[index];
@@ -111,14 +113,22 @@ public record EdgeEntries(long[] edgeIds, int[] firstCells, int[] secondCells) {
    * at least one entry.
    */
   void resolveIds(EdgeEntries result, int start, int end) {
-    boolean isDense = edgeIds[edgeIds.length - 1] - edgeIds[0] == edgeIds.length - 1;
+    long firstId = edgeIds[0];
+    if (start < end
+        && edgeIds[edgeIds.length - 1] - firstId == edgeIds.length - 1
+        && result.edgeIds[start] >= firstId
+        && result.edgeIds[end - 1] - firstId < edgeIds.length) {
+      for (int index = start; index < end; index++) {
+        int entry = (int) (result.edgeIds[index] - firstId);
+        result.firstCells[index] = firstCells[entry];
+        result.secondCells[index] = secondCells[entry];
+      }
+      return;
+    }
     int entry = 0;
     for (int index = start; index < end; index++) {
       long edgeId = result.edgeIds[index];
-      entry =
-          isDense
-              ? Math.clamp(edgeId - edgeIds[0], 0, edgeIds.length)
-              : AscendingIds.findLowerBound(edgeIds, entry, edgeId);
+      entry = AscendingIds.findLowerBound(edgeIds, entry, edgeId);
       if (entry < edgeIds.length && edgeIds[entry] == edgeId) {
         result.firstCells[index] = firstCells[entry];
         result.secondCells[index] = secondCells[entry];

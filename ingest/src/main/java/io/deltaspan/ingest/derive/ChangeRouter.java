@@ -5,7 +5,6 @@ import static io.deltaspan.format.snapshot.EdgeEntries.NO_CELL;
 import io.deltaspan.api.Change;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.Hashing;
-import io.deltaspan.common.RadixSort;
 import io.deltaspan.format.snapshot.EdgeDirectory;
 import io.deltaspan.format.snapshot.EdgeEntries;
 import io.deltaspan.ingest.derive.RowViolations.Kind;
@@ -62,6 +61,9 @@ final class ChangeRouter implements ChangeTable.Router {
   private final RowViolations violations;
   private final List<RowPartitions> routedTables = new ArrayList<>();
   private BaseSnapshot base;
+
+  /** The columns of one batch by cell, which the next batch overwrites. */
+  private long[][] grouped = new long[0][];
 
   ChangeRouter(
       Worker worker,
@@ -133,6 +135,7 @@ final class ChangeRouter implements ChangeTable.Router {
             }
           }
         });
+    grouped = new long[0][];
     routedTables.add(rows);
   }
 
@@ -228,22 +231,28 @@ final class ChangeRouter implements ChangeTable.Router {
     for (int cell = 1; cell < offsets.length; cell++) {
       offsets[cell] += offsets[cell - 1];
     }
-    int[] order = new int[offsets[offsets.length - 1]];
-    int[] cursors = offsets.clone();
-    for (int row = 0; row < ids.length; row++) {
-      if (firstCells[row] != NO_CELL) {
-        order[cursors[firstCells[row]]++] = row;
-      }
-      if (secondCells[row] != NO_CELL) {
-        order[cursors[secondCells[row]]++] = row;
-      }
+    if (grouped.length != columns.length || grouped[EDGE_ID].length < offsets[cellCount]) {
+      grouped = new long[columns.length][offsets[cellCount] + offsets[cellCount] / 8];
     }
-    long[][] grouped =
-        Arrays.stream(columns)
-            .map(column -> RadixSort.permute(column, order))
-            .toArray(long[][]::new);
+    for (int column = 0; column < columns.length; column++) {
+      groupColumn(columns[column], entries, offsets.clone(), grouped[column]);
+    }
     for (int cell = 0; cell + 1 < offsets.length; cell++) {
       sender.sendRows(cell, grouped, offsets[cell], offsets[cell + 1]);
+    }
+  }
+
+  private static void groupColumn(
+      long[] values, EdgeEntries entries, int[] cursors, long[] output) {
+    int[] firstCells = entries.firstCells();
+    int[] secondCells = entries.secondCells();
+    for (int row = 0; row < values.length; row++) {
+      if (firstCells[row] != NO_CELL) {
+        output[cursors[firstCells[row]]++] = values[row];
+      }
+      if (secondCells[row] != NO_CELL) {
+        output[cursors[secondCells[row]]++] = values[row];
+      }
     }
   }
 

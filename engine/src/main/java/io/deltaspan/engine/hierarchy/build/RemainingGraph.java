@@ -36,7 +36,8 @@ final class RemainingGraph {
   private final Long2IntOpenHashMap fixedIndexes = new Long2IntOpenHashMap();
 
   RemainingGraph(CoreCell cell, DistanceLayout arithmetic, boolean directed) {
-    weights = new ArcWeights(arithmetic, cell.weights(), (long) WEIGHTS_PER_EDGE * cell.sources().length);
+    weights =
+        new ArcWeights(arithmetic, cell.weights(), (long) WEIGHTS_PER_EDGE * cell.sources().length);
     this.directed = directed;
     vertexCount = cell.layout().getFirstGhost();
     int[] sources = cell.sources();

@@ -34,6 +34,9 @@ final class WitnessFinder {
   /** While ties are rare, only one region in this many tests a vertex for the statistics. */
   private static final int REGIONS_PER_RARE_SAMPLE = 4;
 
+  /** Fewer tested pairs do not show that ties are rare. */
+  private static final int MIN_RARE_PAIR_COUNT = 16;
+
   /** A detour is a near tie if it is longer by at most 2 to the minus this. */
   private static final int NEAR_TIE_BITS = 8;
 
@@ -108,7 +111,9 @@ final class WitnessFinder {
 
   /** Updates {@link #tiesCommon} from the last regions and from one vertex of the new one. */
   void beginRegion(int sampleRow) {
-    if (tiesRare && matrix.generation % REGIONS_PER_RARE_SAMPLE != 0) {
+    if (tiesRare
+        && testedPairCount >= MIN_RARE_PAIR_COUNT
+        && matrix.generation % REGIONS_PER_RARE_SAMPLE != 0) {
       return;
     }
     testedPairCount -= testedPairCount / 4;

@@ -44,7 +44,7 @@ public record BuildPlanner(int workerCount, int nodeWorkerCount, long memoryBudg
   /**
    * A stage waits for its slowest node and disk, which costs about this per node, up to a limit.
    */
-  private static final long STAGE_NANOS_PER_NODE = 10_000_000;
+  private static final long STAGE_NANOS_PER_NODE = 20_000_000;
 
   private static final long MAX_STAGE_NANOS = 500_000_000;
 
