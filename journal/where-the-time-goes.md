@@ -96,3 +96,8 @@ Apart from the cells' index, machines wait for the slowest of 100, half to nine 
 | Build the upper levels as one dataflow, or leave them open as a what-if does | 4 s of each refresh |
 | Touch the heap when a node of its own machine starts | 12 to 25% of the cores were in the kernel while the heap grew from 16 to 21 GB; it would delay each restart |
 | Store only the cells' cores, and build a sweep when it is first needed | The copies of 51 GB are a fifth of the cells' phase |
+
+## The question for the third run
+
+Nodes now touch their heaps, wait longer during old stages, and give slow machines less. A refresh builds its levels as subtrees, and a collective search scans while it waits. All of these are about uneven machines,
+which one host lacks. What do the load, the refresh, a working day and the plain search take on 40 machines now, and do the other shapes finish at scale 30?
