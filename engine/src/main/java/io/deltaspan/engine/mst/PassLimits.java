@@ -83,7 +83,7 @@ final class PassLimits {
   /** Returns the edge index at which this pass ends in {@code cell}, and counts it as scanned. */
   int advanceCell(int slot, EdgesByWeight cell) {
     scannedCounts[slot] = cell.countEdgesUpTo(limit.weight(), limit.edgeId());
-    completedCounts[slot] = storedCounts[slot] - cell.getEdgeCount() + scannedCounts[slot];
+    completedCounts[slot] = (long) storedCounts[slot] - cell.getEdgeCount() + scannedCounts[slot];
     return scannedCounts[slot];
   }
 
