@@ -38,7 +38,7 @@ From now on, an input bug is a violation of the contract. `InputContractTest` dr
 - A header was first searched in any record with both endpoint names. That skipped the row `start,end,NA`, and in a removal list everything above `1 # Boise, ID`.
 - Names were matched in a line that had not been split, so `,nearest_node` was one column.
 - The plan expected 3,000 fewer lines. The guards were an estimated 2,000, but the rules that replace them, the strict readers and the dry run (about 350) took most of that back, and five packages need more imports.
-  The input code has about 15,150 lines. Most of it parses values, Parquet and compression, which no contract removes.
+  The input code then had about 15,150 lines. Most of it parses values, Parquet and compression, which no contract removes.
 
 ## A second trial
 
@@ -79,3 +79,26 @@ the best of eight in each of three alternating JVMs, on the same overloaded host
 | 33 random hexadecimal digits | 216, 232, 243 | 609, 666, 582 |
 
 Ids that may start with a digit must still be decompressed, 100 MB here. `--columns edge_id=-` avoids that.
+
+## The final check
+
+All 58 hand-written cases give their value or an accepted refusal, and the five public graphs give their reference distances and forests. Of 96 ways to save three small files, 67 load the same graph, and 29 are refused with their cause.
+One misread was found by hand: the full-width id `２` beside `2` made all ids text, and became a second vertex. It now counts as a reformatted integer. Making it a spelling for `--normalize-ids` was rejected, because stored snapshots record that their ids are normal.
+
+A node's processor time in ms for an import that fails on `--expected-edge-count` after it has parsed everything; one worker, the best of three in each of three alternating JVMs, on two cores of a shared host:
+
+| File | Commit 13cda3d7 | Commit b633e61b |
+|---|---|---|
+| Three integers, 6 million rows | 1120, 1100, 1020 | 840, 870, 1120 |
+| Seven columns, 3 million rows | 1850, 1860, 1510 | 1230, 1280, 1550 |
+| Text ids | 1150, 1150, 1180 | 1170, 1180, 1270 |
+| A text `id` and a compass `direction` | 960, 950, 970 | 1220, 1240, 1360 |
+| The same, as a JVM's only file (best of four) | 1210, 1330, 1080 | 1220, 1220, 1340 |
+| Parquet, three integers | 980, 1110, 1140 | 910, 870, 950 |
+| Parquet, a text `id` and a compass `direction` | 710, 750, 920 | 820, 610, 770 |
+
+The release did not check the values of the two ignored columns. A hash table in place of the list of accepted compass points gave 1210, 1260 and 1190 as the only file, which is within the noise, and was dropped.
+
+**The aim of 1,500 fewer lines was missed.** The packages that succeed `tables.edges` and `ingest.input` have 17,442 lines, against 16,066. Whole classes for attributes and coordinates are 655 of them, for pairs 453, for object storage and shards 296, and for the dry run 420.
+A reading of nearly all of it found about 60 lines to share, and one method without a caller. The guards beyond the contract are those for osmnx's mirrored rows, osm2po's weight 1000000 and currency symbols, an estimated 200 lines.
+They stay, since they depend only on names and on fields with a role, and without them an ordinary file loads as another graph.
