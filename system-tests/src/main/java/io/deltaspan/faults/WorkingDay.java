@@ -309,6 +309,9 @@ final class WorkingDay {
               ReadKind.STORED_TABLE.sendRead(client, run, 0);
             }
             sendReads(client, run, 1, taskRandom);
+            if (run.query().sources().equals(baseRun.query().sources()) && !run.query().inbound()) {
+              exportDifferences(client, run, baseRun, taskRandom);
+            }
           });
     }
     Threads.runInParallel(tasks);
