@@ -170,7 +170,33 @@ class ForestVerifierTest {
           cell,
           new ByteWriter().putByte(1).putByteArray(bitmaps.get(cell).toByteArray()).toByteArray());
     }
-    return verifyParts(snapshot, parts, workerCount, seed, budgetBytes);
+    ForestVerifier.Result result = verifyParts(snapshot, parts, workerCount, seed, budgetBytes);
+    MemoryArtifact currentParts = new MemoryArtifact();
+    for (int cell = 0; cell < bitmaps.size(); cell++) {
+      currentParts.writePart(
+          cell, ForestPart.encode(convertToPositions(snapshot.getCell(cell), bitmaps.get(cell))));
+    }
+    assertThat(
+            verifyParts(snapshot, currentParts, workerCount, seed, budgetBytes)
+                .verdict()
+                .violationCount())
+        .as("the violations in the current format")
+        .isEqualTo(result.verdict().violationCount());
+    return result;
+  }
+
+  /** A bit beyond the last edge keeps its index. */
+  private static BitSet convertToPositions(SortedCell cell, BitSet bitmap) {
+    long[] sortedIds = Arrays.stream(cell.edgeIds()).sorted().toArray();
+    BitSet positions = new BitSet();
+    bitmap.stream()
+        .map(
+            edge ->
+                edge < sortedIds.length
+                    ? Arrays.binarySearch(sortedIds, cell.edgeIds()[edge])
+                    : edge)
+        .forEach(positions::set);
+    return positions;
   }
 
   private static ForestVerifier.Result verifyParts(
