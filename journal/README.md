@@ -80,6 +80,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Searching a large core with sources as lanes](row-search.md)
 - [One search planner](search-planner.md)
 - [One multi-source search](multi-source-search.md)
+- [Supersteps of lanes on uneven machines](lane-supersteps.md)
 - [Two views of a cell, and what relies on the weight order](cell-views.md)
 - [The depot run as tasks over a dataflow](depot-dataflow.md)
 - [Its critical path](critical-path.md)

@@ -59,7 +59,7 @@ it did not fit the disk. It has no profile at that size. With the same memory pe
   Each cell stores the mirrors that it uses. A part for the hubs would halve the result, by estimate, at a second column in every read. Cells from the landmark's tree would
   remove most mirrors, but change the load. Neither is built.
 - **Bytes sent** are a third of bd02dd2b's, and still 2.5 times those of 13cda3d7. A record has 17 bytes of mask, target and weight, and the core's rows are sent 2.5 times.
-- **Memory is planned for incompressible columns**, which are four times the real ones. Small workers therefore run two to seven batches, and each repeats the restriction, at about 0.8 ns per distance of 500 sources.
+- **Memory is planned for incompressible columns**, which are four times the real ones. Small workers therefore run two to seven batches, and each repeats the restriction, at about 0.8 ns per distance of 500 sources. [A later change](lane-supersteps.md#the-end-of-a-batch) measures them.
 - **The disk.** At scale 26, one copy is 2.2 GB for `kronecker` and over 12 GB for `attachment`. Differences from the parent in the landmark's tree would be sparse, but
   most parents are in other cells, so a read would need the whole column.
 
