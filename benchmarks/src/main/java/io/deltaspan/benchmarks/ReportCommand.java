@@ -11,6 +11,7 @@ import picocli.CommandLine.Spec;
 abstract class ReportCommand implements Callable<Integer> {
   @Spec CommandLine.Model.CommandSpec commandSpec;
 
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
   final void printOutput(String format, Object... arguments) {
     commandSpec.commandLine().getOut().printf(Locale.ROOT, format, arguments).flush();
   }

@@ -220,7 +220,7 @@ public final class SearchGraph {
   private boolean hasShortRows() {
     long comparisonCount = 0;
     for (int vertex = 0; vertex + 1 < rowStarts.length; vertex++) {
-      long length = rowStarts[vertex + 1] - rowStarts[vertex];
+      long length = (long) rowStarts[vertex + 1] - rowStarts[vertex];
       comparisonCount += length * (Long.SIZE - Long.numberOfLeadingZeros(length));
     }
     return comparisonCount <= (long) MAX_COMPARISONS_PER_ARC * getArcCount();
