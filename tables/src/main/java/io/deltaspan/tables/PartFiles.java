@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartFiles {
   private static final int MAX_LISTED_VALUE_COUNT = 10;
-  private static final Pattern PLACEREPLICA_NODE = Pattern.compile("\\{(\\d)}");
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\d)}");
 
   /** A table's root has an entry that matches {@code entry} in its {@code subdirectory}. */
   private record TableRule(String name, String subdirectory, Pattern entry) {}
@@ -282,7 +282,7 @@ public final class PartFiles {
 
   private static DeltaspanException formatError(String messageName, Object... arguments) {
     String message =
-        PLACEREPLICA_NODE
+        PLACEHOLDER
             .matcher(Objects.requireNonNull(Rules.INSTANCE.messages().get(messageName)))
             .replaceAll(
                 match ->

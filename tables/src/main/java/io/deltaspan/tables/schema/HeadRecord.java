@@ -2,6 +2,7 @@ package io.deltaspan.tables.schema;
 
 import io.deltaspan.tables.values.NumberParser;
 import io.deltaspan.tables.values.Separator;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -41,12 +42,16 @@ record HeadRecord(HeadLine line, Separator separator, List<String> fields) {
   }
 
   long countValues() {
-    return fields.stream().filter(field -> !field.isEmpty()).count();
+    return fields.size() - Collections.frequency(fields, "");
   }
 
   /** Returns the field count without the empty fields at the end. */
   int countColumns() {
-    return (int) fields.reversed().stream().dropWhile(String::isEmpty).count();
+    int columnCount = fields.size();
+    while (columnCount > 0 && fields.get(columnCount - 1).isEmpty()) {
+      columnCount--;
+    }
+    return columnCount;
   }
 
   /** Text ids may contain spaces and numbers, so any other separator takes precedence. */

@@ -26,13 +26,17 @@ public final class Lines {
    * neither.
    */
   public static boolean isComment(String text) {
-    return COMMENT_PREFIX.matcher(text.stripLeading()).lookingAt();
+    String stripped = text.stripLeading();
+    // The test of the first character only saves time.
+    return !stripped.isEmpty()
+        && !Character.isLetterOrDigit(stripped.charAt(0))
+        && COMMENT_PREFIX.matcher(stripped).lookingAt();
   }
 
   /** Returns whether {@code text} is a comment that could start with a text id, such as #12. */
   public static boolean isAmbiguousComment(String text) {
-    String content = stripCommentPrefix(text);
-    return isComment(text) && !content.isEmpty() && !Character.isWhitespace(content.charAt(0));
+    String content = isComment(text) ? stripCommentPrefix(text) : "";
+    return !content.isEmpty() && !Character.isWhitespace(content.charAt(0));
   }
 
   /** Returns whether the first word of {@code text} is a number or a null marker. */

@@ -16,7 +16,7 @@ public final class NullMarkers {
           + "|[¡¿]?[\\p{Lu}\ufffd/0]+[!?])";
 
   /** Placeholders, SAS's missing value, and the errors of spreadsheets. */
-  private static final Pattern PLACEREPLICA_NODE = Pattern.compile("[-?.]|--|" + SPREADSHEET_ERROR);
+  private static final Pattern PLACEHOLDER = Pattern.compile("[-?.]|--|" + SPREADSHEET_ERROR);
 
   /** Markers that are also codes and names: Namibia, Nadi airport, a town in Thailand. */
   private static final Pattern LIKELY_NAME = Pattern.compile("NA|Na|na|NAN|Nan|NIL|Nil");
@@ -37,7 +37,7 @@ public final class NullMarkers {
   public static boolean mayBeMissing(String name) {
     // Parquet keeps the padding of CHAR(n) columns.
     String text = name.stripTrailing();
-    return isNull(text) || PLACEREPLICA_NODE.matcher(text).matches();
+    return isNull(text) || PLACEHOLDER.matcher(text).matches();
   }
 
   /** Runs on every text id, so it rejects most of them without decoding. The range is not empty. */
