@@ -66,24 +66,38 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
     pending.sort(Comparator.comparingInt(Start::position));
     IntArrayList positions = new IntArrayList();
     LongArrayList distances = new LongArrayList();
-    int position = pending.isEmpty() ? -1 : pending.getLast().position();
-    long[] unreachable = layout.createDistances(1);
-    while (position >= program.ownedCoreCount()) {
-      long[] distance = layout.getDistance(values, slots[position]);
-      while (!pending.isEmpty() && pending.getLast().position() == position) {
-        layout.lowerDistance(distance, 0, pending.removeLast().distance(), 0);
-      }
-      layout.copyDistance(unreachable, 0, values, slots[position]);
-      positions.add(position);
-      distances.addElements(distances.size(), distance);
-      relaxArcs(layout, program.outArcs(), position, distance, values);
+    while (!pending.isEmpty()) {
+      Start start = pending.removeLast();
+      layout.lowerDistance(values, slots[start.position()], start.distance(), 0);
       int floor = pending.isEmpty() ? program.ownedCoreCount() - 1 : pending.getLast().position();
-      position = findReachedPosition(slots, values, wordCount, position - 1, floor);
+      sweepUpward(layout, program, start.position(), floor, values, positions, distances);
     }
     return new UpwardSearch(
         positions.toIntArray(),
         distances.toLongArray(),
         Arrays.copyOf(values, program.inputCount() * wordCount));
+  }
+
+  /**
+   * Appends the reached positions from {@code from} down to above {@code floor}. It is apart from
+   * the handling of the starts, whose variety would make the JIT compile it three times.
+   */
+  private static void sweepUpward(
+      DistanceLayout layout, SweepProgram program, int from, int floor, long[] values, IntArrayList positions, LongArrayList distances) {
+    int[] slots = program.slots();
+    int wordCount = layout.getWordCount();
+    long[] distance = new long[wordCount];
+    for (int position = findReachedPosition(slots, values, wordCount, from, floor);
+        position > floor;
+        position = findReachedPosition(slots, values, wordCount, position - 1, floor)) {
+      for (int word = 0, first = slots[position] * wordCount; word != wordCount; word++) {
+        distance[word] = values[first + word];
+        distances.add(distance[word]);
+        values[first + word] = word == 0 ? UNREACHABLE : 0;
+      }
+      positions.add(position);
+      relaxArcs(layout, program.outArcs(), position, distance, values);
+    }
   }
 
   /** Writes {@link #coreDistances} with {@link DistanceCodec}, and returns {@code output}. */
