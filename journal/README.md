@@ -59,6 +59,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Running sources through the index](cell-index.md)
 - [Contracting one cell](index-contraction.md)
 - [Contracting a region as sets of bits](region-sets.md)
+- [What a refresh still costs](cost-of-a-refresh.md)
 - [Customizing a cell](customization.md)
 - [Searching the index's core](core-search.md)
 - [More levels for the index](index-levels.md)

@@ -26,6 +26,24 @@ That also removed the input digests, the renumbering after pruning, and two exch
 
 Inside the last task, a group starts when its members' cores exist. Compiling, encoding and writing a part run beside the next level.
 
+## Subtrees
+
+On 100 machines, four levels and the top graph's stripes were five stages of 1.1 to 2.2 s each, for about 1 s of contraction in sequence. The rest was each stage's reads, and its wait for the slowest machine and disk.
+
+| Option | Why not, or why |
+|---|---|
+| Group tasks in the cells' stage, which wait for their members' parts | The last cell would still precede the whole chain, so it gains an estimated 1.3 s more. A node would have to read an uncommitted artifact, and the queue could fill as above. Not built |
+| Leaving the highest levels open | Every what-if of the day would search and store a larger top graph |
+| **A task builds a group with all groups below it** | The last stage did that already. Its levels must be known in advance |
+
+A full build of a derived snapshot takes the levels of its base if its first level has the same groups, and arcs within a factor of 1.5. A load still plans each level from the one below.
+A stage takes further levels while one node builds the groups below a root within 20 ms per node of the cluster, and at most 0.5 s. Scattered what-ifs use the same rule.
+The plan carries the groups' sizes, so the summary's task reads none.
+
+At full size that plans levels 1 to 3 as 32 tasks, level 4 with its stripes as 8, and the summary. On `transport-22` with 12 nodes of 8 threads on five cores, three stages became one:
+0.83, 1.08 and 0.59 s instead of 1.72, 1.53 and 1.21 s. The host's load differed; relative to the cells' stage they took 0.19, 0.26 and 0.19 instead of 0.26, 0.27 and 0.27.
+Such a cluster has no slow disks, which are what the change avoids.
+
 ## The chain of a what-if
 
 Milliseconds until each core exists. Groups cost about 20 µs per contracted vertex on every level, so the chain grows with the root of the graph.

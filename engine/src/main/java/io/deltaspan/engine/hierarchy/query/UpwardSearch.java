@@ -83,7 +83,13 @@ public record UpwardSearch(int[] positions, long[] distances, long[] coreDistanc
    * the handling of the starts, whose variety would make the JIT compile it three times.
    */
   private static void sweepUpward(
-      DistanceLayout layout, SweepProgram program, int from, int floor, long[] values, IntArrayList positions, LongArrayList distances) {
+      DistanceLayout layout,
+      SweepProgram program,
+      int from,
+      int floor,
+      long[] values,
+      IntArrayList positions,
+      LongArrayList distances) {
     int[] slots = program.slots();
     int wordCount = layout.getWordCount();
     long[] distance = new long[wordCount];
