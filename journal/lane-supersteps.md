@@ -94,6 +94,20 @@ The profile is flat: relaxing 15%, the queue and the scanner 20 to 25%, frames 1
 | A part per cell and block, which needs no buffered columns | Results have one layer, and every reader would change |
 | A measured end for lanes whose sources are not in the order of their addresses | The finished blocks are no prefix of the job. This concerns plain searches without `--no-index`; the search of a core keeps all blocks until its sweeps |
 
+## At scale 26
+
+Commit c1cf1940, 500 depots, one copy, eight nodes on an idle 32-core host with AVX2 only; one cluster per shape, checked by certificate. The earlier figures are from another run and seed, so the ratios are rough.
+
+| Shape | Seconds | CPU ns per distance; target | Before |
+|---|---|---|---|
+| `raster` | 14.3, 12.3 | 8.6; 3 | 31 s, 17 ns |
+| `kronecker` | 11.4, 7.3 | 16; 12 | 9.1 s, 20 ns |
+| `attachment` | 26.4 | 19; 12 | Over 50 s |
+| `transport` without the index | 138 | 106; 80 | Not run |
+
+The last took 7.2 scans per arc, which no simulation showed. On 32 equal workers, `transport-22` takes 4.55 scans and a time of 4.86, against 4.27 and 5.09 with the old rules of Δ, and 4.10 and 4.75 with a tightening of 3.
+That tightening is the first thing to try on real nodes; `raster` would lose by it.
+
 ## No method was deleted
 
 For two sources on `raster-24`'s core, one table per source takes 20 ns per distance, and lanes 65 with their graph's construction.
