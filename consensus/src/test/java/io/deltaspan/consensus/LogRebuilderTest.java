@@ -14,7 +14,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The rebuild of the log, as a new cluster, from too few voters or at new addresses. */
@@ -126,7 +125,7 @@ final class LogRebuilderTest extends FormedClusterTest {
 
     cluster.killNodes(10, 11, 12, 13, 14);
     cluster.assertNoCommandLost();
-    IntStream.of(VOTERS).forEach(index -> assertThat(cluster.isVoter(index)).isTrue());
+    cluster.awaitVoters(VOTERS);
   }
 
   @Test

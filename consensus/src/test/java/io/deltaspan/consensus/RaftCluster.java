@@ -342,7 +342,19 @@ final class RaftCluster implements AutoCloseable {
   void acceptAbsentVoters(int index) {
     awaitRefusal(index, "cluster recover --accept-absent-voters");
     ReplicatedLog log = getNode(index).log();
-    log.recoverLog(log.recoverLog(null).recoveryId());
+    // A voter that answers the survey late counts as absent, and the confirmation is then refused.
+    waitUntil(
+        "the confirmation is accepted",
+        () -> {
+          try {
+            log.recoverLog(log.recoverLog(null).recoveryId());
+            return true;
+          } catch (DeltaspanException refusal) {
+            assertThat(refusal)
+                .hasMessageMatching(".*(a confirmation is not enough|is outdated).*");
+            return false;
+          }
+        });
   }
 
   /** Asserts that the node refuses to recover with {@code expectedText}, and that no node leads. */

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,8 +110,18 @@ final class VoterRedundancyTest {
     RaftCluster.Node leader = cluster.awaitLeader();
     int[] order = IntStream.range(0, 5).map(offset -> (leader.index() + offset) % 5).toArray();
     cluster.killNodes(order[4]);
-    var _ = leader.log().changeVoters(getAddresses(order[0], order[1], order[2], order[3], 5));
-    waitUntil("redundancy is full", cluster::hasFullRedundancy);
+    List<String> voters = getAddresses(order[0], order[1], order[2], order[3], 5);
+    AtomicReference<CompletableFuture<Void>> change =
+        new AtomicReference<>(leader.log().changeVoters(voters));
+    waitUntil(
+        "redundancy is full",
+        () -> {
+          // An election ends a change, which the next leader then requests again.
+          if (change.get().isCompletedExceptionally()) {
+            change.set(cluster.awaitLeader().log().changeVoters(voters));
+          }
+          return cluster.hasFullRedundancy();
+        });
     cluster.killNodes(order[0], order[1]);
     if (restarts) {
       cluster.killNodes(order[2], order[3], 5);
