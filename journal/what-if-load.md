@@ -88,7 +88,7 @@ After that measurement, short stages that ran before the update began were exclu
 | Nothing | 3.6, 5.4 s | 5.3 s | |
 
 The guess was that the first derivation after a loss waits many seconds for the third copies of its base. It waits 1.2 s. The 17 s that were measured earlier belong to a commit without the pauses, whose p95 was 10 to 12 s without any kill.
-The first run had a new host, and was slower from its start. Its 10.1 s fell into 3 s in which two healthy nodes did not answer, 8 s after the kill; the cause is unknown, and the run was not repeated. So **8 s is shown only for the leader**.
+The first run had a new host, and was slower from its start. Its 10.1 s included 3 s in which two healthy nodes did not answer, 8 s after the kill; the cause is unknown, and the run was not repeated. So **8 s is shown only for the leader**.
 Nothing was changed for this case. On six cores that could not keep up, local what-ifs shared the threads equally and took 16 to 34 s, also those that were already late before the kill.
 
 ## The table

@@ -105,6 +105,7 @@ public final class HealthAgent {
   private Future<?> unsyncedWrite = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> durableWrite = CompletableFuture.completedFuture(true);
   private final AtomicLong testedWriteCount = new AtomicLong(-1);
+  private long sampleCount;
   private long testedAtNanos = System.nanoTime();
 
   public HealthAgent(RpcEndpoint endpoint, DiskMonitor disk) {
@@ -127,10 +128,14 @@ public final class HealthAgent {
   void start(TaskGroup tasks) {
     tasks.startVirtualLoop(
         "delays", SchedulingDelayMeter.INTERVAL, () -> delays.recordWakeUp(System.nanoTime()));
-    tasks.startVirtualLoop(
-        "stolen-time",
-        StolenTimeMeter.INTERVAL,
-        () -> stolenTime.recordCounters(MachineCounters.readCounters()));
+    tasks.startVirtualLoop("stolen-time", StolenTimeMeter.INTERVAL, this::sampleStolenTime);
+  }
+
+  /** Hundreds of nodes on one host read its counters less often. */
+  private void sampleStolenTime() {
+    if (++sampleCount % endpoint.getTimeoutScale() == 0) {
+      stolenTime.recordCounters(MachineCounters.readCounters());
+    }
   }
 
   /** Returns the faults that a leader last announced; the next leader starts from them. */

@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Measures the share of the processor time that this machine asks for and its host withholds. One
- * thread calls {@link #recordCounters} after every {@link #INTERVAL}.
+ * thread calls {@link #recordCounters} after every {@link #INTERVAL}, or a multiple of it.
  */
 final class StolenTimeMeter {
   static final Duration INTERVAL = Duration.ofSeconds(2);
