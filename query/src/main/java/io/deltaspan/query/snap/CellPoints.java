@@ -56,7 +56,7 @@ final class CellPoints {
     runs.visitBoxes(
         point,
         limit,
-        run -> {
+        (run, _) -> {
           for (int index = run * RUN_LENGTH;
               index < Math.min(vertices.length, (run + 1) * RUN_LENGTH);
               index++) {
@@ -81,6 +81,6 @@ final class CellPoints {
   }
 
   long getMemoryBytes() {
-    return 16L * coordinates.longitudeCodes().length + 12L * vertices.length;
+    return 16L * coordinates.longitudeCodes().length + 4L * vertices.length + runs.getMemoryBytes();
   }
 }

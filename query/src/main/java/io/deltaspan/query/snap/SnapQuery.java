@@ -214,17 +214,22 @@ public final class SnapQuery {
               point -> points[point].latitude());
       for (boolean isFirstRound : new boolean[] {true, false}) {
         for (int point : order) {
-          cells.visitBoxes(
-              points[point],
-              haversines[point],
-              cell -> {
-                if (isFirstRound || cell != firstCells[point]) {
-                  pendingByCell.computeIfAbsent(cell, _ -> new IntArrayList()).add(point);
-                  pendingCount++;
-                }
-                firstCells[point] = isFirstRound ? cell : firstCells[point];
-                return isFirstRound ? -1 : haversines[point];
-              });
+          if (isFirstRound) {
+            firstCells[point] = cells.findNearestBox(points[point], haversines[point]);
+            if (firstCells[point] >= 0) {
+              addPendingPoint(firstCells[point], point);
+            }
+          } else {
+            cells.visitBoxes(
+                points[point],
+                haversines[point],
+                (cell, _) -> {
+                  if (cell != firstCells[point]) {
+                    addPendingPoint(cell, point);
+                  }
+                  return haversines[point];
+                });
+          }
           if (pendingCount >= MAX_PENDING_COUNT || point == order[order.length - 1]) {
             searchPendingCells();
           }
@@ -232,6 +237,11 @@ public final class SnapQuery {
       }
       return new SnappedPoints(
           IntStream.range(0, points.length).mapToObj(this::describePoint).toList());
+    }
+
+    private void addPendingPoint(int cell, int point) {
+      pendingByCell.computeIfAbsent(cell, _ -> new IntArrayList()).add(point);
+      pendingCount++;
     }
 
     private List<Envelope> listBoxes() {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.format.snapshot.CellCoordinates;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.geom.Envelope;
 
 class CellPointsTest {
   /** Draws around the equator, a pole, the antimeridian or a city, or anywhere. */
@@ -25,6 +28,45 @@ class CellPointsTest {
       CellCoordinates.encodeDegrees(longitude > 180 ? longitude - 360 : longitude),
       CellCoordinates.encodeDegrees(latitude)
     };
+  }
+
+  @Test
+  void findsTheNearestOfOverlappingAndEmptyBoxes() {
+    for (long seed = 0; seed < 50; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int area = (int) (seed % 5);
+      List<Envelope> boxes = Stream.generate(Envelope::new).limit(seed).toList();
+      for (Envelope box : boxes) {
+        for (int cornerCount = random.nextInt(3); cornerCount > 0; cornerCount--) {
+          long[] corner = drawPoint(random, area);
+          box.expandToInclude((double) corner[0], (double) corner[1]);
+        }
+      }
+      BoxTree tree = new BoxTree(boxes);
+      for (int query = 0; query < 100; query++) {
+        long[] codes = drawPoint(random, area);
+        SpherePoint point = new SpherePoint(codes[0], codes[1]);
+        double limit = query % 2 == 0 ? SpherePoint.convertToHaversine(3000) : 2;
+        ToDoubleFunction<Envelope> bound =
+            box ->
+                point.boundHaversine(
+                    (long) box.getMinX(),
+                    (long) box.getMaxX(),
+                    (long) box.getMinY(),
+                    (long) box.getMaxY());
+        double expected =
+            boxes.stream()
+                .filter(box -> !box.isNull())
+                .mapToDouble(bound)
+                .filter(value -> value <= limit)
+                .min()
+                .orElse(-1);
+        int nearest = tree.findNearestBox(point, limit);
+        assertThat(nearest < 0 ? -1 : bound.applyAsDouble(boxes.get(nearest)))
+            .as("seed %d", seed)
+            .isEqualTo(expected);
+      }
+    }
   }
 
   @Test
