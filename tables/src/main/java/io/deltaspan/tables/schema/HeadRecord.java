@@ -42,7 +42,7 @@ record HeadRecord(HeadLine line, Separator separator, List<String> fields) {
   }
 
   long countValues() {
-    return fields.size() - Collections.frequency(fields, "");
+    return (long) fields.size() - Collections.frequency(fields, "");
   }
 
   /** Returns the field count without the empty fields at the end. */
