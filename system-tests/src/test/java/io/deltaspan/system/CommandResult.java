@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.deltaspan.cli.Main;
 import io.deltaspan.common.Json;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +16,10 @@ import java.util.stream.Stream;
 record CommandResult(int exitCode, String output, String error) {
   /** Runs a command in this JVM, which saves a process start per command. */
   static CommandResult runCommand(Object... arguments) {
+    // This command changes its process's umask, which the nodes of later tests would inherit.
+    if (Stream.of(arguments).limit(2).toList().equals(List.of("cluster", "detach"))) {
+      return runProcess(arguments);
+    }
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     ByteArrayOutputStream error = new ByteArrayOutputStream();
     int exitCode =
@@ -23,6 +29,25 @@ record CommandResult(int exitCode, String output, String error) {
             Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
     return new CommandResult(
         exitCode, output.toString(StandardCharsets.UTF_8), error.toString(StandardCharsets.UTF_8));
+  }
+
+  private static CommandResult runProcess(Object... arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            System.getProperty("java.home") + "/bin/java",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
+    Stream.of(arguments).map(String::valueOf).forEach(builder.command()::add);
+    try {
+      Process process = builder.start();
+      String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      String error = new String(process.getErrorStream().readAllBytes(), StandardCharsets.UTF_8);
+      return new CommandResult(process.onExit().join().exitValue(), output, error);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   CommandResult requireSuccess() {
