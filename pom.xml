@@ -157,6 +157,8 @@
           <systemPropertyVariables>
             <deltaspan.testFork>fork-${surefire.forkNumber}</deltaspan.testFork>
             <deltaspan.yieldNanos>0</deltaspan.yieldNanos>
+            <!-- A node that a test has just stopped may still finish a write. -->
+            <junit.jupiter.tempdir.deletion.strategy.default>org.junit.jupiter.api.io.TempDirDeletionStrategy$IgnoreFailures</junit.jupiter.tempdir.deletion.strategy.default>
           </systemPropertyVariables>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
