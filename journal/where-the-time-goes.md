@@ -101,3 +101,41 @@ Apart from the cells' index, machines wait for the slowest of 100, half to nine 
 
 Nodes now touch their heaps, wait longer during old stages, and give slow machines less. A refresh builds its levels as subtrees, and a collective search scans while it waits. All of these are about uneven machines,
 which one host lacks. What do the load, the refresh, a working day and the plain search take on 40 machines now, and do the other shapes finish at scale 30?
+
+## The third table: 73efa9d6 on 40 machines
+
+The same method with seed 9437. The status named 8 to 10 machines as slow at any time, with 58 to 93% of the median processor time. No stage was restarted, and no machine excluded.
+
+| Phase | Seconds | Half; 90%; last | Computing | Kernel | Stolen | Disk | Waiting | For what, and why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| **Refresh** (limit 13) | **49.9**; 80.6 in the first table | | | | | | | |
+| Parse | 4.9 | 4.7; 4.8; 4.8 | 38% | 6% | 1% | 3% | 52% | Four machines that parsed slowly. The finishing times include the routing's start |
+| Route the rows and write the weights | 14.1 | 11.8; 12.4; 13.4 | 42% | 15% | 5% | 0% | 38% | 72 GB were sent. The last had 1.2 times the mean work and 10% stolen |
+| Index the cells | 21.0 | 19.3; 20.0; 20.3 | 74% | 14% | 6% | 0% | 6% | Busy: 2.3 µs per vertex, and 101 GB of copies |
+| Index the upper levels | 4.8 | 4.2; 4.6; 4.8 | 9% | 4% | 1% | 0% | 86% | Three stages instead of seven. The second has eight tasks, and took 3.4 s |
+| First depot run | 4.8 | 4.3; 4.4; 4.6 | 53% | 13% | 4% | 0% | 30% | The top search ended at 1.7 s. The cells were still in the cache |
+| **Depot run** (limit 1.5), fastest of eight | **3.7** | 3.3; 3.4; 3.6 | 52% | 14% | 7% | 0% | 27% | |
+| A slow one of them; the slowest took 6.3 | 6.0 | 5.1; 5.5; 5.9 | 36% | 12% | 7% | 1% | 45% | The median top search ended at 0.7 s and the last at 2.8 s, and all lower levels waited for it |
+| **Local what-if** (limit 1), the fastest | **3.5** | 2.3; 2.4; 2.5 to its result | 18% | 9% | 6% | 0% | 67% | Derivation 0.3, index 0.4, depot run 1.5, then the table |
+| **8 a minute, with reads** | p50 **5.5**, p95 **8.6** | | 12% | 6% | 4% | 0% | 78% | 18 local ones, none refused. The slowest overlapped others. Two scattered ones took 11.2 and 12.4 s |
+| `distance`; `path`, beside them | p50 0.03; 0.24 | p99 0.19; 1.1 | | | | | | |
+| **First load**, finding the cells | 140 | 133; 134; 136 | 18% | 8% | 7% | 0% | 68% | Barriers behind machines with over 20% stolen; 431 GB were sent |
+| Moving the edges; the index | 64; 39 | 59; 60; 61 and 33; 33; 36 | 25%; 59% | 17%; 10% | 9%; 6% | 0% | 49%; 25% | The last had 38% stolen |
+| **Without the index** | 25 of 128 sources in 148 | | 19% | 4% | 4% | 0% | 73% | Cancelled; 500 would take about 2,900 s. See below |
+
+The leader and one more machine were destroyed as the fifth of nine runs ended. The commands took 5.8, 6.3, 7.3, 6.2, **7.0, 6.9**, 6.3, 5.6 and 6.4 s, and all 13 summaries were equal.
+
+The benchmark's writer of the night's files ran beside nodes that had touched their heaps, and the kernel ended 17 of them for lack of memory. They were restarted before the load. Write those files before starting the nodes.
+
+**The plain search is the largest miss.** The planner found no room for lanes in this memory, so it ran 16 and then 9 scalar searches at a time on 320 workers. The imbalance was 2.5, and frames had 340 bytes.
+The 55 s limit of a batch, which bounds what a fault repeats, makes this worse, since it lowers the number of sources in flight.
+
+## What stands in the way now
+
+| Target | Measurement | What it needs |
+|---|---|---|
+| A refresh in 30 s on 100 machines | The busy phases, 40 s here, would take 16 if they scaled; the other 10 s are chains. Uneven machines took 55 s in the second table | Not measured again. Groups that overlap the cells' stage, and rows that are routed while they are parsed |
+| What-ifs at 5 s | Machines wait 78% of the time. In one traced run, the last machine had the new top graph after 1.7 s, and its searches ended at 2.5 s | A top search that repairs the base's rows instead of searching again for all 500 depots |
+| A depot run in 2 s | One late top search or group delays all cells below it | Fewer levels, or duplicates of the highest tasks from the start |
+| The load | Two thirds of finding the cells is spent at barriers | Fewer supersteps, or work that moves from slow machines |
+| The plain search | 16 sources for 320 workers | Lanes that stream their columns to disk, so that they fit |
