@@ -166,6 +166,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [Bounding what requests take from a node](request-limits.md)
 - [Backups](backups.md)
 - [Quotas and the audit log](audit-log.md)
+- [Every feature through every interface](feature-widths.md)
 
 ## Bugs
 

@@ -27,7 +27,7 @@ Departures from the defined format:
 
 ## Snapping
 
-A point goes to the cell with the nearest box, and then to the others within the distance found. JTS packs the R-trees, but measures in the plane, so the search is
+A point goes to the cell with the nearest box, and then to the others within the distance found. JTS measures in the plane, so the [R-trees](feature-widths.md#snapping) are
 ours, with a spherical bound. A leaf is a run of 16 vertices along a Hilbert curve, which avoids an object per vertex. Differences are taken in the stored
 integers and the sines are `StrictMath`'s, so mirrored neighbors tie on every machine.
 

@@ -65,7 +65,7 @@ alternating runs; each row has its own baseline, since the host's load moved bet
 
 The largest cost was not start-up at all. The class log ended at 0.61 s and the process at 0.95 s: an exiting JVM waits
 up to 0.3 s for threads in native code, and the pollers behind virtual threads never leave `epoll_wait`. The runs
-against a closed port had hidden this. `load` and `export` still pay it, because their transfers need a socket that an
+against a closed port had hidden this. `load` still pays it, because its uploads need a socket that an
 interruption closes.
 
 With profiles in the cache, the JVM compiles the profiled methods at every start, whether or not the command runs them.
