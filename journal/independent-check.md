@@ -414,3 +414,78 @@ The diffs of the tests below and of the balance tests were read, and of the othe
 | `ReadLimiterTest` is deleted with its class | Weaker: no test requires `BUSY` when the memory for exports is used up |
 | `IndexedWaveTest` no longer expects a refusal for a tiny budget | Slightly weaker: only `TaskExecutorTest` covers that refusal, without a wave |
 | `WaveSearchTest` runs one search per seed instead of two | Slightly weaker: each search gets half of the seeds |
+
+# Check of the working day: refreshes, what-ifs, routes and backups
+
+By a model that wrote none of these features. Its clients and oracles are now part of `bin/fault-test`. It found **no wrong answer and
+no lost snapshot, job or result**, and one cause of slow reads, which the checker fixed.
+
+## Promises and checks
+
+P1 to P5 are checked as before. The manual adds these:
+
+| Promise | Check on the record |
+|---|---|
+| A derived snapshot equals the changed edge list, and outlives its base | `Network` replays each chain of edits. Counts, exported edges and all results are compared, while bases are reindexed, pruned and deleted |
+| Results do not depend on the index, its open groups, reused sweeps or the search method | Every summary and read of indexed, inbound and plain runs equals Dijkstra's |
+| A stored table equals a computed one | Both are compared with the oracle, row by row |
+| Routes follow the edge-id rule; sums, predecessors and flows follow the routes | `SequentialPaths`, with the attribute of each edge id |
+| Nearest sources, ranks, ranges and differences | `ResultOracle` applies the manual's rules to the distances of both jobs |
+| Trees equal Kruskal's, and trees over terminals Mehlhorn's | Summaries and edges |
+| Snapping finds the nearest vertex, also after a derivation has moved it | A scan of all vertices |
+| A server-side export is whole, and has the client's rows in order | `_SUCCESS` exists, and the joined parts have the digest of the same download |
+| A backup verifies; a restore keeps names, dates, job ids and bytes | A what-if is backed up, deleted, restored, reread, and often derived from. A quarter of the backups take all snapshots |
+| `prune --keep-latest` selects only the user's older data | Each plan is compared with that user's calls |
+| The audit log has each change, and survives two machines | A job is submitted between rounds. The log must have it, the one before the round, and no unknown one |
+
+**The checks can fail.** `FaultCampaignTest` changes one real reply of each kind, over 20 in all, and requires each to be reported. `HistoryCheckerTest` plants failed backups,
+a missing restored job, wrong prunes, and missing and unknown audit events. With the last edit of every derivation removed from the record of seed 931, as if the cluster had
+ignored it, the checker reported 218 violations.
+
+## Results
+
+Eight nodes of one thread and 512 MiB, and the harness, shared four cores of a busy host. The larger network had 36,000 to 450,000 vertices, and chains had up to ten derivations.
+The smaller one had ports, hubs, or zero weights and wide borders; two had exact sums of doubles. Stored indexes had open groups in the runs of seeds 902, 912, 928 and 935.
+
+| Seed | Commit | Faults | What-ifs | Refreshes | Searches and trees | Reads | Restores | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 902 | `73319927` | 18 | 10 | 2 | 136 | 265 | 2 | 4, of the harness |
+| 903 | Before `6cef92c2` | 24 | 15 | 7 | 167 | 373 | 4 | 0 |
+| 911 | `75c8d2aa` | 60 | 11 | 7 | 46 | 187 | 3 | 0 |
+| 912 | `75c8d2aa` | 78 | 62 | 13 | 119 | 698 | 11 | 0 |
+| 926 | `185dcc8e` | 54 | 55 | 11 | 106 | 641 | 8 | 0 |
+| 935 | `46fdfc56` | 30 | 21 | 10 | 71 | 307 | 4 | 0 |
+| 931 | `46fdfc56` | 24 | 24 | 8 | 58 | 290 | 3 | 0 |
+| 928 | `99500f67` | 48 | 54 | 12 | 105 | 549 | 9 | 0 |
+| 932 | `99500f67` | 24 | 9 | 3 | 180 | 471 | 3 | 0 |
+| All | | 360 | 261 | 73 | 988 | 3,781 | 47 | |
+
+The faults were of all 28 kinds: among them 92 kills with an intact, old, empty or damaged disk, 32 pauses, 83 cuts and 9 restarts of all nodes. Half of the rounds choose the leader's machine.
+The jobs were 362 runs with the index, 448 plain ones, 16 with sources as lanes, 147 trees and 15 trees over terminals; 48 runs were inbound. The reads included 141 exports of routes, 149 of sums, 204 of
+differences, 104 of flows, 54 on the nodes and 100 snappings. The four reports of seed 902 differed by up to 5 mm: the harness had not rounded its points to seven decimals.
+
+**Damaged bytes.** `distance` verifies no checksum of distances, but `BlobFile.readRange` is the only reader of a blob, and checks every block. To confirm that, one node without replicas stored a network, two
+derivations, their indexes and runs with tables, and a tree. For each of their 18 artifacts of several parts, one bit was flipped in about half of the blobs, and the node restarted. Of 990 reads of every kind,
+772 were correct, 218 failed with `DATA_LOST`, and none was wrong. A bit that flips in a node's memory is not detected.
+
+## Findings
+
+1. **Fixed: [a task that had preempted another never yielded](bugs/preempting-task-never-yields.md)**, so reads waited for whole contractions.
+2. **Reads of a plain result stay slow on starved nodes.** Without the optimizing compiler, a difference of two tables took 134 s under faults; the nodes were searching its cells. With it, and without restarts of all nodes, the slowest export of seeds 912 and 926 took 14 s.
+3. **Not explained: a load of 400 vertices waited 128 s** for its only attempt, beside a burst of 80 jobs and two restarts of all nodes. The slowest job, 2,100 sources in nine attempts, took 275 s beside a build on the same cores.
+4. **A lost machine repeats a whole derivation** that it took part in. That is [a decision](edge-directory.md#a-lost-machine), and stays. 58 of 334 derivations had several attempts, and all were exact.
+5. **Lines of the audit log had no checksum**, as reading the code showed. They have one now.
+
+Not covered: text ids, Parquet, geometry, a restore into another cluster, more than two levels of groups, unsynced writes, and results stored as differences from a base, which do not exist.
+
+## Review of changed tests
+
+| Change | Opinion |
+|---|---|
+| `SecondConfirmationTest` waited for a log line instead of a failed status | Weaker. It requires again that none of the four nodes has a leader |
+| `AbsentVoterTest.adoptForkedNode` | Weaker: any failure of the join passed, even a timeout, and the retained log was not always checked. Both are asserted now |
+| `RebuiltCopyTest` accepted five or more logs | Weaker for its first case, which requires exactly five again |
+| `ForestVerifierTest` ran its cases only on parts of version 1 | Weaker for the current format. Each case now runs on both, with equal counts of violations |
+| `TaskStageTest.assertCopies` | As strict: a copy may be missing only if the catalog has moved it, and the new one is then read |
+| `ValueFetcherTest` | Stricter: it counts the requests of 100 values, and no assertion was lost |
+| `WrongResultTest` | As strict for the search, whose assertions are unchanged; stricter for the tree, whose exact bytes it requires |
