@@ -489,3 +489,4 @@ Not covered: text ids, Parquet, geometry, a restore into another cluster, more t
 | `TaskStageTest.assertCopies` | As strict: a copy may be missing only if the catalog has moved it, and the new one is then read |
 | `ValueFetcherTest` | Stricter: it counts the requests of 100 values, and no assertion was lost |
 | `WrongResultTest` | As strict for the search, whose assertions are unchanged; stricter for the tree, whose exact bytes it requires |
+| `PartBroadcastTest` replaced `PartStripesTest` | As strict: it compares all bytes at the same kinds of length, and a prefix too |
