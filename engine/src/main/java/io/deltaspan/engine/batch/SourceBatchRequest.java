@@ -26,4 +26,9 @@ public record SourceBatchRequest(
       long previousBatchMillis) {
     this(sourceAddresses, delta, previousBatch, previousBatchMillis, 0, MemoryBackoff.NONE);
   }
+
+  /** Returns a request whose batch is sized like a job's first one. */
+  public SourceBatchRequest withoutPreviousBatch() {
+    return new SourceBatchRequest(sourceAddresses, delta, null, 0, halvingCount, backoff);
+  }
 }

@@ -34,16 +34,20 @@ class IndexBalanceTest {
         new SourceBatchRequest(
             TestJobs.findAddresses(snapshot, generator.drawDepots(SOURCE_COUNT)), 0, null, 0);
 
-    WorkCounters counters = runBatch(snapshot.assignCells(WORKER_COUNT), index, request);
+    SourceBatchOutput first = runBatch(snapshot.assignCells(WORKER_COUNT), index, request);
+    WorkCounters counters = first.counters();
     assertThat(counters.busiestWork() / counters.meanWork()).isBetween(1.0, 1.5);
     assertThat(counters.superstepCount()).isLessThan(50);
 
     // The counter must notice an assignment that leaves half of the workers without cells.
-    WorkCounters skewed = runBatch(snapshot.assignCells(WORKER_COUNT / 2), index, request);
+    // A previous batch of 1,000 s must not narrow this one, whose width runBatch checks.
+    SourceBatchRequest next =
+        new SourceBatchRequest(request.sourceAddresses(), 0, first, 1_000_000);
+    WorkCounters skewed = runBatch(snapshot.assignCells(WORKER_COUNT / 2), index, next).counters();
     assertThat(skewed.busiestWork() / skewed.meanWork()).isGreaterThan(1.5);
   }
 
-  private static WorkCounters runBatch(
+  private static SourceBatchOutput runBatch(
       AssignedSnapshot snapshot, MemoryArtifact index, SourceBatchRequest request) {
     SourceBatchOutput output =
         TestWorkers.runWorkers(
@@ -54,6 +58,6 @@ class IndexBalanceTest {
                     new CoreBatch(worker, snapshot, index, true).runBatch(request).orElseThrow())
             .getFirst();
     assertThat(output.sources()).hasSize(SOURCE_COUNT);
-    return output.counters();
+    return output;
   }
 }

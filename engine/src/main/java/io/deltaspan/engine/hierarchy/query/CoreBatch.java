@@ -102,7 +102,9 @@ public final class CoreBatch {
 
   /** Collective: computes a prefix of the request's sources, unless one exceeds the memory. */
   public Optional<SourceBatchOutput> runBatch(SourceBatchRequest request) {
-    int width = createBatchSizer().findWidth(worker, request);
+    // The core's diameter sets the supersteps, so a narrower batch after a slow one is no shorter
+    // (journal/separate-machines.md).
+    int width = createBatchSizer().findWidth(worker, request.withoutPreviousBatch());
     return width > 0 ? Optional.of(searchSources(request, width)) : Optional.empty();
   }
 
