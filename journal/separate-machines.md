@@ -82,3 +82,14 @@ a raster's top graph is four times as large and a power-law search sends 200 GB.
 
 So 1,000 nodes take 5.6 times as long when warm, against 2.5 in 0.1.0: the 25 became faster, and the 1,000 slower. Their first runs are the compilers' work. A node with 67,000 vertices skips the warm-up, sweeps three cells per run,
 and needs four runs to compile its vector code. In the fifth, 129 groups of the third level took 43 ms each, but the last ended 2 s after the median, and each lower level waited for it: 40 processes share 8 cores and the host's neighbors.
+
+**The second try, at 73efa9d6 on 38 machines** that remained of [the third full-size run](where-the-time-goes.md#the-third-table-73efa9d6-on-40-machines), with the same seed:
+
+| Seconds | Load; index | 500 depots |
+|---|---|---|
+| `float-30` | 142; 172, most of which it waited for the disk space that the raster held | 18.3, checked by certificate. It sent 71 GB |
+| `raster-30` | 84; 39 | Cancelled: 192 sources were stored after 113, and 256 after 215. No answer was checked |
+
+With [Δ no longer collapsing](lane-supersteps.md), the raster's first batch took 2,401 supersteps and sent 116 GB; its progress fell back once, probably when its lanes were widened. That batch exceeded the 55 s that a fault may repeat,
+so the next got 64 sources, and took 3,252 supersteps and nearly as long. The supersteps follow the core's diameter, and fewer sources balance worse (3.4 in all, against 2.7). Batches of a core search
+now ignore the previous one's time, which should give three batches and about 320 s. The budget did not allow measuring that.
