@@ -89,7 +89,7 @@ and needs four runs to compile its vector code. In the fifth, 129 groups of the 
 |---|---|---|
 | `float-30` | 142; 172, most of which it waited for the disk space that the raster held | 18.3, checked by certificate. It sent 71 GB |
 | `kronecker-30` | 138; 80 | 54.9 in one batch, checked by certificate. Progress stayed at 0% for 33 of them. It sent 84 GB and stored 32 |
-| `raster-30` | 84; 39 | Cancelled: 192 sources were stored after 113, and 256 after 215. No answer was checked |
+| `raster-30` | 84; 39 | Cancelled: 192 sources were stored after 115, and 256 after 219. No answer was checked |
 
 With [Δ no longer collapsing](lane-supersteps.md), the raster's first batch took 2,401 supersteps and sent 116 GB; its progress fell back once, probably when its lanes were widened. That batch exceeded the 55 s that a fault may repeat,
 so the next got 64 sources, and took 3,252 supersteps and nearly as long. The supersteps follow the core's diameter, and fewer sources balance worse (3.4 in all, against 2.7). Batches of a core search

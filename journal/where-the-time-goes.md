@@ -121,13 +121,13 @@ The same method with seed 9437. The status named 8 to 10 machines as slow at any
 | `distance`; `path`, beside them | p50 0.03; 0.24 | p99 0.19; 1.1 | | | | | | |
 | **First load**, finding the cells | 140 | 133; 134; 136 | 18% | 8% | 7% | 0% | 68% | Barriers behind machines with over 20% stolen; 431 GB were sent |
 | Moving the edges; the index | 64; 39 | 59; 60; 61 and 33; 33; 36 | 25%; 59% | 17%; 10% | 9%; 6% | 0% | 49%; 25% | The last had 38% stolen |
-| **Without the index** | 25 of 128 sources in 148 | | 19% | 4% | 4% | 0% | 73% | Cancelled; 500 would take about 2,900 s. See below |
+| **Without the index** | 25 of 128 sources in 139 | | 19% | 4% | 4% | 0% | 73% | Cancelled; 500 would take about 2,800 s. See below |
 
 The leader and one more machine were destroyed as the fifth of nine runs ended. The commands took 5.8, 6.3, 7.3, 6.2, **7.0, 6.9**, 6.3, 5.6 and 6.4 s, and all 13 summaries were equal.
 
 The benchmark's writer of the night's files ran beside nodes that had touched their heaps, and the kernel ended 17 of them for lack of memory. They were restarted before the load. Write those files before starting the nodes.
 
-**The plain search is the largest miss.** The planner found no room for lanes in this memory, so it ran 16 and then 9 scalar searches at a time on 320 workers. The imbalance was 2.5, and frames had 340 bytes.
+**The plain search is the largest miss.** The search with lanes declined, probably for memory, so the job ran 16 and then 9 scalar searches at a time on 320 workers. The imbalance was 2.5, and frames had 340 bytes.
 The 55 s limit of a batch, which bounds what a fault repeats, makes this worse, since it lowers the number of sources in flight.
 
 ## What stands in the way now
