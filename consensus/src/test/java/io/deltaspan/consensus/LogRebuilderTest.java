@@ -109,6 +109,7 @@ final class LogRebuilderTest extends FormedClusterTest {
   void detachedCopiesAreRebuiltBesideTheRunningOriginal() throws IOException {
     cluster.awaitEqualStates(VOTERS);
     List<Long> expected = cluster.getNode(0).state().getCommandIds();
+    String originalId = getClusterId(0);
     for (int index : VOTERS) {
       cluster.restoreDisk(10 + index, cluster.backUpDisk(index));
       RatisLog.detachLogs(cluster.getDirectory(10 + index));
@@ -124,6 +125,12 @@ final class LogRebuilderTest extends FormedClusterTest {
     assertThat(cluster.getNode(source).state().getCommandIds()).isEqualTo(expected);
 
     cluster.killNodes(10, 11, 12, 13, 14);
+    // Unlike the contact with a leader, the logs do not depend on timing.
+    for (int index : VOTERS) {
+      VoterReport report = cluster.surveyNode(index);
+      assertThat(report.detachedLogs()).isEmpty();
+      assertThat(report.logs()).map(log -> log.history().clusterId()).containsOnly(originalId);
+    }
     cluster.assertNoCommandLost();
     cluster.awaitVoters(VOTERS);
   }

@@ -8,10 +8,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.deltaspan.api.AuditEvent;
 import io.deltaspan.api.Job;
 import io.deltaspan.api.Snapshot;
+import io.deltaspan.api.Token;
 import io.deltaspan.api.Usage;
 import io.deltaspan.cli.launcher.LocalNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -105,6 +108,13 @@ class AccountabilityTest {
     cluster
         .run("token", "create", user + "-lasting", "--expires-after=1h", "--output", lasting)
         .requireSuccess();
+    assertThat(cluster.run("token", "list", "--json").decodeJson(Token[].class))
+        .filteredOn(token -> token.name().equals(user + "-lasting"))
+        .extracting(
+            token ->
+                Duration.between(
+                    Instant.parse(token.createdAt()), Instant.parse(token.expiresAt())))
+        .containsExactly(Duration.ofHours(1));
     createUser("--expires-after=1s");
     waitUntil(
         "the token has expired",

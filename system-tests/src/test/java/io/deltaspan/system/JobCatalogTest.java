@@ -149,6 +149,7 @@ class JobCatalogTest {
     client.cancelJob(before.jobId());
     awaitJob(load);
     Job build = client.cancelJob(client.getSnapshot(name).indexJobId());
+    assertThat(build.state()).isIn("cancelled", "complete");
     client.cancelJob(after.jobId());
     return build;
   }
