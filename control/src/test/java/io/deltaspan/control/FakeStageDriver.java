@@ -44,6 +44,9 @@ public final class FakeStageDriver implements StageDriver {
   public interface Hook {
     void interceptStage(StageAssignment assignment, int rank, BooleanSupplier isAborted);
 
+    /** Runs within a pass of the scheduler, when it classifies the job and before it plans it. */
+    default void interceptScheduling(JobRecord job) {}
+
     /** Runs on the leader before it opens the stage. It may throw. */
     default void interceptPlanning() {}
 
@@ -102,6 +105,7 @@ public final class FakeStageDriver implements StageDriver {
 
   @Override
   public boolean mayPlanTasks(JobRecord job) {
+    hook.get().interceptScheduling(job);
     checkReadable(job);
     return job.request().user().startsWith(FakeTasks.USER);
   }

@@ -21,13 +21,11 @@ import io.deltaspan.control.model.SnapshotRecord;
 import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.testing.ExpectedFailure;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,20 +66,6 @@ class JobProgressTest {
     JobRecord job = cluster.runJob(createQuery("ana", snapshot, 1));
     assertThat(faultCount).hasValueGreaterThanOrEqualTo(MAX_ATTEMPT_COUNT);
     assertThat(job.state()).as("state after the faults").isEqualTo(JobState.COMPLETE);
-  }
-
-  @Test
-  void lengthensTheTimeoutsWhileACollectiveStageIsOld() {
-    StageGate gate = new StageGate(_ -> true);
-    cluster.setHook(gate);
-    JobRecord job = control.submitJob(createQuery("ana", snapshot, 1));
-    gate.waitUntilHeld(1);
-    IntSupplier scale = cluster.getNode(0).endpoint()::getTimeoutScale;
-    cluster.clock.advanceBy(Duration.ofSeconds(20));
-    waitUntil("the timeouts are longer", () -> scale.getAsInt() >= 2);
-    gate.openGate();
-    assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
-    waitUntil("the timeouts are as before", () -> scale.getAsInt() == 1);
   }
 
   @Test

@@ -15,21 +15,26 @@ import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,13 +109,69 @@ class LeaderViewTest {
   @Test
   void keepsAVoterUpThatAnswersOnlyOtherCallsForOneTimeout() {
     cluster = ControlCluster.start(directory, 3, 1, TIMINGS);
+    // A new leader has had no answer from the voter, and rightly reports it as down.
+    List<NodeRecord> nodes =
+        Stream.generate(this::listNodesAfterUnansweredProbes)
+            .limit(5)
+            .flatMap(Optional::stream)
+            .findFirst()
+            .orElseThrow(() -> new AssertionError("the term changed in each of 5 attempts"));
+    assertThat(nodes).extracting(NodeRecord::state).doesNotContain(NodeRecord.State.DOWN);
+  }
+
+  /** Blocks the probes of a follower for over one timeout. Empty if the term changes meanwhile. */
+  private Optional<List<NodeRecord>> listNodesAfterUnansweredProbes() {
+    long startMillis = cluster.getControlPlane().fetchLeaderTimes().deadlineClockMillis();
+    cluster.waitUntilHealthy();
     int leader = cluster.getLeaderIndex();
+    ControlPlane control = cluster.getNode(leader).control().getControlPlane();
     String address = getAddress((leader + 1) % 3);
-    // An unanswered probe is repeated four times per timeout.
-    delayProbes(ControlCluster.TIMEOUT, 6, address::equals, cluster.network::setDeliveryHook);
-    assertThat(cluster.getNode(leader).control().getControlPlane().getClusterView().nodes())
-        .extracting(NodeRecord::state)
-        .doesNotContain(NodeRecord.State.DOWN);
+    CompletableFuture<Void> probesReleased = new CompletableFuture<>();
+    AtomicInteger probeCount = new AtomicInteger();
+    cluster.network.setDeliveryHook(
+        (destination, method) -> {
+          if (PROBES.contains(method) && destination.equals(address)) {
+            probeCount.incrementAndGet();
+            probesReleased.join();
+          }
+        });
+    try {
+      // An unanswered probe is repeated four times per timeout.
+      waitUntil("6 probes were sent", () -> probeCount.get() >= 6);
+      List<NodeRecord> nodes = control.getClusterView().nodes();
+      // The deadline clock of each term has a random origin.
+      Duration elapsed =
+          Duration.ofMillis(control.fetchLeaderTimes().deadlineClockMillis() - startMillis);
+      return elapsed.abs().toHours() == 0 ? Optional.of(nodes) : Optional.empty();
+    } finally {
+      probesReleased.complete(null);
+    }
+  }
+
+  @Test
+  void lengthensTheTimeoutsWhileACollectiveStageIsOld() {
+    // The jump of the clock must not exceed the probe timeout, or the running stage is aborted.
+    cluster =
+        ControlCluster.start(
+            directory, 1, 0, createTimings(Duration.ofMinutes(2), TIMINGS.blockedTimeout()));
+    SnapshotRecord snapshot = cluster.loadSnapshot("roads");
+    StageGate gate = new StageGate(_ -> true);
+    cluster.setHook(gate);
+    JobRecord job = cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1));
+    gate.waitUntilHeld(1);
+    IntSupplier scale = cluster.getNode(0).endpoint()::getTimeoutScale;
+    cluster.clock.advanceBy(Duration.ofSeconds(20));
+    waitUntil("the timeouts are longer", () -> scale.getAsInt() >= 2);
+    gate.openGate();
+    assertThat(cluster.awaitJob(job).state()).isEqualTo(JobState.COMPLETE);
+    AtomicLong polledAtNanos = new AtomicLong(System.nanoTime());
+    waitUntil(
+        "the timeout scale is 1, plus 1 per 250 ms for which this JVM has just been paused",
+        () -> {
+          long nowNanos = System.nanoTime();
+          Duration pause = Duration.ofNanos(nowNanos - polledAtNanos.getAndSet(nowNanos));
+          return scale.getAsInt() <= 1 + pause.toMillis() / 250;
+        });
   }
 
   @Test
@@ -238,23 +299,67 @@ class LeaderViewTest {
 
   @Test
   void givesAnOverdueJobTheFirstTurnUnderANewLeader() {
+    stopNodeWithOverdueJob();
+    StageGate gate = new StageGate(_ -> true);
+    cluster.setHook(gate);
+    cluster.startNode(0);
+    gate.waitUntilHeld(1);
+    assertThat(gate.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
+  }
+
+  @Test
+  void givesAnOverdueJobTheFirstTurnIfANodeReturnsDuringAPassOfTheScheduler() {
+    stopNodeWithOverdueJob();
+    CompletableFuture<Void> probesReleased = new CompletableFuture<>();
+    cluster.network.setDeliveryHook(
+        (_, method) -> {
+          if (PROBES.contains(method)) {
+            probesReleased.join();
+          }
+        });
+    StageGate gate = new StageGate(_ -> true);
+    StringBuilder users = new StringBuilder();
+    cluster.setHook(
+        new FakeStageDriver.Hook() {
+          @Override
+          public void interceptStage(StageAssignment step, int rank, BooleanSupplier isAborted) {
+            gate.interceptStage(step, rank, isAborted);
+          }
+
+          @Override
+          public void interceptScheduling(JobRecord job) {
+            users.append(job.request().user()).append(' ');
+            // A pass classifies both jobs in order of submission, and then plans them by turn.
+            if (users.toString().endsWith("cy cy ana ") && probesReleased.complete(null)) {
+              waitUntil("the node is up", () -> !listNodeStates().contains(NodeRecord.State.DOWN));
+            }
+          }
+        });
+    cluster.startNode(0);
+    gate.waitUntilHeld(1);
+    assertThat(gate.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
+  }
+
+  /** Leaves a running job of ana, and a job of cy that has been queued for 6 minutes. */
+  private void stopNodeWithOverdueJob() {
     cluster = ControlCluster.start(directory, 1, 0, createTimings(Duration.ofHours(3)));
     SnapshotRecord snapshot = cluster.loadSnapshot("roads");
-    StageGate first = new StageGate(_ -> true);
-    cluster.setHook(first);
+    StageGate gate = new StageGate(_ -> true);
+    cluster.setHook(gate);
     long memoryBytes = ControlCluster.NODE_MEMORY_BYTES;
     cluster.getControlPlane().submitJob(createQuery("ana", snapshot, 1, memoryBytes, 0));
-    first.waitUntilHeld(1);
+    gate.waitUntilHeld(1);
     cluster.getControlPlane().submitJob(createQuery("cy", snapshot, 1, memoryBytes, 0));
     // Otherwise the leader sees the first attempt fail, and starts the queued job.
     cluster.getNode(0).control().close();
     cluster.killNode(0);
     cluster.clock.advanceBy(Duration.ofMinutes(6));
-    StageGate second = new StageGate(_ -> true);
-    cluster.setHook(second);
-    cluster.startNode(0);
-    second.waitUntilHeld(1);
-    assertThat(second.getAssignments().getFirst().job().request().user()).isEqualTo("cy");
+  }
+
+  private List<NodeRecord.State> listNodeStates() {
+    return cluster.getControlPlane().getClusterView().nodes().stream()
+        .map(NodeRecord::state)
+        .toList();
   }
 
   @Test

@@ -15,7 +15,6 @@ import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -231,6 +230,8 @@ public final class Scheduler {
     List<JobEntry> entries = context.catalog().listUnfinishedJobs();
     updateScheduledJobs(entries);
     services.fences().dropClosedStages(entries);
+    // Read once, or a node that returns during the pass would serve the later jobs first.
+    Map<Integer, Member> members = services.membership().getMembers();
     // No stage may overtake one that waits for memory, or smaller ones could starve it. Interactive
     // ones may as long as it would not fit without them either.
     boolean awaitsMemory = false;
@@ -242,6 +243,7 @@ public final class Scheduler {
           if (!scheduleStage(
               entry,
               scheduled,
+              members,
               scheduled.request.interactive() ? awaitsInteractiveStages : awaitsMemory)) {
             awaitsMemory = true;
             awaitsInteractiveStages |= scheduled.fitsWithoutInteractiveStages;
@@ -267,7 +269,11 @@ public final class Scheduler {
    *
    * @param memoryIsClaimed whether a stage with an earlier turn waits for memory
    */
-  private boolean scheduleStage(JobEntry entry, ScheduledJob scheduled, boolean memoryIsClaimed) {
+  private boolean scheduleStage(
+      JobEntry entry,
+      ScheduledJob scheduled,
+      Map<Integer, Member> members,
+      boolean memoryIsClaimed) {
     JobRecord job = entry.job().withRequest(scheduled.request);
     boolean expectsTasks = expectsTasks(job, scheduled);
     scheduled.failure =
@@ -278,7 +284,7 @@ public final class Scheduler {
         || (scheduled.waitReason != null && !scheduled.retryPolicy.isBlocked())) {
       return true;
     }
-    StagePlanner.Plan plan = planStage(job, scheduled);
+    StagePlanner.Plan plan = planStage(job, scheduled, members);
     if (plan == null || scheduled.waitReason != null) {
       return true;
     }
@@ -433,8 +439,8 @@ public final class Scheduler {
         && services.driver().mayPlanTasks(job);
   }
 
-  private StagePlanner.@Nullable Plan planStage(JobRecord job, ScheduledJob scheduled) {
-    Collection<Member> members = services.membership().getMembers().values();
+  private StagePlanner.@Nullable Plan planStage(
+      JobRecord job, ScheduledJob scheduled, Map<Integer, Member> members) {
     boolean hasOverrun = false;
     try {
       // After a checkpoint, only a failed attempt shows that the job still reads its uploads.
@@ -447,6 +453,7 @@ public final class Scheduler {
               .planner()
               .planStage(
                   job,
+                  members,
                   scheduled.retryPolicy.getDemand(),
                   scheduled.retryPolicy.getUnreliableNodes());
       // An inherited stage may be written already, and its commit checks its measured size.
@@ -464,7 +471,7 @@ public final class Scheduler {
           (reason.getCode() == ErrorCode.DATA_LOST
                   || reason.getCode() == ErrorCode.INPUT_LOST
                   || hasOverrun)
-              && members.stream()
+              && members.values().stream()
                   .allMatch(
                       member ->
                           member.live()

@@ -334,7 +334,14 @@ public final class StageAttempt {
         artifactId,
         this::isOpen,
         () -> {
-          plan = services.planner().planStage(getJob(), plan.demand(), plan.unreliable());
+          plan =
+              services
+                  .planner()
+                  .planStage(
+                      getJob(),
+                      services.membership().getMembers(),
+                      plan.demand(),
+                      plan.unreliable());
           restrictNodes(stage);
           return createAssignment(artifactId, stage);
         });

@@ -104,8 +104,11 @@ public final class StagePlanner {
   }
 
   /** Fails, with the reason, if the stage cannot run now. */
-  Plan planStage(JobRecord job, WorkerAllocation.Demand demand, UnreliableNodes unreliable) {
-    Map<Integer, Member> members = membership.getMembers();
+  Plan planStage(
+      JobRecord job,
+      Map<Integer, Member> members,
+      WorkerAllocation.Demand demand,
+      UnreliableNodes unreliable) {
     ReplicaView view = inventories.getView(members);
     JobRequest request = job.request();
     List<Member> usable = selectCandidates(request, members.values());
