@@ -71,3 +71,8 @@ not kept, and the second run did not repeat it.
 ## Result
 1,000 nodes on 50 simulated machines start in 76 and 85 s, with at most 27,000 threads on the host, and use 78 GiB after
 both jobs on transport-22. The results equal the oracles', also after the leader's machine and another one were killed.
+
+## At 968adf14: the host's limit of threads
+
+Two runs of `node-scaling` with 1,000 nodes started them in about 90 s and 57 GiB, and then failed in the all-to-all probe. The logs of the second show why: the host allows 32,768 threads, an idle node now has 28 instead of 22,
+and the probe and the audit log's repair start more. A node that cannot start an essential thread exits. An idle node of 0.2.0 has 30. The limit was left as it is; 1,000 nodes did run [on 25 machines](separate-machines.md#other-shapes-and-1000-nodes).
