@@ -5,23 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A change of voters whose new member is still catching up. */
 final class StagedMemberTest extends FormedClusterTest {
   @Test
   void completesTheChangeAfterTheSenderOfTheNewMemberHasFailed() {
-    // A pause of 1 s or an election ends any change, so each attempt injects the failure again.
-    assertThat(Stream.generate(this::addVoterWithFailingSender).limit(10).anyMatch(done -> done))
-        .as("whether a change completed after its sender had failed")
-        .isTrue();
+    AtomicBoolean hasFailed = failSenderOnce(5);
+    CompletableFuture<?> change;
+    do {
+      change = startChange(hasFailed);
+    } while (!hasFailed.get() && change.isCompletedExceptionally());
+    assertThat(hasFailed).isTrue();
+    assertThat(change).as("the change without its sender").succeedsWithin(Duration.ofSeconds(90));
   }
 
   @Test
@@ -92,13 +95,11 @@ final class StagedMemberTest extends FormedClusterTest {
     return hasFailed;
   }
 
-  /** Returns whether the sender of the new member failed and the same change then completed. */
-  private boolean addVoterWithFailingSender() {
-    cluster.changeVoters(0, 1, 2, 3, 4);
-    AtomicBoolean hasFailed = failSenderOnce(5);
+  /** An election on a busy host can end the change before its sender starts. */
+  private CompletableFuture<?> startChange(AtomicBoolean hasFailed) {
     CompletableFuture<?> change =
         cluster.awaitLeader().log().changeVoters(RaftCluster.getAddresses(0, 1, 2, 3, 4, 5));
-    waitUntil("the change without its sender ends", change::isDone);
-    return RaftCluster.hasSucceeded(change) && hasFailed.get();
+    waitUntil("the sender fails or the change ends", () -> hasFailed.get() || change.isDone());
+    return change;
   }
 }
