@@ -116,6 +116,7 @@ commits that they name; [the manual](../README.md#documentation) describes the c
 - [A node's start and its first job](node-warm-up.md)
 - [A thousand nodes](thousand-nodes.md)
 - [Finishing a load on 400 machines](large-cluster-timeouts.md)
+- [Timeouts that follow delays and uncommitted work; touching the heap](scheduling-delay.md)
 - [Runs on separate machines](separate-machines.md)
 - [Recovery that does not guess, and a rebuild that makes a new cluster](recovery-confirmation.md)
 - [Forks: a node joins no history that lacks its commits](catalog-forks.md)
