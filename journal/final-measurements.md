@@ -93,3 +93,16 @@ At c1cf1940 with 11 GB per node and `--fault-tolerance 0`: `generate`, `sssp`, `
 | `transport-26 --no-index` | 21.9; 12.4 | 137.78 | 3,557 | 106 | 0.58 | 1.73 | 7.19 | | |
 
 Only `free_zones` meets its target. The release was not timed beside these runs.
+
+## The first load, and depot runs on `float`
+
+Release 0.2.0 and db25ec47 ran alternately with seed 7351, `--jobs depots --verify-sources 1`, and eight nodes of 8 GB. The host was disturbed: the virtual processors waited 1,941, 127 and 158 s in the release's runs, and 425, 17 and 136 s in the others.
+The release's first run reached its timeout before `float` had ended.
+
+| Seconds | 0.2.0 | db25ec47 |
+|---|---|---|
+| `transport-25` from text: load; index | 73.1, 25.6, 38.6; 35.2, 17.7, 19.6 | 30.9, 21.9, 21.6; 16.0, 11.9, 11.5 |
+| Three depot runs on `float-24`, per cluster | 3.5, 2.6, 2.7; 3.7, 2.8, 2.8 | 4.1, **6.9**, 2.7; 3.8, **6.3**, 2.6; 4.6, **6.7**, 3.7 |
+
+The first load with its index is 1.7 times as fast by medians, and 1.3 times in the quietest pair. On `float` the third run is level with the release, and stores 8 instead of 184 MB.
+**The second run is a regression** in all three clusters. Its cause was not examined; a recompilation of the sweeps of exact sums is the first suspect.
