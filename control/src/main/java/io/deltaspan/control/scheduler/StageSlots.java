@@ -2,6 +2,7 @@ package io.deltaspan.control.scheduler;
 
 import io.deltaspan.common.MemoryPool;
 import io.deltaspan.common.Priority;
+import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which stages run together. Each priority has a slot for one collective build and one
@@ -64,19 +66,24 @@ final class StageSlots {
     }
   }
 
-  /** The stages of one class compete for the same slots. Writes to files may hang. */
+  /**
+   * The stages of one class compete for the same slots.
+   *
+   * @param fileKind the kind of a job that accesses external files, or null. Such a stage may hang
+   *     or take hours, so each kind has its own slots
+   */
   record SlotClass(
       Priority priority,
       boolean interactive,
       boolean isBuild,
-      boolean accessesFiles,
+      @Nullable JobKind fileKind,
       boolean isTaskStage) {
     static SlotClass classifyStage(JobRequest request, boolean isTaskStage) {
       return new SlotClass(
           request.priority(),
           request.interactive(),
           request.kind().isBuild(),
-          request.kind().accessesFiles(),
+          request.kind().accessesFiles() ? request.kind() : null,
           isTaskStage && !request.interactive());
     }
   }
@@ -113,15 +120,21 @@ final class StageSlots {
                 grant ->
                     SlotClass.classifyStage(grant.request(), grant.isTaskStage()).equals(slotClass))
             .toList();
+    List<Grant> sameUser =
+        sameClass.stream().filter(grant -> grant.request().user().equals(request.user())).toList();
     if (!request.interactive()) {
       long wideCount = sameClass.stream().filter(grant -> grant.demand().isWide()).count();
+      // An export is a single stage, so users cannot take turns between its stages.
+      boolean hasWideSlot =
+          wideCount < MAX_TASK_STAGES
+              || (slotClass.fileKind() != null
+                  && sameUser.stream().noneMatch(grant -> grant.demand().isWide()));
       return isTaskStage
-          ? sameClass.size() < MAX_SMALL_STAGES && (!demand.isWide() || wideCount < MAX_TASK_STAGES)
+          ? sameClass.size() < MAX_SMALL_STAGES && (!demand.isWide() || hasWideSlot)
           : sameClass.isEmpty();
     }
     return sameClass.size() < MAX_INTERACTIVE_STAGES
-        && sameClass.stream().filter(other -> other.request().user().equals(request.user())).count()
-            < MAX_INTERACTIVE_STAGES_PER_USER;
+        && sameUser.size() < MAX_INTERACTIVE_STAGES_PER_USER;
   }
 
   /**

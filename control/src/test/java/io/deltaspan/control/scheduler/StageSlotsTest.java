@@ -6,30 +6,61 @@ import io.deltaspan.common.PackedJson;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.scheduler.StageSlots.Grant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StageSlotsTest {
+  private static final JobKind EXPORT = JobKind.of("EXPORT", JobKind.Output.FILES, false);
+  private static final JobKind BACKUP = JobKind.of("BACKUP", JobKind.Output.BACKUP, false);
+  private static final JobKind RESTORE = JobKind.of("RESTORE", JobKind.Output.RESTORE, false);
+  private static final StageSlots.TaskDemand WIDE_DEMAND =
+      new StageSlots.TaskDemand(0, 0, List.of(1L));
+
+  private static JobRequest createRequest(JobKind kind, String user, boolean interactive) {
+    return new JobRequest(
+        kind,
+        user,
+        "key",
+        0,
+        "roads",
+        1,
+        null,
+        null,
+        true,
+        interactive,
+        0,
+        0,
+        PackedJson.EMPTY_OBJECT);
+  }
+
   private static Optional<Grant> grantWave(
       boolean interactive, long indexId, double share, Grant... running) {
-    JobRequest request =
-        new JobRequest(
-            JobKind.SSSP,
-            "ana",
-            "key",
-            0,
-            "roads",
-            1,
-            null,
-            null,
-            true,
-            interactive,
-            0,
-            0,
-            PackedJson.EMPTY_OBJECT);
     return StageSlots.grantTaskMemory(
-        request, new StageSlots.TaskDemand(share, 0.06, List.of(indexId)), List.of(running));
+        createRequest(JobKind.SSSP, "ana", interactive),
+        new StageSlots.TaskDemand(share, 0.06, List.of(indexId)),
+        List.of(running));
+  }
+
+  /** Starts wide stages until no slot is free, and returns their number. */
+  private static int fillSlots(JobKind kind, String user, List<Grant> running) {
+    JobRequest request = createRequest(kind, user, false);
+    int previousCount = running.size();
+    while (StageSlots.hasFreeSlot(request, true, WIDE_DEMAND, running)) {
+      running.add(new Grant(request, true, 0, 0, WIDE_DEMAND));
+    }
+    return running.size() - previousCount;
+  }
+
+  @Test
+  void keepsSlotsForOtherUsersAndForBackupsBesideExports() {
+    List<Grant> running = new ArrayList<>();
+    assertThat(fillSlots(EXPORT, "ana", running)).isEqualTo(4);
+    assertThat(fillSlots(EXPORT, "bob", running)).isOne();
+    assertThat(fillSlots(EXPORT, "eve", running)).isOne();
+    assertThat(fillSlots(BACKUP, "ana", running)).isEqualTo(4);
+    assertThat(fillSlots(RESTORE, "ana", running)).isEqualTo(4);
   }
 
   @Test
