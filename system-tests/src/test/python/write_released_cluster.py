@@ -20,14 +20,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 COMMIT = sys.argv[1]
-IS_FIRST_RELEASE = COMMIT == "68553c8"
-IS_THIRD_RELEASE = COMMIT == "13cda3d7"
+RELEASE_NUMBER = 1 + ["68553c8", "fe5e171", "13cda3d7", "3ff137aa"].index(COMMIT)
+IS_FIRST_RELEASE = RELEASE_NUMBER == 1
 CHECKOUT, OUTPUT = (Path(argument).resolve() for argument in sys.argv[2:])
 JDK = Path(os.environ["JAVA_HOME"], "bin")
 JAR = CHECKOUT / "lib/deltaspan.jar"
 DIRECTORY = Path("/tmp/deltaspan-released-cluster")
 PLANNERS = DIRECTORY / "planners"
-BASE_PORT = {"68553c8": 9400, "fe5e171": 5780, "13cda3d7": 5760}[COMMIT]
+BASE_PORT = {"68553c8": 9400, "fe5e171": 5780, "13cda3d7": 5760, "3ff137aa": 5740}[COMMIT]
 RANDOM = random.Random(68553)
 
 # The release plans cells of at least 16,384 vertices. These limits give graphs of a few thousand
@@ -333,6 +333,53 @@ def record_reads(submission, vertices):
         ]
 
 
+def write_table(name, header, rows):
+    path = f"inputs/{name}.csv"
+    lines = [header, *(",".join(map(str, row)) for row in rows)]
+    (DIRECTORY / path).write_text("\n".join(lines) + "\n")
+    return path
+
+
+def record_route_reads():
+    """Stores attributes, coordinates, the other kinds of result and a backup of them."""
+    rows = [
+        (*edge, RANDOM.randrange(1, 100), RANDOM.randrange(5000) / 100, RANDOM.random())
+        for edge in create_grid(36, True)
+    ]
+    edges = write_table("tolls", "source,target,weight,km,toll", rows)
+    points = [(vertex, vertex % 36 / 8, 50 + vertex // 36 / 8) for vertex in range(36 * 36)]
+    junctions = write_table("junctions", "vertex,longitude,latitude", points)
+    options = ["--directed", "--attributes=km,toll", "--vertices", junctions, "--wait-for-index"]
+    run_command("load", edges, "--name=tolls", *options)
+    derive_snapshot("tolls", "tolls-2", update_attributes="edge_id,km\n7,0.125\n900,3\n")
+    derive_snapshot("tolls-2", "tolls-3", update_weights="edge_id,weight\n7,900\n900,0\n")
+    depots = RANDOM.sample(range(36 * 36), 9)
+    customers = RANDOM.sample(range(36 * 36), 40)
+    sources = write_table("tolls-depots", "vertex", zip(depots))
+    targets = write_table("tolls-customers", "vertex", zip(customers))
+    demand_rows = [(RANDOM.choice(depots), vertex, RANDOM.randrange(99)) for vertex in customers]
+    demands = write_table("tolls-demands", "source,vertex,demand", demand_rows)
+    search = ["--sources-file", sources, "--targets-file", targets]
+    base = run_json("sssp", "tolls", *search)["job_id"]
+    what_if = run_json("sssp", "tolls-3", *search)["job_id"]
+    inbound = run_json("sssp", "tolls-3", *search, "--direction=inbound")["job_id"]
+    tree = run_json("mst", "tolls-3", "--terminals-file", targets)["job_id"]
+    reads = [record_output("export", tree, "--output=-", "--geometry")]
+    reads.append(record_output("export", what_if, "--output=-", "--base", base))
+    for job_id in (base, what_if, inbound):
+        export = ("export", job_id, "--output=-", "--targets-file", targets)
+        reads += [
+            record_output(*export),
+            record_output(*export, "--sum=km,toll", "--predecessors"),
+            record_output(*export, "--routes", "--geometry"),
+            record_output("flows", job_id, "--output=-", "--demand-file", demands),
+        ]
+    snapshots = [f"--snapshot={name}" for name in ("tolls", "tolls-3")]
+    run_command("backup", "create", "january", *snapshots)
+    run_command("token", "create", "limited", "--max-storage=1k", "--output=limited.json")
+    return reads
+
+
 def interrupt_jobs(sources):
     """Kills all nodes after the first wave of a job, and before a tree and loads have ended."""
     uploads = [] if IS_FIRST_RELEASE else upload_unfinished_input()
@@ -348,7 +395,7 @@ def interrupt_jobs(sources):
         *uploads,
     ]
     # All must be accepted before the leader notices the pause, and none may overtake the search.
-    priority = {"priority": "low"} if IS_THIRD_RELEASE else {}
+    priority = {"priority": "low"} if RELEASE_NUMBER >= 3 else {}
     with ThreadPoolExecutor() as pool:
         submissions = [search, *pool.map(lambda job: submit_job(job[0], job[1] | priority), jobs)]
     states = [send_request("GET", "jobs/" + job["job_id"])["state"] for job in submissions]
@@ -361,7 +408,7 @@ def interrupt_jobs(sources):
 def write_cluster():
     start_cluster(5, f"{PLANNERS}:{JAR}")
     vertices = load_small_cell_snapshots()
-    if IS_THIRD_RELEASE:
+    if RELEASE_NUMBER >= 3:
         vertices |= load_shapes_of_all_methods()
     run_command("token", "create", "ada", "--output", "ada.json")
     run_command("token", "create", "operator", "--admin", "--output", "operator.json")
@@ -405,6 +452,7 @@ def write_cluster():
     nightly_job = run_json(*nightly_command, config="ada.json")
     for result in results:
         record_reads(result, vertices[result["request"]["snapshot"]])
+    route_reads = record_route_reads() if RELEASE_NUMBER >= 4 else []
     run_command("cluster", "wait")
     expected = {
         "written_at_millis": int(time.time() * 1000),
@@ -420,17 +468,18 @@ def write_cluster():
         "repeatable_commands": repeatable_commands,
         "snapshot_reads": [
             record_output("snapshot", "export", name, "--output=-", "--verbatim-ids")
-            for name in (vertices if IS_THIRD_RELEASE else ())
+            for name in (vertices if RELEASE_NUMBER >= 3 else ())
         ],
+        "route_reads": route_reads,
+        "audit_events": run_json("audit", "list") if RELEASE_NUMBER >= 4 else None,
         "unfinished_jobs": interrupt_jobs(vertices["roads"]),
     }
     (DIRECTORY / "expected.json").write_text(json.dumps(expected, indent=1))
 
 
 def write_archive():
-    names = [
-        path.name for pattern in ("*.json", "inputs", "node-*") for path in DIRECTORY.glob(pattern)
-    ]
+    patterns = ("*.json", "inputs", "exports", "node-*")
+    names = [path.name for pattern in patterns for path in DIRECTORY.glob(pattern)]
     command = ["tar", "--create", "--sort=name", "--numeric-owner", "--use-compress-program=xz -9e"]
     # A voter writes its reserve of random bytes again.
     command.append("--exclude=reserve")

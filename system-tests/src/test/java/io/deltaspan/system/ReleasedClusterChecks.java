@@ -1,5 +1,6 @@
 package io.deltaspan.system;
 
+import io.deltaspan.api.AuditEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,8 @@ abstract class ReleasedClusterChecks {
       String nightlyJobId,
       List<List<String>> repeatableCommands,
       List<Read> snapshotReads,
+      List<Read> routeReads,
+      List<AuditEvent> auditEvents,
       List<Submission> unfinishedJobs) {}
 
   /** A request of the user ada. The first of {@code reads} is the whole export. */

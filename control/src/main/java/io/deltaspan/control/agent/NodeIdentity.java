@@ -44,10 +44,10 @@ public final class NodeIdentity extends FileScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(NodeIdentity.class);
 
   /** The version of the whole data directory: a release stops at a later one than its own. */
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** They have a subset of the fields. */
-  private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2, 3);
+  private static final Set<Integer> RELEASED_VERSIONS = Set.of(1, 2, 3, 4);
 
   private final Path file;
   private volatile Content content;

@@ -26,7 +26,7 @@ public final class Handshake {
   static final int MAX_PAYLOAD_BYTES = 512;
 
   /** Raise it with every change of a message, or of the effect of a log entry, after a release. */
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
 
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final AtomicLong WARNED_MINUTE = new AtomicLong();
