@@ -15,6 +15,7 @@ import io.deltaspan.control.model.Upload;
 import io.deltaspan.storage.ArtifactWriter;
 import io.deltaspan.storage.BlobClient;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.StorageNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -43,6 +44,9 @@ public final class FakeStageDriver implements StageDriver {
   /** Runs on each participant before it reads. It may throw, or block until it is aborted. */
   public interface Hook {
     void interceptStage(StageAssignment assignment, int rank, BooleanSupplier isAborted);
+
+    /** Runs on each participant once the {@code parts} that it has written are durable. */
+    default void interceptResult(StageAssignment assignment, List<PartPlacement> parts) {}
 
     /** Runs within a pass of the scheduler, when it classifies the job and before it plans it. */
     default void interceptScheduling(JobRecord job) {}
@@ -175,8 +179,9 @@ public final class FakeStageDriver implements StageDriver {
             }
             int stepCount = assignment.job().steps().size() + 1;
             boolean lastStep = stepCount == assignment.job().request().spec().unpack(Integer.class);
-            result.complete(
-                new StageResult(writer.awaitDurable(), PackedJson.pack(stepCount), lastStep));
+            List<PartPlacement> parts = writer.awaitDurable();
+            hook.get().interceptResult(assignment, parts);
+            result.complete(new StageResult(parts, PackedJson.pack(stepCount), lastStep));
           } catch (RuntimeException failure) {
             result.completeExceptionally(failure);
           }

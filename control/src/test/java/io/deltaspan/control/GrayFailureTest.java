@@ -11,6 +11,7 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.SnapshotRecord;
+import io.deltaspan.control.model.StageAssignment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -85,6 +86,24 @@ class GrayFailureTest {
         .isEqualTo("roads");
     assertThat(awaitFault(other, NodeFault.Kind.BROKEN_LINK).leaderAddress())
         .isNotEqualTo(getAddress(leader));
+  }
+
+  /** Uploads and the parts of a backup are not among the inputs that the leader checks. */
+  @Test
+  void letsAStageReadFromAnExcludedNode() {
+    int index = (leader + 1) % CLUSTER_SIZE;
+    cluster.getNode(index).store().getDiskMonitor().setWriteHook(recovery::join);
+    runQuery();
+    awaitFault(index, NodeFault.Kind.HUNG_DISK);
+    StageGate gate = new StageGate(_ -> false);
+    cluster.setHook(gate);
+
+    cluster.loadSnapshot("rails");
+
+    StageAssignment stage = gate.getAssignments().getLast();
+    assertThat(stage.participants())
+        .noneMatch(each -> each.node().address().equals(getAddress(index)));
+    assertThat(stage.readableNodes()).anyMatch(node -> node.address().equals(getAddress(index)));
   }
 
   @ParameterizedTest

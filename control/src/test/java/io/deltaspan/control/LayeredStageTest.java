@@ -16,6 +16,7 @@ import io.deltaspan.control.model.StageAssignment;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.runtime.TaskContext;
 import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +54,7 @@ class LayeredStageTest {
   private final Map<String, Build> builds = new ConcurrentHashMap<>();
   private final Map<String, StageAssignment> assignments = new ConcurrentHashMap<>();
   private volatile int barrierCount;
+  private volatile Consumer<List<PartPlacement>> writeListener = _ -> {};
   private ControlCluster cluster;
   private ArtifactRecord base;
 
@@ -77,6 +80,11 @@ class LayeredStageTest {
           public void interceptStage(StageAssignment stage, int rank, BooleanSupplier isAborted) {
             assignments.put(stage.job().request().snapshotName(), stage);
             waitUntil("all stages run", () -> assignments.size() >= barrierCount);
+          }
+
+          @Override
+          public void interceptResult(StageAssignment stage, List<PartPlacement> parts) {
+            writeListener.accept(parts);
           }
 
           @Override
@@ -200,6 +208,39 @@ class LayeredStageTest {
     ArtifactRecord derived = getArtifact("narrow");
     assertThat(derived.streamPartIds().flatMap(id -> Arrays.stream(derived.findReplicaNodeIds(id))))
         .doesNotContain(lostId);
+  }
+
+  /** The node takes no part in the stage, so its loss does not abort the attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void restoresAWrittenCopyThatIsLostBeforeTheCommit(boolean isKilled) {
+    int leaderIndex = cluster.getLeaderIndex();
+    int cell =
+        IntStream.range(0, CELL_COUNT)
+            .filter(each -> findNodeIndex(base.table().findReplicaNodeIds(each)[1]) != leaderIndex)
+            .findFirst()
+            .orElseThrow();
+    int lostId = base.table().findReplicaNodeIds(cell)[1];
+    int lostIndex = findNodeIndex(lostId);
+    builds.put("narrow", new Build(draft -> narrowStage(draft, cell), cell));
+    writeListener =
+        _ -> {
+          writeListener = _ -> {};
+          if (isKilled) {
+            cluster.killNode(lostIndex);
+          } else {
+            cluster.isolateNode(lostIndex);
+          }
+        };
+    ControlPlane leader = cluster.getNode(leaderIndex).control().getControlPlane();
+    JobRecord job =
+        leader.submitJob(createDerivation("narrow", "base", FakeTasks.USER + "-", null));
+    assertComplete(leader.awaitJob(job.jobId(), ControlCluster.TIMEOUT));
+    ArtifactRecord derived =
+        leader.getArtifacts(List.of(leader.getSnapshot("narrow").load().artifactId())).getFirst();
+    assertThat(derived.findReplicaNodeIds(cell)).as("written part").doesNotContain(lostId);
+    assertThat(derived.findReplicaNodeIds(CELL_COUNT)).as("manifest").doesNotContain(lostId);
+    derived.streamPartIds().forEach(part -> assertCopiesExist(derived, part));
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.deltaspan.system;
 
-import io.deltaspan.tables.schema.InputRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.deltaspan.tables.schema.InputRules;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;

@@ -8,7 +8,7 @@ import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.CatalogContents;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.membership.Membership;
-import io.deltaspan.control.repair.SharedCopies;
+import io.deltaspan.control.repair.CopyConfirmer;
 import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PlacementTable;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** What the jobs of backups need of the catalog, on its leader. */
-public record BackupCatalog(LeaderContext context, Membership membership, SharedCopies copies) {
+public record BackupCatalog(LeaderContext context, Membership membership, CopyConfirmer copies) {
   /** A page ends with the entry whose JSON reaches this size. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 

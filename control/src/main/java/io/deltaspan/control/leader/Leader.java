@@ -23,6 +23,7 @@ import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.model.Upload;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
+import io.deltaspan.control.repair.CopyConfirmer;
 import io.deltaspan.control.repair.DetailMover;
 import io.deltaspan.control.repair.InventoryCollector;
 import io.deltaspan.control.repair.Reconciler;
@@ -85,16 +86,17 @@ final class Leader implements AutoCloseable {
     health = new HealthMonitor(context, membership, fences);
     inventories = new InventoryCollector(context, membership);
     reconciler = new Reconciler(context, membership, inventories, fences);
+    SharedCopies sharedCopies =
+        new SharedCopies(context, node.blobs(), membership, inventories, reconciler);
+    CopyConfirmer confirmer = new CopyConfirmer(context, membership, inventories, sharedCopies);
     ArtifactPublisher publisher =
-        new ArtifactPublisher(context, node.blobs(), inventories, reconciler);
+        new ArtifactPublisher(context, node.blobs(), inventories, reconciler, confirmer);
     leases = new UploadLeases(context);
     driver = node.driver();
     specs = new SpecBudget(context, membership, node.driver());
     disk = new DiskBudget(catalog, () -> membership.getMembers().values(), node.driver());
     planner = new StagePlanner(catalog, membership, inventories);
-    SharedCopies sharedCopies =
-        new SharedCopies(context, node.blobs(), membership, inventories, reconciler);
-    backups = new BackupCatalog(context, membership, sharedCopies);
+    backups = new BackupCatalog(context, membership, confirmer);
     scheduler =
         new Scheduler(
             new StageAttempt.Services(
@@ -102,7 +104,6 @@ final class Leader implements AutoCloseable {
                 membership,
                 reconciler,
                 publisher,
-                sharedCopies,
                 fences,
                 health,
                 planner,

@@ -16,6 +16,7 @@ import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.BlobSpace;
 import io.deltaspan.transport.rpc.RpcMethod;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -176,46 +177,49 @@ public final class Membership {
     publishMembers();
   }
 
-  /** Probes all nodes now, and returns the time for {@link #awaitProbes}. */
-  public synchronized long requestProbes() {
+  /** Returns the time of the clock that dates probes. */
+  public synchronized long readProbeClock() {
     advanceClock();
-    peers.values().forEach(peer -> peer.nextProbeNanos = 0);
-    probeRequests.notifyChange();
     return clockNanos;
   }
 
-  /** Returns {@code sinceNanos} or, if it is over {@code maxAge} ago, {@link #requestProbes}. */
-  public synchronized long renewProbes(long sinceNanos, Duration maxAge) {
-    return sinceNanos != 0 && clockNanos - sinceNanos <= maxAge.toNanos()
-        ? sinceNanos
-        : requestProbes();
+  /** Probes all nodes now, and returns {@link #readProbeClock}. */
+  public synchronized long requestProbes() {
+    peers.values().forEach(peer -> peer.nextProbeNanos = 0);
+    probeRequests.notifyChange();
+    return readProbeClock();
   }
 
   /**
-   * Like {@link #getMembers}, but a node is live only if it has answered a probe that was sent at
-   * {@code sinceNanos} or later. Waits for that until {@code timeout} after {@code sinceNanos}.
+   * Like {@link #getMembers}, but a node in {@code sinceNanosById} is live only if it has answered
+   * a probe that was sent at that time or later. Probes the others, and waits up to {@code timeout}
+   * for them.
    */
-  public Map<Integer, Member> awaitProbes(long sinceNanos, Duration timeout) {
-    long remainingNanos;
+  public Map<Integer, Member> awaitProbes(Int2LongMap sinceNanosById, Duration timeout) {
     synchronized (this) {
-      remainingNanos = sinceNanos + timeout.toNanos() - clockNanos;
+      for (Peer peer : listUnanswered(sinceNanosById)) {
+        if (peer.sentProbeNanos < sinceNanosById.get(peer.entry.id()) || !peer.probing) {
+          peer.nextProbeNanos = 0;
+          probeRequests.notifyChange();
+        }
+      }
     }
-    probeAnswers.waitUntil(
-        () -> listUnanswered(sinceNanos).isEmpty(), Duration.ofNanos(Math.max(0, remainingNanos)));
+    probeAnswers.waitUntil(() -> listUnanswered(sinceNanosById).isEmpty(), timeout);
     synchronized (this) {
       // An answer may have reported a lost copy since the latest tick.
       publishMembers();
       Map<Integer, Member> confirmed = new LinkedHashMap<>(members);
-      listUnanswered(sinceNanos)
-          .forEach(id -> confirmed.computeIfPresent(id, (_, member) -> member.markDown()));
+      for (Peer peer : listUnanswered(sinceNanosById)) {
+        confirmed.computeIfPresent(peer.entry.id(), (_, member) -> member.markDown());
+      }
       return confirmed;
     }
   }
 
-  private synchronized List<Integer> listUnanswered(long sinceNanos) {
+  private synchronized List<Peer> listUnanswered(Int2LongMap sinceNanosById) {
     return peers.values().stream()
-        .filter(peer -> peer.detector.isLive() && peer.answeredProbeNanos < sinceNanos)
-        .map(peer -> peer.entry.id())
+        .filter(peer -> peer.detector.isLive() && sinceNanosById.containsKey(peer.entry.id()))
+        .filter(peer -> peer.answeredProbeNanos < sinceNanosById.get(peer.entry.id()))
         .toList();
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param movingGroups the new replica nodes of those groups of the snapshot's table that are moving
  * @param participants the nodes that compute, in rank order
  * @param writableNodes the nodes that may receive replicas; in a task stage, the participants
- * @param readableNodes every node that may serve reads, participants included
+ * @param readableNodes every live node, excluded ones and participants included
  */
 public record StageAssignment(
     long artifactId,

@@ -31,7 +31,8 @@ public record ArtifactPublisher(
     LeaderContext context,
     BlobClient blobs,
     InventoryCollector inventories,
-    Reconciler reconciler) {
+    Reconciler reconciler,
+    CopyConfirmer confirmer) {
 
   /** Artifacts without a snapshot share this many tables of one group, with negative ids. */
   private static final int SHARED_TABLE_COUNT = 64;
@@ -39,50 +40,63 @@ public record ArtifactPublisher(
   private static final int MAX_COMMIT_TRIES = 5;
 
   /** Starts to write an artifact that has one part and no snapshot, on some of {@code nodes}. */
-  Future<ArtifactCommit> writeStandalone(long artifactId, byte[] content, List<StorageNode> nodes) {
-    long tableId = -1L - Math.floorMod(artifactId, SHARED_TABLE_COUNT);
+  Future<PartPlacement> writeStandalone(long artifactId, byte[] content, List<StorageNode> nodes) {
+    long tableId = selectSharedTable(artifactId);
     int[] preferredIds =
         reconciler
             .getMovingGroups(tableId)
             .getOrDefault(0, context.catalog().getTable(tableId).findReplicaNodeIds(0));
     return CompletableFuture.supplyAsync(
-        () -> {
-          PartPlacement blob =
-              Futures.awaitResult(
-                  writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId));
-          // With explicit replica nodes, the commit does not depend on the table's version.
-          return ArtifactCommit.describeBlobs(
-              PlacementTable.createEmpty(tableId), List.of(blob), false);
-        },
+        () ->
+            Futures.awaitResult(
+                writeBlob(new BlobId(artifactId, 0), content, nodes, preferredIds, tableId)),
         Thread::startVirtualThread);
   }
 
+  /** Describes the artifact that {@link #writeStandalone} has written as {@code blob}. */
+  static ArtifactCommit describeStandalone(long artifactId, PartPlacement blob) {
+    // With explicit replica nodes, the commit does not depend on the table's version.
+    return ArtifactCommit.describeBlobs(
+        PlacementTable.createEmpty(selectSharedTable(artifactId)), List.of(blob), false);
+  }
+
+  private static long selectSharedTable(long artifactId) {
+    return -1L - Math.floorMod(artifactId, SHARED_TABLE_COUNT);
+  }
+
   /**
-   * Writes the manifests of a stage's ordered {@code parts}, and commits the command that {@code
-   * commandFactory} returns for all blobs.
+   * Writes the manifests of a stage's ordered {@code writtenParts}. Once all written and shared
+   * blobs have all copies, commits the command that {@code commandFactory} returns for them.
    *
    * @param participants the stage's nodes as they were before they wrote or confirmed their copies
+   * @param openNanos the probe clock when the attempt began
    */
   public void publishStep(
       StageAssignment assignment,
       List<Member> participants,
-      List<PartPlacement> parts,
+      List<PartPlacement> writtenParts,
+      long openNanos,
       Function<List<Command.NewLayer>, Command> commandFactory) {
     long artifactId = assignment.artifactId();
+    List<PartPlacement> parts = confirmer.restoreSharedParts(assignment, writtenParts, openNanos);
     List<WrittenLayer> layers = WrittenLayer.splitParts(assignment, parts);
     List<WrittenLayer> newLayers =
         layers.stream()
             .filter(WrittenLayer::isNew)
             .sorted(Comparator.comparingInt(WrittenLayer::partCount).reversed())
             .toList();
-    Map<Integer, CompletableFuture<PartPlacement>> writes = new HashMap<>();
-    if (layers.stream().anyMatch(layer -> layer.partCount() > 0)) {
+    boolean hasManifests = layers.stream().anyMatch(layer -> layer.partCount() > 0);
+    Map<BlobId, CompletableFuture<PartPlacement>> writes = new HashMap<>();
+    if (hasManifests) {
       newLayers.forEach(
           layer ->
-              writes.put(layer.layer(), writeManifest(assignment, participants, layer, parts)));
+              writes.put(
+                  layer.getManifestId(artifactId),
+                  writeManifest(assignment, participants, layer, parts)));
     }
-    Map<Integer, PartPlacement> manifests = new HashMap<>();
-    writes.forEach((layer, write) -> manifests.put(layer, Futures.awaitResult(write)));
+    WrittenCopies written = new WrittenCopies(participants);
+    parts.forEach(part -> written.addBlob(BlobId.forPart(artifactId, part.partId()), part));
+    writes.forEach((id, write) -> written.addBlob(id, Futures.awaitResult(write)));
     Supplier<JsonNode> commit =
         () -> {
           PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
@@ -90,7 +104,7 @@ public record ArtifactPublisher(
           for (WrittenLayer layer : newLayers) {
             ArtifactCommit artifact =
                 layer
-                    .describeCommit(table, manifests.get(layer.layer()))
+                    .describeCommit(table, artifactId, written, hasManifests)
                     .placeAbsentParts(
                         table, index -> listIds(assignment.selectReplicaNodes(index, 0)));
             commits.add(new Command.NewLayer(layer.layer(), artifact));
@@ -101,6 +115,8 @@ public record ArtifactPublisher(
         };
     try {
       for (int tryCount = 1; context.catalog().findArtifact(artifactId).isEmpty(); tryCount++) {
+        confirmer.confirmCopies(
+            () -> confirmer.sharedCopies().listSharedBlobs(assignment, parts), written, openNanos);
         try {
           var _ = reconciler.callWithFixedTables(commit);
           return;
@@ -112,7 +128,7 @@ public record ArtifactPublisher(
         }
       }
     } finally {
-      inventories.recheckReplicaNodes(participants);
+      inventories.recheckReplicaNodes(written.listReplicaNodes());
     }
   }
 
@@ -133,7 +149,7 @@ public record ArtifactPublisher(
             .orElseGet(
                 () -> listIds(assignment.selectReplicaNodes(nodes, index, nodes.getFirst().id())));
     return writeBlob(
-        new BlobId(assignment.artifactId() + layer.layer(), index),
+        layer.getManifestId(assignment.artifactId()),
         Manifest.describeParts(layer.parts()).encode(),
         nodes,
         preferredIds,

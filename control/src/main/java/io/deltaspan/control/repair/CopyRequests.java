@@ -1,7 +1,11 @@
 package io.deltaspan.control.repair;
 
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.membership.Member;
+import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.placement.Transfer;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.term.LeaderContext;
@@ -15,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Asks nodes to copy blobs, a page at a time.
@@ -56,6 +61,43 @@ record CopyRequests(
                 .toList(),
             minFreeBytes + BlobSpace.RESERVED_BYTES);
     return context.endpoint().call(node.address(), NodeProtocol.MAKE_COPIES, request, PAGE_TIMEOUT);
+  }
+
+  /** Returns once all {@code copies} are durable, and fails if a target or all sources fail. */
+  void makeCopies(List<Transfer.Copy> copies, Membership membership) {
+    CompletableFuture<?>[] targets =
+        copies.stream().collect(Collectors.groupingBy(Transfer.Copy::targetId)).values().stream()
+            .map(
+                targetCopies ->
+                    CompletableFuture.runAsync(
+                        () -> copyPages(targetCopies, membership), Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new);
+    Futures.awaitResult(CompletableFuture.allOf(targets).thenApply(_ -> true));
+  }
+
+  private void copyPages(List<Transfer.Copy> copies, Membership membership) {
+    int targetId = copies.getFirst().targetId();
+    boolean hadFailingDisk = getMember(targetId).hasFailingDisk();
+    for (var remaining = copies.iterator(); remaining.hasNext(); ) {
+      CompletableFuture<BlobId[]> call = requestCopies(takePage(remaining, MAX_PAGE_BYTES));
+      // The call's own timeout is too long for a target that has gone down.
+      var _ = call.whenComplete((_, _) -> context.changes().notifyChange());
+      while (!context.changes().waitUntil(call::isDone, context.timings().probeInterval())) {
+        Member target = membership.getMembers().get(targetId);
+        if (target == null
+            || !target.live()
+            || (target.hasFailingDisk() && !hadFailingDisk)
+            || context.tasks().isClosed()) {
+          throw new DeltaspanException(
+              ErrorCode.UNAVAILABLE, "node " + targetId + " failed while it copied parts");
+        }
+      }
+      BlobId[] lostIds = Futures.awaitResult(call);
+      if (lostIds.length > 0) {
+        throw new DeltaspanException(
+            ErrorCode.UNAVAILABLE, "no live node has an intact copy of " + lostIds[0]);
+      }
+    }
   }
 
   Member getMember(int nodeId) {

@@ -13,6 +13,8 @@ import io.deltaspan.control.membership.Membership;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.control.term.LeaderContext;
+import io.deltaspan.storage.BlobId;
+import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.StorageNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,25 +68,34 @@ public record DetailMover(
         Json.fromTree(context.commitCommand(new Command.OpenDetails(jobIds)), long[].class);
     List<StorageNode> nodes =
         replicaNodes.stream().map(each -> each.entry().toStorageNode()).toList();
-    List<Future<ArtifactCommit>> writes = new ArrayList<>();
+    List<Future<PartPlacement>> writes = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       writes.add(
           publisher.writeStandalone(
               artifactIds[index], batch.get(index).job().details().encodeBlob(), nodes));
     }
-    List<Command.DetailsBlob> written = new ArrayList<>();
+    WrittenCopies copies = new WrittenCopies(replicaNodes);
+    List<Integer> writtenIndexes = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       try {
-        ArtifactCommit artifact = Futures.awaitResult(writes.get(index));
-        written.add(
-            new Command.DetailsBlob(
-                jobIds.get(index), artifactIds[index], summaries.get(index), artifact));
+        copies.addBlob(new BlobId(artifactIds[index], 0), Futures.awaitResult(writes.get(index)));
+        writtenIndexes.add(index);
       } catch (DeltaspanException failure) {
         TaskGroup.logFailure("details", failure);
       }
     }
+    publisher.confirmer().confirmCopies(List::of, copies, 0);
+    List<Command.DetailsBlob> written = new ArrayList<>();
+    for (int index : writtenIndexes) {
+      long artifactId = artifactIds[index];
+      ArtifactCommit artifact =
+          ArtifactPublisher.describeStandalone(
+              artifactId, copies.getPlacement(new BlobId(artifactId, 0)));
+      written.add(
+          new Command.DetailsBlob(jobIds.get(index), artifactId, summaries.get(index), artifact));
+    }
     context.commitCommand(new Command.CommitDetails(written));
-    inventories.recheckReplicaNodes(replicaNodes);
+    inventories.recheckReplicaNodes(copies.listReplicaNodes());
     return written.size() == batch.size();
   }
 }

@@ -2,7 +2,6 @@ package io.deltaspan.control.repair;
 
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
-import io.deltaspan.common.Futures;
 import io.deltaspan.common.PartId;
 import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.Command;
@@ -29,23 +28,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the parts that a new snapshot or index shares survive as many losses as those that it
- * writes. A copy counts if its node has answered since the stage opened, has a healthy disk, and
- * lists it; none is read. A part with too few gets a copy at once, as an exception of the artifact
- * that stores it, so that concurrent derivations share the copy and none waits for the repair of
- * whole groups.
+ * The copies of committed blobs that a new artifact shares. A copy counts if its node answers, has
+ * a healthy disk, and lists it; none is read. A part with too few gets a copy at once, as an
+ * exception of the artifact that stores it, so that concurrent derivations share the copy and none
+ * waits for the repair of whole groups.
  */
 public record SharedCopies(
     LeaderContext context,
@@ -54,75 +51,18 @@ public record SharedCopies(
     InventoryCollector inventories,
     Reconciler reconciler) {
 
-  /** A blob with too few copies. {@code partId} is {@link #MANIFEST_PART_ID} for a manifest. */
-  private record Shortage(int partId, BlobId blobId, int[] namedIds) {}
+  /** {@code partId} is {@link #MANIFEST_PART_ID} for a manifest. */
+  record SharedBlob(int partId, BlobId blobId, int[] namedIds) {}
 
   private static final int MANIFEST_PART_ID = -1;
 
   private static final Logger LOG = LoggerFactory.getLogger(SharedCopies.class);
 
-  /** A longer stage probes the nodes again at its end. */
-  private static final Duration MAX_PROBE_AGE = Duration.ofSeconds(1);
-
-  private static final int MAX_RESTORATION_COUNT = 2;
   private static final int REWRITE_WINDOW_BYTES = 16 << 20;
 
-  /**
-   * Returns once each part that the stage shares has all copies. The result is the ordered {@code
-   * parts} and those shared ones that could not be restored, and were written again.
-   *
-   * @param openNanos the result of {@link Membership#requestProbes} when the stage opened, or 0
-   */
-  public List<PartPlacement> confirmCopies(
-      StageAssignment assignment, List<PartPlacement> parts, long openNanos) {
-    List<WrittenLayer> layers = WrittenLayer.splitParts(assignment, parts);
-    if (layers.stream()
-        .allMatch(layer -> layer.sparse() || layer.parts().size() == layer.partCount())) {
-      return parts;
-    }
-    long probeNanos = membership.renewProbes(openNanos, MAX_PROBE_AGE);
-    for (int restorationCount = 0; ; restorationCount++) {
-      ReplicaView view = getView(probeNanos);
-      List<Shortage> shortages = listShortages(assignment, layers, view);
-      if (shortages.isEmpty()) {
-        return parts;
-      }
-      if (restorationCount == MAX_RESTORATION_COUNT) {
-        // A manifest describes its own artifact, so no other can store it.
-        shortages.removeIf(shortage -> shortage.partId() == MANIFEST_PART_ID);
-        return Stream.concat(parts.stream(), rewriteParts(assignment, shortages, view).stream())
-            .sorted(Comparator.comparingInt(PartPlacement::partId))
-            .toList();
-      }
-      reconciler.runWithoutDeletions(
-          epoch -> {
-            // Another stage may have restored them meanwhile.
-            ReplicaView latest = getView(probeNanos);
-            restoreCopies(listShortages(assignment, layers, latest), latest, epoch);
-          });
-    }
-  }
-
-  /** Returns once each blob that one of {@code artifactIds} stores has all copies. */
-  public void confirmArtifacts(List<Long> artifactIds) {
-    long probeNanos = membership.requestProbes();
-    for (int restorationCount = 0;
-        !listShortages(artifactIds, getView(probeNanos)).isEmpty();
-        restorationCount++) {
-      if (restorationCount == MAX_RESTORATION_COUNT) {
-        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "some of the job's parts lack a copy");
-      }
-      reconciler.runWithoutDeletions(
-          epoch -> {
-            ReplicaView latest = getView(probeNanos);
-            restoreCopies(listShortages(artifactIds, latest), latest, epoch);
-          });
-    }
-  }
-
-  private List<Shortage> listShortages(List<Long> artifactIds, ReplicaView view) {
-    BitSet soundIds = findSoundNodes(view);
-    List<Shortage> shortages = new ArrayList<>();
+  /** Returns the blobs that one of {@code artifactIds} stores. */
+  List<SharedBlob> listStoredBlobs(List<Long> artifactIds) {
+    List<SharedBlob> blobs = new ArrayList<>();
     for (long artifactId : artifactIds) {
       ArtifactEntry artifact =
           context
@@ -134,21 +74,32 @@ public record SharedCopies(
                           ErrorCode.UNAVAILABLE, "artifact " + artifactId + " was deleted"));
       PlacementTable table = context.catalog().getTable(artifact.tableId());
       for (int index = 0; index < artifact.blobCount(); index++) {
-        BlobId id = new BlobId(artifactId, index);
-        int[] namedIds = artifact.findReplicaNodeIds(table, index);
-        if (artifact.storesPart(index)
-            && !view.isReplicated(selectHolders(id, namedIds, view, soundIds))) {
-          shortages.add(new Shortage(index, id, namedIds));
+        if (artifact.storesPart(index)) {
+          int[] namedIds = artifact.findReplicaNodeIds(table, index);
+          blobs.add(new SharedBlob(index, new BlobId(artifactId, index), namedIds));
         }
       }
     }
-    return shortages;
+    return blobs;
   }
 
-  private List<PartPlacement> rewriteParts(
-      StageAssignment assignment, List<Shortage> shortages, ReplicaView view) {
+  /**
+   * Writes the shared parts that lack a copy as the stage's own, and returns them with the ordered
+   * {@code parts}.
+   */
+  List<PartPlacement> rewriteParts(
+      StageAssignment assignment, List<PartPlacement> parts, CopyConfirmer.View current) {
+    // A manifest describes its own artifact, so no other can store it.
+    List<SharedBlob> shortages =
+        listShortages(listSharedBlobs(assignment, parts), current).stream()
+            .filter(shortage -> shortage.partId() != MANIFEST_PART_ID)
+            .toList();
+    if (shortages.isEmpty()) {
+      return parts;
+    }
+    ReplicaView view = current.replicas();
     LOG.info("stage {} writes {} shared parts again", assignment.artifactId(), shortages.size());
-    BitSet soundIds = findSoundNodes(view);
+    BitSet soundIds = findSoundNodes(current);
     List<StorageNode> nodes =
         listNodes(view, node -> node.isWritable() && soundIds.get(node.node().id()));
     ArtifactWriter writer =
@@ -158,7 +109,7 @@ public record SharedCopies(
             index -> assignment.selectReplicaNodes(nodes, index, 0),
             nodes,
             REWRITE_WINDOW_BYTES);
-    for (Shortage shortage : shortages) {
+    for (SharedBlob shortage : shortages) {
       context.checkLeading();
       List<StorageNode> sources =
           listNodes(
@@ -168,33 +119,25 @@ public record SharedCopies(
       writer.writePart(
           shortage.partId(), blobs.readRange(shortage.blobId(), 0, Integer.MAX_VALUE, sources));
     }
-    return writer.awaitDurable();
+    return Stream.concat(parts.stream(), writer.awaitDurable().stream())
+        .sorted(Comparator.comparingInt(PartPlacement::partId))
+        .toList();
   }
 
   private static List<StorageNode> listNodes(ReplicaView view, Predicate<NodeStatus> filter) {
     return view.getNodes().stream().filter(filter).map(NodeStatus::node).toList();
   }
 
-  /** Nodes that do not answer in time are down in the view. */
-  private ReplicaView getView(long probeNanos) {
-    Map<Integer, Member> members =
-        membership.awaitProbes(probeNanos, context.timings().probeTimeout().dividedBy(2));
-    ReplicaView view = inventories.getView(members);
-    if (view.isComplete()) {
-      return view;
-    }
-    inventories.awaitValid(context.timings().probeTimeout());
-    return inventories.getView(membership.awaitProbes(probeNanos, Duration.ZERO));
-  }
-
-  private List<Shortage> listShortages(
-      StageAssignment assignment, List<WrittenLayer> layers, ReplicaView view) {
+  /** Returns the blobs that a stage keeps alive beside its ordered written {@code parts}. */
+  List<SharedBlob> listSharedBlobs(StageAssignment assignment, List<PartPlacement> parts) {
     List<ArtifactRecord> inputs = context.catalog().getArtifacts(assignment.plan().inputIds());
     PlacementTable table = context.catalog().getTable(assignment.findOutputTable().id());
-    BitSet soundIds = findSoundNodes(view);
-    List<Shortage> shortages = new ArrayList<>();
+    List<SharedBlob> blobs = new ArrayList<>();
     LongSet retainedIds = new LongLinkedOpenHashSet();
-    for (WrittenLayer layer : layers) {
+    for (WrittenLayer layer : WrittenLayer.splitParts(assignment, parts)) {
+      if (layer.sparse()) {
+        continue;
+      }
       ArtifactRecord.Layer base = WrittenLayer.findLayer(inputs, layer.base().artifactId());
       if (!layer.isNew()) {
         retainedIds.add(base.artifactId());
@@ -207,39 +150,44 @@ public record SharedCopies(
         BlobId blobId = base.resolveBlob(index);
         retainedIds.add(blobId.artifactId());
         int[] namedIds = table.findReplicaNodeIds(index, base.exceptions());
-        if (!view.isReplicated(selectHolders(blobId, namedIds, view, soundIds))) {
-          shortages.add(new Shortage(PartId.pack(layer.layer(), index), blobId, namedIds));
-        }
+        blobs.add(new SharedBlob(PartId.pack(layer.layer(), index), blobId, namedIds));
       }
     }
     retainedIds
         .longStream()
         .mapToObj(context.catalog()::findArtifact)
         .flatMap(Optional::stream)
-        .flatMap(artifact -> findManifestShortage(artifact, table, view, soundIds).stream())
-        .forEach(shortages::add);
-    return shortages;
+        .filter(ArtifactEntry::hasManifest)
+        .forEach(
+            artifact -> {
+              BlobId id = new BlobId(artifact.id(), artifact.blobCount() - 1);
+              int[] namedIds = artifact.findReplicaNodeIds(table, id.partIndex());
+              blobs.add(new SharedBlob(MANIFEST_PART_ID, id, namedIds));
+            });
+    return blobs;
   }
 
-  /** The output keeps the manifest of {@code artifact} alive. One without a source is omitted. */
-  private static Optional<Shortage> findManifestShortage(
-      ArtifactEntry artifact, PlacementTable table, ReplicaView view, BitSet soundIds) {
-    if (!artifact.hasManifest()) {
-      return Optional.empty();
-    }
-    BlobId id = new BlobId(artifact.id(), artifact.blobCount() - 1);
-    int[] namedIds = artifact.findReplicaNodeIds(table, id.partIndex());
-    return view.isReplicated(selectHolders(id, namedIds, view, soundIds))
-            || view.selectSources(namedIds, id.artifactId(), id.partIndex()).length == 0
-        ? Optional.empty()
-        : Optional.of(new Shortage(MANIFEST_PART_ID, id, namedIds));
+  /** Returns those of {@code blobs} that lack a copy. A manifest without a source is omitted. */
+  static List<SharedBlob> listShortages(List<SharedBlob> blobs, CopyConfirmer.View current) {
+    ReplicaView view = current.replicas();
+    BitSet soundIds = findSoundNodes(current);
+    return blobs.stream()
+        .filter(
+            blob ->
+                !view.isReplicated(selectHolders(blob.blobId(), blob.namedIds(), view, soundIds)))
+        .filter(blob -> blob.partId() != MANIFEST_PART_ID || selectSources(blob, view).length > 0)
+        .toList();
   }
 
-  private BitSet findSoundNodes(ReplicaView view) {
-    Map<Integer, Member> members = membership.getMembers();
+  private static int[] selectSources(SharedBlob blob, ReplicaView view) {
+    BlobId id = blob.blobId();
+    return view.selectSources(blob.namedIds(), id.artifactId(), id.partIndex());
+  }
+
+  private static BitSet findSoundNodes(CopyConfirmer.View view) {
     BitSet soundIds = new BitSet();
-    for (NodeStatus node : view.getNodes()) {
-      Member member = members.get(node.node().id());
+    for (NodeStatus node : view.replicas().getNodes()) {
+      Member member = view.members().get(node.node().id());
       soundIds.set(
           node.node().id(), node.inventory() != null && member != null && !member.hasFailingDisk());
     }
@@ -254,33 +202,43 @@ public record SharedCopies(
                 && !view.isMissing(node.node().id(), id.artifactId(), id.partIndex()));
   }
 
-  private void restoreCopies(List<Shortage> shortages, ReplicaView view, NodeProtocol.Epoch epoch) {
-    if (shortages.isEmpty()) {
-      return;
-    }
+  /** Tries to give each of {@code blobs} all its copies on the live ones of {@code members}. */
+  void restoreCopies(Supplier<List<SharedBlob>> blobs, Map<Integer, Member> members) {
+    reconciler.runWithoutDeletions(
+        epoch -> {
+          // Another stage may have restored them meanwhile, which invalidates inventories.
+          inventories.awaitValid(context.timings().probeTimeout());
+          CopyConfirmer.View view = new CopyConfirmer.View(members, inventories.getView(members));
+          List<SharedBlob> shortages = listShortages(blobs.get(), view);
+          if (!shortages.isEmpty()) {
+            moveBlobs(shortages, view, epoch);
+          }
+        });
+  }
+
+  private void moveBlobs(
+      List<SharedBlob> shortages, CopyConfirmer.View current, NodeProtocol.Epoch epoch) {
     long startNanos = System.nanoTime();
-    Map<Integer, Member> members = membership.getMembers();
-    BitSet soundIds = findSoundNodes(view);
-    Map<Integer, List<Transfer.Copy>> copiesByTarget = new HashMap<>();
+    ReplicaView view = current.replicas();
+    BitSet soundIds = findSoundNodes(current);
+    List<Transfer.Copy> copies = new ArrayList<>();
     List<Command.BlobMove> moves = new ArrayList<>();
-    for (Shortage shortage : shortages) {
+    for (SharedBlob shortage : shortages) {
       BlobId id = shortage.blobId();
       ArtifactEntry origin = context.catalog().findArtifact(id.artifactId()).orElseThrow();
       int[] holderIds = selectHolders(id, shortage.namedIds(), view, soundIds);
       int[] newIds = selectReplicaNodes(shortage, origin.tableId(), holderIds, view, soundIds);
-      int[] sourceIds = view.selectSources(shortage.namedIds(), id.artifactId(), id.partIndex());
+      int[] sourceIds = selectSources(shortage, view);
       long sizeBytes = origin.sizeBytes() / origin.countStoredBlobs();
       for (int targetId : newIds) {
         if (!PlacementTable.containsNode(holderIds, targetId)) {
-          copiesByTarget
-              .computeIfAbsent(targetId, _ -> new ArrayList<>())
-              .add(new Transfer.Copy(id, sizeBytes, targetId, sourceIds));
+          copies.add(new Transfer.Copy(id, sizeBytes, targetId, sourceIds));
         }
       }
       moves.add(new Command.BlobMove(id, shortage.namedIds(), newIds));
     }
     try {
-      makeCopies(copiesByTarget, members, epoch);
+      new CopyRequests(context, current.members(), epoch, 0).makeCopies(copies, membership);
       reconciler.commitBlobMoves(moves);
       long millis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
       LOG.info("restored the copies of {} shared parts in {} ms", moves.size(), millis);
@@ -288,13 +246,16 @@ public record SharedCopies(
       LOG.warn("cannot restore the copies of shared parts: {}", failure.getMessage());
     } finally {
       // A target's inventory may list a new copy as missing, or as surplus.
-      copiesByTarget.keySet().forEach(inventories::invalidateInventory);
+      copies.stream()
+          .map(Transfer.Copy::targetId)
+          .distinct()
+          .forEach(inventories::invalidateInventory);
     }
   }
 
   /** Prefers the holders, then the nodes that the part's group is moving to, or is on. */
   private int[] selectReplicaNodes(
-      Shortage shortage, long tableId, int[] holderIds, ReplicaView view, BitSet soundIds) {
+      SharedBlob shortage, long tableId, int[] holderIds, ReplicaView view, BitSet soundIds) {
     List<StorageNode> candidates =
         listNodes(
             view,
@@ -313,45 +274,5 @@ public record SharedCopies(
         .stream()
         .mapToInt(StorageNode::id)
         .toArray();
-  }
-
-  private void makeCopies(
-      Map<Integer, List<Transfer.Copy>> copiesByTarget,
-      Map<Integer, Member> members,
-      NodeProtocol.Epoch epoch) {
-    CopyRequests requests = new CopyRequests(context, members, epoch, 0);
-    List<CompletableFuture<?>> targets = new ArrayList<>();
-    for (List<Transfer.Copy> copies : copiesByTarget.values()) {
-      targets.add(
-          CompletableFuture.runAsync(
-              () -> copyPages(requests, copies), Thread::startVirtualThread));
-    }
-    Futures.awaitResult(
-        CompletableFuture.allOf(targets.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> true));
-  }
-
-  private void copyPages(CopyRequests requests, List<Transfer.Copy> copies) {
-    for (var remaining = copies.iterator(); remaining.hasNext(); ) {
-      List<Transfer.Copy> page = CopyRequests.takePage(remaining, CopyRequests.MAX_PAGE_BYTES);
-      CompletableFuture<BlobId[]> call = requests.requestCopies(page);
-      int targetId = page.getFirst().targetId();
-      // The call's own timeout is too long for a target that has gone down.
-      var _ = call.whenComplete((_, _) -> context.changes().notifyChange());
-      while (!context.changes().waitUntil(call::isDone, context.timings().probeInterval())) {
-        Member target = membership.getMembers().get(targetId);
-        if (target == null
-            || !target.live()
-            || target.hasFailingDisk()
-            || context.tasks().isClosed()) {
-          throw new DeltaspanException(
-              ErrorCode.UNAVAILABLE, "node " + targetId + " failed while it copied shared parts");
-        }
-      }
-      BlobId[] lostIds = Futures.awaitResult(call);
-      if (lostIds.length > 0) {
-        throw new DeltaspanException(
-            ErrorCode.UNAVAILABLE, "no live node has an intact copy of " + lostIds[0]);
-      }
-    }
   }
 }

@@ -7,12 +7,12 @@ import io.deltaspan.control.catalog.ArtifactCommit;
 import io.deltaspan.control.model.ArtifactRecord;
 import io.deltaspan.control.model.LayerPlan;
 import io.deltaspan.control.model.StageAssignment;
+import io.deltaspan.storage.BlobId;
 import io.deltaspan.storage.PartPlacement;
 import io.deltaspan.storage.PlacementTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One layer of a stage's output, before its commit.
@@ -87,13 +87,24 @@ record WrittenLayer(
     return layer == 0 || sparse || !parts.isEmpty() || partCount != base.partCount();
   }
 
-  /** Describes a new layer relative to {@code table}. */
-  ArtifactCommit describeCommit(PlacementTable table, @Nullable PartPlacement manifest) {
+  BlobId getManifestId(long stageId) {
+    return new BlobId(stageId + layer, partCount);
+  }
+
+  /**
+   * Describes a new layer, whose blobs are where {@code written} says, relative to {@code table}.
+   */
+  ArtifactCommit describeCommit(
+      PlacementTable table, long stageId, WrittenCopies written, boolean hasManifest) {
+    Stream<BlobId> blobIds =
+        Stream.concat(
+            parts.stream().map(part -> BlobId.forPart(stageId, part.partId())),
+            hasManifest ? Stream.of(getManifestId(stageId)) : Stream.empty());
     return ArtifactCommit.describeLayer(
         table,
-        Stream.concat(parts.stream(), Stream.ofNullable(manifest)).toList(),
-        partCount + (manifest != null ? 1 : 0),
-        manifest != null,
+        blobIds.map(written::getPlacement).toList(),
+        partCount + (hasManifest ? 1 : 0),
+        hasManifest,
         _ -> sparse ? ArtifactCommit.ABSENT : base.artifactId());
   }
 }

@@ -23,7 +23,6 @@ import io.deltaspan.control.model.StageResult;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.repair.ArtifactPublisher;
 import io.deltaspan.control.repair.Reconciler;
-import io.deltaspan.control.repair.SharedCopies;
 import io.deltaspan.control.term.AttemptFences;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PartPlacement;
@@ -50,7 +49,6 @@ public final class StageAttempt {
       Membership membership,
       Reconciler reconciler,
       ArtifactPublisher publisher,
-      SharedCopies sharedCopies,
       AttemptFences fences,
       HealthMonitor health,
       StagePlanner planner,
@@ -102,7 +100,7 @@ public final class StageAttempt {
   /** The committed stage whose workers run the open one, or 0. */
   private long continuedId;
 
-  /** When all nodes were asked whether they still have the parts that the output may share. */
+  /** The probe clock at the start. A build then asks all nodes, since it may share their parts. */
   private long probeNanos;
 
   private double collectiveShare;
@@ -183,7 +181,9 @@ public final class StageAttempt {
   Optional<JobRecord.Failure> run() {
     try {
       commitBackoff();
-      probeNanos = request.kind().isBuild() ? services.membership().requestProbes() : 0;
+      Membership membership = services.membership();
+      probeNanos =
+          request.kind().isBuild() ? membership.requestProbes() : membership.readProbeClock();
       if (!resumeTasks()) {
         while (runNewStage()) {
           continuedId = artifactId;
@@ -447,21 +447,21 @@ public final class StageAttempt {
     if (diskShortage != null) {
       throw diskShortage;
     }
-    List<PartPlacement> parts =
-        assignment.plan().output() == StagePlan.Output.RESULT
-            ? services.sharedCopies().confirmCopies(assignment, result.writtenParts(), probeNanos)
-            : result.writtenParts();
-    long durationMillis = getElapsedMillis();
-    CommittedStage step = new CommittedStage(artifactId, durationMillis, result.output());
     services
         .publisher()
         .publishStep(
             assignment,
             replicaNodes,
-            parts,
-            layers -> new Command.CommitLayeredStage(jobId, step, result.lastStep(), layers));
+            result.writtenParts(),
+            probeNanos,
+            layers ->
+                new Command.CommitLayeredStage(
+                    jobId,
+                    new CommittedStage(artifactId, getElapsedMillis(), result.output()),
+                    result.lastStep(),
+                    layers));
     if (assignment.plan().output() != StagePlan.Output.RESULT) {
-      LOG.info("committed a checkpoint of {} after {} ms", jobId, durationMillis);
+      LOG.info("committed a checkpoint of {} after {} ms", jobId, getElapsedMillis());
     }
   }
 

@@ -40,8 +40,7 @@ public final class StagePlanner {
    *
    * @param workers those of a stage of all nodes, which are also the nodes that may receive copies
    * @param records the participants, each with the number of its workers as its thread count
-   * @param hasAbsentReplicaNodes whether a copy of the stage's input is on a node that it may not
-   *     read
+   * @param hasAbsentReplicaNodes whether a copy of the stage's input is on a node that is down
    * @param largerWorkerBytes the next larger budget of a worker that other workers could have, or 0
    * @param avoidsNodes whether {@code unreliable} nodes were left out
    */
@@ -126,27 +125,14 @@ public final class StagePlanner {
     if (detailsId != 0) {
       artifacts.add(catalog.getArtifact(detailsId));
     }
-    // Excluded nodes may be slow or cut off, so they serve reads only if a part has no other
-    // replica node.
-    Set<Member> candidateSet = Set.copyOf(candidates);
-    List<Member> liveNodes = members.values().stream().filter(Member::live).toList();
-    List<Member> readableNodes =
-        liveNodes.stream()
-            .filter(
-                member ->
-                    candidateSet.contains(member)
-                        || !member.entry().isActive()
-                        || member.getUsableBytes() == 0)
-            .toList();
-    if (findUnreadablePart(artifacts, readableNodes, view).isPresent()) {
-      readableNodes = liveNodes;
-      Optional<BlobId> part = findUnreadablePart(artifacts, liveNodes, view);
-      if (part.isPresent()) {
-        throw new DeltaspanException(
-            ErrorCode.DATA_LOST,
-            "part %d of artifact %d has no copy on a live node"
-                .formatted(part.get().partIndex(), part.get().artifactId()));
-      }
+    // A stage may read more than these artifacts. Nodes ask excluded ones last.
+    List<Member> readableNodes = members.values().stream().filter(Member::live).toList();
+    Optional<BlobId> part = findUnreadablePart(artifacts, readableNodes, view);
+    if (part.isPresent()) {
+      throw new DeltaspanException(
+          ErrorCode.DATA_LOST,
+          "part %d of artifact %d has no copy on a live node"
+              .formatted(part.get().partIndex(), part.get().artifactId()));
     }
     boolean hasAbsentReplicaNodes =
         readableNodes.size() < members.size()
