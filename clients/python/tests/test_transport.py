@@ -35,7 +35,7 @@ SNAPSHOT = {
     "created_at": "2025-01-01T00:00:00Z",
     "notes": [],
 }
-REVISION_HEADER = "Deltaspan-Api-Revision: 2\r\n"
+REVISION_HEADER = "Deltaspan-Api-Revision: 3\r\n"
 
 
 def format_response(status, body, revision_header=REVISION_HEADER):

@@ -2,9 +2,9 @@
 
 A paused process still accepts connections, and no fixed timeout separates it from a node that is
 decoding a large cell. So a blocking call runs on its own thread while the caller probes the node's
-health endpoint, and the call is abandoned when a probe fails. The probe also tells whether the node
-is working on the request. If it is not and no response bytes arrive, the connection has stalled:
-the request is sent on another one too, and the first outcome counts.
+health endpoint, and the call is abandoned when a probe fails and no response bytes arrive. The
+probe also tells whether the node is working on the request. If it is not and nothing arrives, the
+connection has stalled: the request is sent on another one too, and the first outcome counts.
 """
 
 import getpass
@@ -24,8 +24,9 @@ from typing import Any, TypeVar
 
 import urllib3
 from pydantic import ValidationError
-from urllib3.exceptions import HTTPError, ProtocolError
+from urllib3.exceptions import HTTPError, ProtocolError, ReadTimeoutError
 
+from deltaspan.bodies import EVENTS_TYPE, ResponseBody
 from deltaspan.config import ClientConfig
 from deltaspan.errors import ConflictError, InvalidInputError
 from deltaspan.models import Model
@@ -37,7 +38,7 @@ _REVISION_HEADER = "Deltaspan-Api-Revision"
 _CLUSTER_HEADER = "Deltaspan-Cluster-Id"
 _OTHER_CLUSTER_HEADER = "Deltaspan-Other-Cluster"
 _CLUSTER_CHECK_TIMEOUT_SECONDS = 2
-_MIN_REVISION = 2
+_MIN_REVISION = 3
 _MAX_NODE_COUNT = 128
 _PROBE_INTERVAL_SECONDS = 1
 _CONTROL_TIMEOUT_SECONDS = 30
@@ -49,7 +50,8 @@ _STALL_TIMEOUT_SECONDS = 2
 _TRANSFER_STALL_TIMEOUT_SECONDS = 30
 # Bounds the duplicates behind a load balancer, where a probe may reach another node.
 _STALL_BACKOFF_FACTOR = 8
-_READ_SIZE_BYTES = 64 << 10
+# Twice the interval of a node's heartbeats.
+_HEARTBEAT_TIMEOUT_SECONDS = 2
 _BLOCK_SIZE_BYTES = 4 << 20
 _DATA_READ_PATH = re.compile(r"/v1/jobs/[^/]+/(distance|path)\?")
 _ACTION_PATH = re.compile(r"/v1/(jobs/[^/]+/(cancel|server-export)|cluster/(recover\?|resume))\b")
@@ -59,7 +61,10 @@ T = TypeVar("T")
 
 @dataclass(frozen=True)
 class Request:
-    """``deadline`` is the ``time.monotonic`` at which all attempts end."""
+    """``deadline`` is the ``time.monotonic`` at which all attempts end.
+
+    ``on_progress`` gets the fraction in each heartbeat of a slow response, on another thread.
+    """
 
     method: str
     path: str
@@ -67,6 +72,7 @@ class Request:
     headers: Mapping[str, str] = field(default_factory=dict)
     streamed: bool = False
     deadline: float = math.inf
+    on_progress: Callable[[float], object] | None = None
 
     @property
     def changes_catalog(self) -> bool:
@@ -107,6 +113,10 @@ class OutdatedNodeError(HTTPError):
         )
 
 
+class LateResponseError(HTTPError):
+    """The node answers probes, so it must not be reported as unreachable."""
+
+
 class StalledStreamError(Exception):
     """The connection of a streamed response has stalled, while its node answers probes."""
 
@@ -116,11 +126,17 @@ class StallDetector:
 
     def __init__(self, timeout: float | None = None) -> None:
         self._timeout = timeout or _TRANSFER_STALL_TIMEOUT_SECONDS
-        self.is_abandoned = False
+        self._response_time = -math.inf
         self.record_activity()
 
     def record_activity(self) -> None:
         self._activity_time = time.monotonic()
+
+    def record_response(self) -> None:
+        self._activity_time = self._response_time = time.monotonic()
+
+    def has_received_within(self, seconds: float) -> bool:
+        return time.monotonic() - self._response_time < seconds
 
     def poll_stall(self) -> bool:
         """Return whether the timeout has expired, and then start a longer one."""
@@ -144,7 +160,11 @@ class NodeConnector:
                 '"token" of the client configuration has a line break or another character that an'
                 " HTTP header cannot hold"
             )
-        self._headers = {"Authorization": f"Bearer {config.token}", **_create_user_header()}
+        self._headers = {
+            "Authorization": f"Bearer {config.token}",
+            "Accept": f"{EVENTS_TYPE}, */*",
+            **_create_user_header(),
+        }
         self._scheme = "http" if config.certificate is None else "https"
         self._pool_options: dict[str, Any] = {"maxsize": MAX_CONNECTION_COUNT}
         if config.certificate is not None:
@@ -167,29 +187,35 @@ class NodeConnector:
     def send_attempt(
         self, address: str, request: Request, probe_timeout: float
     ) -> urllib3.BaseHTTPResponse:
-        """Return the response of any status. A network failure raises ``HTTPError``."""
+        """Return the response of any status. A network failure raises ``HTTPError``.
+
+        An error after the response has begun raises ``ErrorEventError``.
+        """
         detector = StallDetector(request.stall_timeout)
+        abandoned = threading.Event()
 
         def send_request() -> urllib3.BaseHTTPResponse:
             response = self._send(address, request, request.socket_timeout)
             if request.streamed and response.status < HTTPStatus.MULTIPLE_CHOICES:
                 return response
-            body = io.BytesIO(_read_body(response, math.inf, detector))
+            content = open_body(request, response, detector, abandoned).read_content(math.inf)
+            body = io.BytesIO(content)
             return urllib3.HTTPResponse(
                 body, response.headers, response.status, decode_content=False
             )
 
         futures = [_start_thread(send_request)]
+        first = None
         try:
             while not (
                 first := self._await_first(futures, address, request, probe_timeout, detector)
             ):
                 futures.append(_start_thread(send_request))
         finally:
-            detector.is_abandoned = True
-        for future in futures:
-            if future is not first:
-                future.add_done_callback(_close_response)
+            abandoned.set()
+            for future in futures:
+                if future is not first:
+                    future.add_done_callback(_close_response)
         if len(futures) > 1 and request.has_side_effect and _is_inconclusive(first):
             raise HTTPError("the connection stalled, and a duplicate failed")
         return first.result()
@@ -198,14 +224,13 @@ class NodeConnector:
         self,
         address: str,
         request: Request,
-        response: urllib3.BaseHTTPResponse,
+        body: ResponseBody,
         detector: StallDetector,
         probe_timeout: float,
     ) -> bytes:
-        """Return the next block of a streamed ``response``, or raise ``StalledStreamError``."""
-        future = _start_thread(lambda: _read_body(response, _BLOCK_SIZE_BYTES, detector))
+        """Return the next block of a streamed ``body``, or raise ``StalledStreamError``."""
+        future = _start_thread(lambda: body.read_content(_BLOCK_SIZE_BYTES))
         if not self._await_first([future], address, request, probe_timeout, detector):
-            future.add_done_callback(lambda _: response.close())
             raise StalledStreamError
         return future.result()
 
@@ -219,17 +244,27 @@ class NodeConnector:
     ) -> Future[T] | None:
         """Return a finished future, or None after a stall. A failed probe raises ``HTTPError``."""
         detector.record_activity()
+        has_answered_probe = False
         while True:
             timeout = request.limit_timeout(min(_PROBE_INTERVAL_SECONDS, probe_timeout / 2))
             if finished := wait(futures, timeout, FIRST_COMPLETED).done:
-                return finished.pop()
+                first = finished.pop()
+                if has_answered_probe and isinstance(first.exception(), ReadTimeoutError):
+                    raise LateResponseError(
+                        f"the node at {address} is running, but did not answer this request in time"
+                    )
+                return first
             if time.monotonic() >= request.deadline:
                 raise HTTPError("no response before the deadline")
             try:
                 if self._probe_request(address, request, request.limit_timeout(probe_timeout)):
                     detector.record_activity()
+                has_answered_probe = True
             except HTTPError:
-                if not any(future.done() for future in futures):
+                has_answered_probe = False
+                silence_timeout = max(probe_timeout, _HEARTBEAT_TIMEOUT_SECONDS)
+                is_silent = not detector.has_received_within(silence_timeout)
+                if is_silent and not any(future.done() for future in futures):
                     raise
             if not any(future.done() for future in futures) and detector.poll_stall():
                 return None
@@ -322,18 +357,20 @@ def _start_thread(function: Callable[[], T]) -> Future[T]:
     return future
 
 
-def _read_body(
-    response: urllib3.BaseHTTPResponse, size_bytes: float, detector: StallDetector
-) -> bytes:
-    body = io.BytesIO()
-    # read() would wait for a full buffer, which takes longer than a stall on a slow link.
-    while body.tell() < size_bytes and (content := response.read1(_READ_SIZE_BYTES)):
-        if detector.is_abandoned:
-            response.close()
+def open_body(
+    request: Request,
+    response: urllib3.BaseHTTPResponse,
+    detector: StallDetector,
+    abandoned: threading.Event,
+) -> ResponseBody:
+    """A read that is under way closes the connection once ``abandoned`` is set."""
+
+    def record_response() -> None:
+        if abandoned.is_set():
             raise HTTPError("the attempt was abandoned")
-        body.write(content)
-        detector.record_activity()
-    return body.getvalue()
+        detector.record_response()
+
+    return ResponseBody(response, record_response, request.on_progress)
 
 
 def _is_inconclusive(future: Future[urllib3.BaseHTTPResponse]) -> bool:

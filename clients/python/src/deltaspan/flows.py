@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import itertools
-import json
 import os
 import tempfile
 from collections.abc import Callable, Generator, Mapping
-from contextlib import closing
 from pathlib import Path
 from typing import IO, Any, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
@@ -15,10 +12,10 @@ from urllib.parse import quote, urlencode
 import pandas as pd
 
 from deltaspan.connector import Request
-from deltaspan.errors import InvalidInputError, UnavailableError, create_error
+from deltaspan.errors import InvalidInputError
 from deltaspan.inputs import ArrowStream
 from deltaspan.parts import PartFiles
-from deltaspan.rows import Rows, log_notes
+from deltaspan.rows import Rows
 from deltaspan.session import Session
 from deltaspan.tables import is_table, write_parquet
 
@@ -46,7 +43,7 @@ class FlowRows(Rows):
         self, session: Session, path: str, demands: Demands, options: Mapping[str, Any]
     ) -> None:
         file_name, self._content = _read_demands(demands)
-        super().__init__(session, path, {**options, "file_name": file_name, "events": True})
+        super().__init__(session, path, {**options, "file_name": file_name})
 
     def _can_export_on_server(self) -> bool:
         return False
@@ -60,7 +57,6 @@ class FlowRows(Rows):
         file.writelines(self._stream_table(export))
 
     def _stream_table(self, export: Mapping[str, Any]) -> Generator[bytes, None, None]:
-        """Handle the lines of events, and yield the table that follows the empty one."""
         fields = {
             name: "true" if value is True else value
             for name, value in export.items()
@@ -68,24 +64,12 @@ class FlowRows(Rows):
         }
         path = f"{self._path}/flows?{urlencode(fields, quote_via=quote)}"
         headers = {"Content-Type": "application/octet-stream"}
-        request = Request("POST", path, self._content, headers, streamed=True)
-        pending = b""
-        with (
-            closing(self._session.transport.stream_response(request)) as blocks,
-            self._session.create_bar("flows", 100, unit="%") as bar,
-        ):
-            for block in blocks:
-                pending += block
-                while b"\n" in pending:
-                    line, _, pending = pending.partition(b"\n")
-                    if not line:
-                        yield from itertools.chain([pending], blocks)
-                        return
-                    event = json.loads(line)
-                    if "error" in event:
-                        raise create_error(event["error"]["code"], event["error"]["message"])
-                    if "note" in event:
-                        log_notes([event["note"]])
-                    else:
-                        bar.update(int(100 * event["progress"]) - bar.n)
-        raise UnavailableError("the response ended before its table")
+        with self._session.create_bar("flows", 100, unit="%") as bar:
+
+            def update_bar(fraction: float) -> None:
+                bar.update(int(100 * fraction) - bar.n)
+
+            request = Request(
+                "POST", path, self._content, headers, streamed=True, on_progress=update_bar
+            )
+            yield from self._session.transport.stream_response(request)

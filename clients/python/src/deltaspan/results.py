@@ -28,7 +28,7 @@ Pairs: TypeAlias = "pd.DataFrame | ArrowStream | Iterable[tuple[VertexId, Vertex
 
 @dataclass(frozen=True)
 class ShortestPath:
-    """``vertices`` runs from the source to the target, and ``edge_ids`` has one entry less."""
+    """``vertices`` is in the direction of travel, and ``edge_ids`` has one entry less."""
 
     distance: Weight
     vertices: list[VertexId]
@@ -137,7 +137,8 @@ class SsspResult(_Result):
         if response.get("distance") is None:
             return None
         edges = response["edges"]
-        vertices = [response["source"], *(edge["target"] for edge in edges)]
+        first_vertex = edges[0]["source"] if edges else response["source"]
+        vertices = [first_vertex, *(edge["target"] for edge in edges)]
         return ShortestPath(
             values.parse_weight(response["distance"], self.snapshot.weight_type),
             [values.parse_id(text, self.snapshot.id_type) for text in vertices],

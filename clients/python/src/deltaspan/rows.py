@@ -6,6 +6,7 @@ import itertools
 import os
 from collections.abc import Callable, Generator, Mapping
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 from typing import IO, Any, TypeVar
 
@@ -16,22 +17,16 @@ import pyarrow.parquet as pq
 from deltaspan.connector import MAX_CONNECTION_COUNT
 from deltaspan.errors import InvalidInputError
 from deltaspan.exports import CellPieces, ExportPlan, ServerExport
-from deltaspan.messages import translate_options
 from deltaspan.outputs import FileFormat, open_output, select_format
 from deltaspan.parallel import map_in_order
 from deltaspan.parts import parse_path
 from deltaspan.session import POLL_MILLIS, Session
-from deltaspan.transport import create_post, logger
+from deltaspan.transport import create_post, log_notes
 from deltaspan.values import convert_to_pandas, move_format_marker
 
 T = TypeVar("T")
 
 _WINDOW_BYTES = 512 << 20
-
-
-def log_notes(notes: list[str]) -> None:
-    for note in notes:
-        logger.warning("%s", translate_options(note))
 
 
 class Rows:
@@ -119,6 +114,7 @@ class Rows:
         with self._session.create_bar("export", None, unit="part") as bar:
             for poll_count in itertools.count():
                 request = create_post(path, {**fields, "start": poll_count == 0})
+                request = replace(request, on_progress=lambda _: bar.update(0))
                 body = self._session.transport.send_request(request)
                 export = ServerExport.model_validate_json(body)
                 if poll_count == 0:
@@ -134,7 +130,9 @@ class Rows:
 
     def _fetch_plan(self, export: Mapping[str, Any]) -> ExportPlan:
         request = create_post(f"{self._path}/export-plan", export)
-        plan = ExportPlan.model_validate_json(self._session.transport.send_request(request))
+        with self._session.create_bar("plan", None, bar_format="{desc}: {elapsed}") as bar:
+            request = replace(request, on_progress=lambda _: bar.update(0))
+            plan = ExportPlan.model_validate_json(self._session.transport.send_request(request))
         log_notes(plan.notes)
         return plan
 
@@ -168,16 +166,12 @@ class Rows:
 
     def _write_stream(self, export: Mapping[str, Any], file: IO[bytes]) -> None:
         """Joining Parquet pieces means rewriting their footers, which is left to one node."""
-        if export.get("skip_unknown_ids"):
-            # Only a plan has notes.
-            self._fetch_plan({**export, "routes": None})
         request = create_post(f"{self._path}/export", export, streamed=True)
-        with (
-            closing(self._session.transport.stream_response(request)) as blocks,
-            self._session.create_bar("export", None, unit="B", unit_scale=True) as bar,
-        ):
-            for block in blocks:
-                bar.update(file.write(block))
+        with self._session.create_bar("export", None, unit="B", unit_scale=True) as bar:
+            request = replace(request, on_progress=lambda _: bar.update(0))
+            with closing(self._session.transport.stream_response(request)) as blocks:
+                for block in blocks:
+                    bar.update(file.write(block))
 
     def _create_export(self, file_format: FileFormat, verbatim_ids: bool = False) -> dict[str, Any]:
         export = {**self._filters, "format": file_format, "verbatim_ids": verbatim_ids}

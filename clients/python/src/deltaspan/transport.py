@@ -5,12 +5,12 @@ import logging
 import math
 import random
 import ssl
+import threading
 import time
 import uuid
 import zlib
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import partial
 from http.client import BadStatusLine
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -19,17 +19,28 @@ from pydantic import ValidationError
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError, NewConnectionError
 
+from deltaspan.bodies import ErrorEventError
 from deltaspan.config import ClientConfig
 from deltaspan.connector import (
     REQUEST_ID_HEADER,
+    LateResponseError,
     NodeConnector,
     OutdatedNodeError,
     Request,
     StallDetector,
     StalledStreamError,
     has_revision,
+    open_body,
 )
-from deltaspan.errors import BusyError, ConflictError, UnavailableError, create_error, is_known_code
+from deltaspan.errors import (
+    BusyError,
+    ConflictError,
+    InsufficientCapacityError,
+    UnavailableError,
+    create_error,
+    is_known_code,
+)
+from deltaspan.messages import translate_options
 from deltaspan.models import ErrorResponse
 
 logger = logging.getLogger("deltaspan")
@@ -51,6 +62,10 @@ _DEADLINE_HEADER = "Deltaspan-Deadline"
 _TLS_ALERT_PREFIX = "\x15\x03"
 # So many repetitions of a stream may skip known bytes without that time counting as an outage.
 _MAX_UNTIMED_REPETITIONS = 10
+# The first exhausted heap may be another request's fault, but a second one hardly is.
+_MAX_HEAP_EXHAUSTION_COUNT = 2
+_MIN_LONG_ATTEMPT_SECONDS = 30
+_MAX_RESTART_COUNT = 2
 _CHANGED_STREAM_MESSAGE = (
     "a repeated export differs from the bytes received before, as after an upgrade; export again"
 )
@@ -58,6 +73,11 @@ _CHANGED_STREAM_MESSAGE = (
 
 class DeadlineExceededError(Exception):
     """No node answered a request before its ``deadline``."""
+
+
+def log_notes(notes: Iterable[str]) -> None:
+    for note in notes:
+        logger.warning("%s", translate_options(note))
 
 
 def format_path(*segments: str, **query: object) -> str:
@@ -86,6 +106,10 @@ class _Attempts:
     first_busy_time: float | None = None
     round_count: int = 0
     response_count: int = 0
+    busy_count: int = 0
+    heap_exhaustion_count: int = 0
+    restart_count: int = 0
+    send_time: float = math.inf
     addresses_in_round: set[str] = field(default_factory=set)
     may_have_executed: bool = False
     node_error: str | None = None
@@ -95,6 +119,22 @@ class _Attempts:
     latest_expiry_time: float = -math.inf
     failed_expiry_time: float = -math.inf
     retry_end_time: float = math.inf
+
+    def record_heap_exhaustion(self) -> None:
+        """Raise ``InsufficientCapacityError`` once the request must not endanger further nodes."""
+        self.heap_exhaustion_count += 1
+        if self.heap_exhaustion_count == _MAX_HEAP_EXHAUSTION_COUNT:
+            raise InsufficientCapacityError(
+                "a node exceeded its memory budget in two attempts of this request; request less"
+                " at once, or raise the memory per node"
+            ) from None
+
+    def record_lost_attempt(self) -> None:
+        """A node that has worked on a read for long shows that an earlier outage had ended."""
+        is_long = time.monotonic() - self.send_time > _MIN_LONG_ATTEMPT_SECONDS
+        if is_long and self.restart_count < _MAX_RESTART_COUNT:
+            self.restart_count += 1
+            self.first_failure_time = None
 
     def add_deadline(self, request: Request, leader_millis: int, retry_timeout: float) -> Request:
         """Make the leader refuse the attempt once the call may have ended."""
@@ -159,19 +199,20 @@ class Transport:
         yielded_size = yielded_checksum = 0
         attempts = _Attempts()
         detector = StallDetector()
+        logged_note_count = 0
         while True:
             address, response = self._open_response(request, attempts, (), 0)
-            read_block = partial(
-                self._connector.read_block,
-                address,
-                attempts.add_request_id(request),
-                response,
-                detector,
-            )
+            sent_request = attempts.add_request_id(request)
+            abandoned = threading.Event()
+            body = open_body(request, response, detector, abandoned)
             position = checksum = 0
             attempts.response_count += 1
             try:
-                while block := read_block(attempts.probe_timeout):
+                while block := self._connector.read_block(
+                    address, sent_request, body, detector, attempts.probe_timeout
+                ):
+                    log_notes(body.notes[logged_note_count:])
+                    logged_note_count = max(logged_note_count, len(body.notes))
                     if attempts.response_count <= _MAX_UNTIMED_REPETITIONS:
                         attempts.first_failure_time = None
                     skipped_size = min(len(block), yielded_size - position)
@@ -192,9 +233,13 @@ class Transport:
                 logger.debug("the response of %s has stalled", address)
             except HTTPError as error:
                 self._record_network_failure(attempts, address, error)
+            except ErrorEventError as event:
+                self._handle_error_event(request, attempts, address, event)
             except GeneratorExit:
                 response.close()
                 raise
+            finally:
+                abandoned.set()
 
     def forget_failures(self) -> None:
         self._failure_time_by_address.clear()
@@ -206,7 +251,8 @@ class Transport:
         while True:
             if time.monotonic() >= request.deadline:
                 raise DeadlineExceededError(attempts.node_error or "no node answered in time")
-            address = self._select_address(attempts, preferred, rotation)
+            address = self._select_address(attempts, preferred, rotation + attempts.busy_count)
+            attempts.send_time = math.inf if request.has_side_effect else time.monotonic()
             try:
                 response = self._send_attempt(address, request, attempts)
                 error = None if response.status < 300 else _read_error(response)
@@ -219,20 +265,42 @@ class Transport:
             except HTTPError as network_error:
                 self._record_network_failure(attempts, address, network_error)
                 continue
+            except ErrorEventError as event:
+                self._handle_error_event(request, attempts, address, event)
+                continue
             self._has_reached_cluster = True
             if error is None:
                 self._failure_time_by_address.pop(address, None)
                 return address, response
-            if error.code == "BUSY":
-                self._wait_while_busy(request, attempts, response, error.message)
-                rotation += 1
-            elif error.code == "UNAVAILABLE":
-                attempts.may_have_executed = True
-                attempts.node_error = f"the cluster is unavailable: {error.message}"
-                if not attempts.extend_lifetime(error):
-                    self._record_failure(attempts, address, attempts.node_error)
-            else:
-                raise create_error(error.code, error.message)
+            self._handle_error(request, attempts, address, error, response.headers)
+
+    def _handle_error_event(
+        self, request: Request, attempts: _Attempts, address: str, event: ErrorEventError
+    ) -> None:
+        self._has_reached_cluster = True
+        if event.is_heap_exhausted:
+            attempts.record_heap_exhaustion()
+        self._handle_error(request, attempts, address, event.error, {})
+
+    def _handle_error(
+        self,
+        request: Request,
+        attempts: _Attempts,
+        address: str,
+        error: ErrorResponse,
+        headers: Mapping[str, str],
+    ) -> None:
+        """Return if the request is to be repeated, and raise its error otherwise."""
+        if error.code == "BUSY":
+            retry_seconds = float(headers.get("Retry-After", 1))
+            self._wait_while_busy(request, attempts, retry_seconds, error.message)
+        elif error.code == "UNAVAILABLE":
+            attempts.may_have_executed = True
+            attempts.node_error = f"the cluster is unavailable: {error.message}"
+            if not attempts.extend_lifetime(error):
+                self._record_failure(attempts, address, attempts.node_error)
+        else:
+            raise create_error(error.code, error.message) from None
 
     def _send_attempt(
         self, address: str, request: Request, attempts: _Attempts
@@ -286,6 +354,10 @@ class Transport:
         attempts.may_have_executed |= rejection is None
         if isinstance(error, OutdatedNodeError):
             attempts.revision_error = rejection
+        if isinstance(error, LateResponseError):
+            attempts.node_error = f"the cluster is unavailable: {error}"
+        else:
+            attempts.record_lost_attempt()
         message = (
             attempts.revision_error
             or f"no node of the cluster is reachable ({address}: {rejection or error})"
@@ -308,7 +380,7 @@ class Transport:
             raise UnavailableError(attempts.node_error or message) from None
 
     def _wait_while_busy(
-        self, request: Request, attempts: _Attempts, response: BaseHTTPResponse, message: str
+        self, request: Request, attempts: _Attempts, retry_seconds: float, message: str
     ) -> None:
         now = time.monotonic()
         if attempts.first_busy_time is None:
@@ -327,9 +399,10 @@ class Transport:
                     "an earlier attempt got no answer and may have taken effect; the last one was"
                     f" refused: {message}"
                 )
-            raise BusyError(message)
+            raise BusyError(message) from None
+        attempts.busy_count += 1
         attempts.first_failure_time = None
-        delay_seconds = float(response.headers.get("Retry-After", 1)) * random.uniform(1, 1.5)
+        delay_seconds = retry_seconds * random.uniform(1, 1.5)
         time.sleep(min(delay_seconds, remaining_seconds))
 
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiRevision {
   public static final String HEADER = "Deltaspan-Api-Revision";
-  public static final int CURRENT = 2;
+  public static final int CURRENT = 3;
 
   private ApiRevision() {}
 

@@ -22,10 +22,6 @@ public record FlowRequest(
     String format,
     boolean verbatimIds,
     boolean geometry) {
-  /** One line of JSON before the table of a response; it has exactly one component. */
-  public record Event(
-      @Nullable Double progress, @Nullable String note, @Nullable ErrorResponse error) {}
-
   /** Has the default of every option. */
   public FlowRequest(String fileName, String format) {
     this(fileName, List.of(), 0, false, null, false, format, false, false);

@@ -4,6 +4,7 @@ import static io.deltaspan.client.HttpCall.CONTROL_TIMEOUT;
 import static io.deltaspan.client.HttpCall.DATA_TIMEOUT;
 
 import io.deltaspan.api.AuditEvent;
+import io.deltaspan.api.BodyLimit;
 import io.deltaspan.api.CatalogRebuild;
 import io.deltaspan.api.Change;
 import io.deltaspan.api.ClusterRecovery;
@@ -43,6 +44,7 @@ import io.deltaspan.common.Json;
 import io.deltaspan.common.Paging;
 import io.deltaspan.common.Priority;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -328,8 +330,9 @@ public final class DeltaspanClient {
 
   /** Also returns the sum of each of the attributes {@code sum} along the route. */
   public Distance getDistance(String jobId, String source, String vertex, List<String> sum) {
-    return get(
-        getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex, sum), Distance.class);
+    String path = getJobPath(jobId) + "/distance" + encodeVertexQuery(source, vertex, sum);
+    return send(
+        "GET", path, null, null, sum.isEmpty() ? CONTROL_TIMEOUT : DATA_TIMEOUT, Distance.class);
   }
 
   public ShortestPath getPath(String jobId, String source, String vertex) {
@@ -360,7 +363,17 @@ public final class DeltaspanClient {
       ProgressListener listener)
       throws IOException {
     String query = "/flows?" + encodeQuery(request) + encodeList("columns", request.columns());
-    new FlowDownloader(transport, listener).download(getJobPath(jobId) + query, demands, output);
+    BodyLimit.DEMANDS.checkSize(demands.length);
+    HttpCall.Body body =
+        new HttpCall.Body(
+            "application/octet-stream", demands.length, false, content -> content.write(demands));
+    // Only a whole table is written, so a repeated attempt does not affect the output.
+    ReportingReader<byte[]> reader =
+        new ReportingReader<>(InputStream::readAllBytes, "flows", listener);
+    output.write(
+        transport.send(
+            new HttpCall<>("POST", getJobPath(jobId) + query, body, null, DATA_TIMEOUT, reader)));
+    output.flush();
   }
 
   /**
@@ -388,7 +401,7 @@ public final class DeltaspanClient {
   public ServerExport exportOnServer(
       String jobId, ServerExportRequest request, ProgressListener listener) {
     for (boolean isFirst = true; ; isFirst = false) {
-      ServerExport export = advanceServerExport(jobId, request.withStart(isFirst), POLL_DURATION);
+      ServerExport export = advanceServerExport(jobId, request.withStart(isFirst), POLL_DURATION, isFirst ? listener : ProgressListener.NONE);
       export.notes().forEach(listener::reportNote);
       if (export.state().equals("complete")) {
         return export;
@@ -402,10 +415,13 @@ public final class DeltaspanClient {
    */
   public ServerExport advanceServerExport(
       String jobId, ServerExportRequest request, Duration timeout) {
-    return post(
-        getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis(),
-        request,
-        ServerExport.class);
+    return advanceServerExport(jobId, request, timeout, ProgressListener.NONE);
+  }
+
+  private ServerExport advanceServerExport(
+      String jobId, ServerExportRequest request, Duration timeout, ProgressListener listener) {
+    String path = getJobPath(jobId) + "/server-export?wait_millis=" + timeout.toMillis();
+    return postWithProgress(path, request, ServerExport.class, "plan", listener);
   }
 
   /** Returns the server-side exports that are running or interrupted. */
@@ -492,14 +508,16 @@ public final class DeltaspanClient {
     for (int start = 0, count = request.longitudes().size();
         start < count;
         start += SnapRequest.MAX_POINT_COUNT) {
-      listener.reportProgress("snap", (double) start / count);
+      double fraction = (double) start / count;
+      ProgressListener batchListener = (phase, _) -> listener.reportProgress(phase, fraction);
+      listener.reportProgress("snap", fraction);
       int end = Math.min(count, start + SnapRequest.MAX_POINT_COUNT);
       SnapRequest batch =
           new SnapRequest(
               request.longitudes().subList(start, end),
               request.latitudes().subList(start, end),
               request.maxSnapDistance());
-      points.addAll(post(path, batch, SnappedPoints.class).points());
+      points.addAll(postWithProgress(path, batch, SnappedPoints.class, "snap", batchListener).points());
     }
     return points;
   }
@@ -579,6 +597,14 @@ public final class DeltaspanClient {
 
   private <T> T post(String path, Object body, Class<T> responseType) {
     return send("POST", path, body, null, DATA_TIMEOUT, responseType);
+  }
+
+  private <T> T postWithProgress(
+      String path, Object body, Class<T> responseType, String phase, ProgressListener listener) {
+    ReportingReader<T> reader =
+        new ReportingReader<>(HttpCall.ResponseReader.decodeJson(responseType), phase, listener);
+    return transport.send(
+        new HttpCall<>("POST", path, HttpCall.Body.encodeJson(body), null, DATA_TIMEOUT, reader));
   }
 
   private void sendWithoutResponse(String method, String path) {

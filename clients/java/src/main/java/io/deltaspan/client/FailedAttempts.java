@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the failed attempts of one call have shown. */
 final class FailedAttempts {
+  /** The first exhausted heap may be another request's fault, but a second one hardly is. */
+  private static final int MAX_HEAP_EXHAUSTION_COUNT = 2;
+
+  private static final int MAX_RESTART_COUNT = 2;
+  private static final Duration MIN_LONG_ATTEMPT_DURATION = Duration.ofSeconds(30);
+
   private final List<String> listeningAddresses = new ArrayList<>();
   private @Nullable Long firstFailureNanos;
   private @Nullable String nodeError;
@@ -23,6 +29,25 @@ final class FailedAttempts {
   private boolean mayHaveExecuted;
   private int busyCount;
   private long firstBusyNanos;
+  private int heapExhaustionCount;
+  private int restartCount;
+
+  /** Throws {@code INSUFFICIENT_CAPACITY} once the call must not endanger further nodes. */
+  void recordHeapExhaustion() {
+    if (++heapExhaustionCount == MAX_HEAP_EXHAUSTION_COUNT) {
+      throw new DeltaspanException(
+          ErrorCode.INSUFFICIENT_CAPACITY,
+          DeltaspanException.OUT_OF_MEMORY_MESSAGE
+              + " in two attempts of this request; request less at once, or raise the memory per node");
+    }
+  }
+
+  /** A node that has worked on the call for long shows that an earlier outage had ended. */
+  void recordLostAttempt(Duration duration) {
+    if (duration.compareTo(MIN_LONG_ATTEMPT_DURATION) > 0 && restartCount++ < MAX_RESTART_COUNT) {
+      firstFailureNanos = null;
+    }
+  }
 
   /** Returns whether less than {@code timeout} has passed since the first refusal as busy. */
   boolean recordBusy(Duration timeout) {
@@ -45,6 +70,9 @@ final class FailedAttempts {
     if (failure instanceof OutdatedNodeException) {
       revisionError = failure.getMessage();
       return;
+    }
+    if (failure instanceof NodeConnector.LateResponseException) {
+      nodeError = failure.getMessage();
     }
     recordRejection(address, String.valueOf(failure.getMessage()));
     boolean wasRejected =

@@ -103,6 +103,7 @@ final class FailoverTransport {
         }
         Duration contactTimeout =
             !hasReachedCluster && shortAttemptCount-- > 0 ? FIRST_CONTACT_TIMEOUT : probeTimeout;
+        long startNanos = System.nanoTime();
         try {
           Long leaderMillis =
               call.changesCatalog() ? connector.fetchLeaderMillis(address, contactTimeout) : null;
@@ -124,6 +125,9 @@ final class FailoverTransport {
           return response;
         } catch (DeltaspanException failure) {
           hasReachedCluster = true;
+          if (failure instanceof EventInputStream.HeapExhaustedException) {
+            attempts.recordHeapExhaustion();
+          }
           if (deadlines.extendLifetime(failure)) {
             continue rounds;
           }
@@ -151,6 +155,9 @@ final class FailoverTransport {
           attempts.recordNodeError(failure);
         } catch (IOException failure) {
           attempts.recordNetworkError(address, failure);
+          if (!call.changesCatalog() && !(failure instanceof NodeConnector.LateResponseException)) {
+            attempts.recordLostAttempt(Duration.ofNanos(System.nanoTime() - startNanos));
+          }
         }
         failureNanosByAddress.put(address, System.nanoTime());
         mayHaveRoom |= preferredAddresses.contains(address);

@@ -90,6 +90,11 @@ record HttpCall<T>(
       return readResponse(input);
     }
 
+    /** Receives the fraction in a heartbeat of a slow response. */
+    default void acceptProgress(double fraction) {}
+
+    default void acceptNote(String note) {}
+
     static <T> ResponseReader<T> decodeJson(Class<T> type) {
       return input -> Json.MAPPER.readValue(input.readAllBytes(), type);
     }

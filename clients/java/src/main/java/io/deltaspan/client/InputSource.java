@@ -161,7 +161,7 @@ final class InputSource implements FileContent, AutoCloseable {
       version.requireUnchanged(path);
       return FileChannel.open(path);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw LocalFiles.describeFailure("cannot read " + name, failure);
     }
   }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import io.deltaspan.api.ApiRevision;
 import io.deltaspan.api.ClusterHeaders;
 import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.ResponseEvent;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
@@ -27,6 +28,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -49,18 +51,29 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused process still accepts connections, and no fixed timeout separates it from a node that
  * is decoding a large cell. So while an attempt is pending, the node's health endpoint is probed,
- * and the attempt is abandoned when a probe times out. The probe also tells whether the node is
+ * and the attempt is abandoned when a probe times out and no response bytes arrive. The probe also tells whether the node is
  * working on the request. If it is not and no response bytes arrive, the connection has stalled:
  * the request is sent on another one too, and the first outcome counts.
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
+
+  /** Twice the interval of a node's heartbeats. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Duration CLUSTER_CHECK_TIMEOUT = Duration.ofSeconds(2);
   private static final int TLS_PROBE_MILLIS = 2000;
   private static final int TLS_ALERT_RECORD_TYPE = 21;
   private static final String HEALTH_PATH = "/v1/health";
   private static final String PLAIN_PROBE = "GET /v1/health HTTP/1.0\r\n\r\n";
   private static final HttpCall<byte[]> IDENTITY_CALL = HttpCall.createEmpty("GET", "/v1/identity");
+
+  /** The node answers probes, so it must not be reported as unreachable. */
+  static final class LateResponseException extends IOException {
+    LateResponseException(String address, SocketTimeoutException timeout) {
+      super("the node at " + address + " is running, but did not answer this request in time", timeout);
+    }
+  }
 
   private final String userName;
   private final String token;
@@ -109,6 +122,7 @@ final class NodeConnector {
     CompletionService<T> completions =
         new ExecutorCompletionService<>(selectThreadBuilder(call)::start);
     List<Future<T>> exchanges = new ArrayList<>();
+    boolean hasAnsweredProbe = false;
     try {
       exchanges.add(completions.submit(sender));
       Future<T> first;
@@ -118,7 +132,9 @@ final class NodeConnector {
         if (exchanges.stream().anyMatch(Future::isDone)) {
           continue;
         }
-        if (!isResponsive) {
+        hasAnsweredProbe = isResponsive;
+        Duration silenceTimeout = Collections.max(List.of(probeTimeout, HEARTBEAT_TIMEOUT));
+        if (!isResponsive && !detector.hasReceivedWithin(silenceTimeout)) {
           throw new SocketTimeoutException("no response in " + probeTimeout.toMillis() + " ms");
         }
         if (call.allowsDuplicate() && detector.pollStall()) {
@@ -129,6 +145,9 @@ final class NodeConnector {
     } catch (ExecutionException failure) {
       if (exchanges.size() > 1 && call.changesCatalog() && isRejection(failure)) {
         throw new SocketTimeoutException("the connection stalled, and a duplicate was refused");
+      }
+      if (hasAnsweredProbe && failure.getCause() instanceof SocketTimeoutException timeout) {
+        throw new LateResponseException(address, timeout);
       }
       switch (failure.getCause()) {
         case IOException networkFailure -> throw networkFailure;
@@ -247,6 +266,7 @@ final class NodeConnector {
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setRequestProperty("Deltaspan-User", userName);
     connection.setRequestProperty("Deltaspan-Request-Id", requestId);
+    connection.setRequestProperty("Accept", ResponseEvent.CONTENT_TYPE + ", */*");
     clusterPin.addHeader(connection);
     if (deadlineMillis != null) {
       connection.setRequestProperty("Deltaspan-Deadline", deadlineMillis.toString());
@@ -293,6 +313,9 @@ final class NodeConnector {
           : new IOException("the response has no Content-Length, so it may have been cut off");
     }
     try (InputStream input = detector.monitorStream(connection.getInputStream())) {
+      if (ResponseEvent.CONTENT_TYPE.equals(connection.getContentType())) {
+        return EventInputStream.readResponse(input, call.responseReader());
+      }
       long sizeBytes = connection.getContentLengthLong();
       return sizeBytes < 0
           ? call.responseReader().readResponse(input)

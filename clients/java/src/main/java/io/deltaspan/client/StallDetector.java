@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how long a request has had neither response bytes nor activity on its node. */
 final class StallDetector {
@@ -13,6 +14,7 @@ final class StallDetector {
 
   private Duration timeout;
   private volatile long activityNanos = System.nanoTime();
+  private volatile @Nullable Long responseNanos;
 
   StallDetector(Duration timeout) {
     this.timeout = timeout;
@@ -21,6 +23,12 @@ final class StallDetector {
   /** Any thread may call this. */
   void recordActivity() {
     activityNanos = System.nanoTime();
+  }
+
+  /** Returns whether response bytes have arrived in the last {@code period}. */
+  boolean hasReceivedWithin(Duration period) {
+    Long nanos = responseNanos;
+    return nanos != null && System.nanoTime() - nanos < period.toNanos();
   }
 
   /** Returns whether the timeout has expired, and then starts a longer one. */
@@ -46,6 +54,7 @@ final class StallDetector {
         }
         int count = in.read(bytes, offset, length);
         recordActivity();
+        responseNanos = System.nanoTime();
         return count;
       }
     };

@@ -267,7 +267,7 @@ class FailoverTest {
                   health
                       .getOutputStream()
                       .write(
-                          "HTTP/1.0 200 OK\r\nDeltaspan-Api-Revision: 2\r\n\r\n{}"
+                          "HTTP/1.0 200 OK\r\nDeltaspan-Api-Revision: 3\r\n\r\n{}"
                               .getBytes(StandardCharsets.US_ASCII));
                 }
                 try (Socket socket = dying.accept()) {

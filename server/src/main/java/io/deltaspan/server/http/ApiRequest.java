@@ -38,6 +38,7 @@ final class ApiRequest implements AutoCloseable {
   private static final int MAX_WAIT_MILLIS = 60_000;
 
   private final HttpExchange exchange;
+  private final LongRead longRead;
   private final MatchResult path;
   private final Map<String, List<String>> query;
   private final Authenticator authenticator;
@@ -47,11 +48,13 @@ final class ApiRequest implements AutoCloseable {
 
   ApiRequest(
       HttpExchange exchange,
+      LongRead longRead,
       MatchResult path,
       Map<String, List<String>> query,
       Authenticator authenticator,
       OpenExchanges openExchanges) {
     this.exchange = exchange;
+    this.longRead = longRead;
     this.path = path;
     this.query = query;
     this.authenticator = authenticator;
@@ -64,6 +67,10 @@ final class ApiRequest implements AutoCloseable {
 
   HttpExchange getExchange() {
     return exchange;
+  }
+
+  LongRead getLongRead() {
+    return longRead;
   }
 
   RequestBody getBody() {
@@ -286,6 +293,7 @@ final class ApiRequest implements AutoCloseable {
 
   @Override
   public void close() {
+    longRead.stopSupervision();
     releases.forEach(Runnable::run);
   }
 }

@@ -163,6 +163,7 @@ public record ApiRoutes(
                     "compareLoad",
                     "The snapshot, or CONFLICT unless the caller loaded it from the same content and options.")
                 .withResponse(Snapshot.class)
+                .withSupervision()
                 .serveJson(LoadComparison.class, BodyLimit.FILES, this::compareLoad),
             declare(
                     ANALYST,

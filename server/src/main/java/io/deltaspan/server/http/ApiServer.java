@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class ApiServer {
   private final Supplier<ClusterAffiliation> affiliationSupplier;
   private final RequestObserver observer;
   private final RequestMemory memory;
+  private final LongSupplier exhaustionCounter;
   private final OpenExchanges openExchanges = new OpenExchanges();
 
   /** {@code memoryBytes} is the node's budget, of which requests get a part. */
@@ -59,6 +61,18 @@ public final class ApiServer {
       Supplier<ClusterAffiliation> affiliationSupplier,
       RequestObserver observer,
       long memoryBytes) {
+    this(routes, authenticator, metrics, affiliationSupplier, observer, memoryBytes, new HeapMonitor()::countExhaustions);
+  }
+
+  ApiServer(
+      List<Route> routes,
+      Authenticator authenticator,
+      NodeMetrics metrics,
+      Supplier<ClusterAffiliation> affiliationSupplier,
+      RequestObserver observer,
+      long memoryBytes,
+      LongSupplier exhaustionCounter) {
+    this.exhaustionCounter = exhaustionCounter;
     this.observer = observer;
     this.routes = routes;
     this.authenticator = authenticator;
@@ -111,7 +125,7 @@ public final class ApiServer {
       if (match.matches() && route.method().equals(method)) {
         serveRequest(
             route,
-            new ApiRequest(exchange, match, target.parameters(), authenticator, openExchanges));
+            new ApiRequest(exchange, new LongRead(exchange, exhaustionCounter), match, target.parameters(), authenticator, openExchanges));
         return;
       } else if (match.matches()) {
         otherMethods.add(route.method());
@@ -125,7 +139,9 @@ public final class ApiServer {
 
   private void serveRequest(Route route, ApiRequest request) {
     HttpExchange exchange = request.getExchange();
+    LongRead longRead = request.getLongRead();
     long startNanos = System.nanoTime();
+    ErrorCode errorCode = null;
     try (request) {
       checkCluster(route, exchange);
       request.checkRole(route.role());
@@ -133,24 +149,29 @@ public final class ApiServer {
       if (route.role() != null) {
         request.checkQuery(route.listQueryNames());
       }
+      if (route.description().isLongRead()) {
+        longRead.startSupervision();
+      }
       Object response = runHandler(route, request);
       observer.observeRequest(route, request, response);
-      sendResponse(exchange, response);
+      sendResponse(exchange, longRead, response);
     } catch (IOException failure) {
       LOG.debug("the connection of {} failed", route.getName(), failure);
     } catch (RuntimeException | OutOfMemoryError failure) {
       DeltaspanException error =
-          DeltaspanException.isOutOfMemory(failure)
-              ? new DeltaspanException(ErrorCode.BUSY, "this node is short of memory; retry later")
+          longRead.checkHeapExhausted(failure)
+              ? LongRead.createHeapRefusal()
               : DeltaspanException.from(failure);
-      if (error.getCode() == ErrorCode.INTERNAL && !(failure instanceof UncheckedIOException)) {
+      errorCode = error.getCode();
+      if (errorCode == ErrorCode.INTERNAL && !(failure instanceof UncheckedIOException)) {
         LOG.error("{} failed", exchange.getHead().uri(), failure);
       }
       observer.observeRequest(route, request, error);
-      exchange.sendError(
+      longRead.sendError(
           error, route.description().hasIdempotencyKey() ? SUBMISSION_RETRY_SECONDS : 1);
     } finally {
-      metrics.recordRequest(route.getName(), exchange.getStatus(), System.nanoTime() - startNanos);
+      int status = errorCode == null ? exchange.getStatus() : errorCode.getHttpStatus();
+      metrics.recordRequest(route.getName(), status, System.nanoTime() - startNanos);
     }
   }
 
@@ -196,21 +217,21 @@ public final class ApiServer {
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, Object response) throws IOException {
+  private static void sendResponse(HttpExchange exchange, LongRead longRead, Object response) throws IOException {
     if (response instanceof Route.StreamedContent content) {
       if (exchange.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
         throw new DeltaspanException(
             ErrorCode.INVALID_INPUT,
             "this request needs HTTP/1.1, since HTTP/1.0 cannot tell a truncated response from a whole one; in nginx, set proxy_http_version 1.1");
       }
-      exchange.sendContent(content.contentType(), HttpExchange.UNKNOWN_SIZE, content.writer());
+      longRead.sendContent(content.contentType(), HttpExchange.UNKNOWN_SIZE, true, content.writer());
     } else if (response instanceof Route.Content(String contentType, byte[] body)) {
-      exchange.sendContent(contentType, body.length, output -> output.write(body));
+      longRead.sendContent(contentType, body.length, false, output -> output.write(body));
     } else if (response.equals(Route.NO_CONTENT)) {
       exchange.sendNoContent();
     } else {
-      exchange.sendContent(
-          "application/json", HttpExchange.UNKNOWN_SIZE, output -> writeJson(output, response));
+      longRead.sendContent(
+          "application/json", HttpExchange.UNKNOWN_SIZE, false, output -> writeJson(output, response));
     }
   }
 

@@ -1,11 +1,9 @@
 package io.deltaspan.server.http;
 
 import io.deltaspan.api.BodyLimit;
-import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.FlowRequest;
-import io.deltaspan.api.FlowRequest.Event;
+import io.deltaspan.api.ResponseEvent;
 import io.deltaspan.common.DeltaspanException;
-import io.deltaspan.common.Json;
 import io.deltaspan.common.Role;
 import io.deltaspan.jobs.JobRows;
 import io.deltaspan.query.routes.FlowQuery;
@@ -26,6 +24,7 @@ final class FlowRoute {
             "exportFlows",
             "Sums the table of demands in the body over their routes. With events=true, lines of JSON with progress, notes or an error precede the table, up to an empty line.")
         .withContent(ResultRoutes.TABLE_TYPES)
+        .withSupervision()
         .serveBytes(BodyLimit.DEMANDS, request -> openFlows(jobRows, request));
   }
 
@@ -46,12 +45,15 @@ final class FlowRoute {
         hasEvents ? EVENTS_TYPE : TableFormat.parse(options.format()).getContentType(),
         output -> {
           try (FlowQuery query = openQuery(jobRows, request, options)) {
+            // Events begin only after the whole body.
+            request.getBody().transferTo(OutputStream.nullOutputStream());
             if (hasEvents) {
               if (!computeWithEvents(query, request.getExchange(), output)) {
                 return;
               }
             } else {
-              var _ = query.computeFlows(_ -> {});
+              LongRead longRead = request.getLongRead();
+              query.computeFlows(longRead::setProgress).forEach(longRead::sendNote);
             }
             query.writeTable(output);
           }
@@ -81,23 +83,16 @@ final class FlowRoute {
       for (String note :
           query.computeFlows(
               fraction -> {
-                writeEvent(output, new Event(fraction, null, null));
+                output.write(ResponseEvent.ofProgress(fraction).encodeLine());
                 exchange.flushContent();
               })) {
-        writeEvent(output, new Event(null, note, null));
+        output.write(ResponseEvent.ofNote(note).encodeLine());
       }
       output.write('\n');
       return true;
     } catch (DeltaspanException failure) {
-      writeEvent(
-          output,
-          new Event(null, null, new ErrorResponse(failure.getCode(), failure.getMessage())));
+      output.write(ResponseEvent.ofError(HttpExchange.describeError(failure), false).encodeLine());
       return false;
     }
-  }
-
-  private static void writeEvent(OutputStream output, Event event) throws IOException {
-    output.write(Json.encode(event));
-    output.write('\n');
   }
 }

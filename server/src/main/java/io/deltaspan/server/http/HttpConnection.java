@@ -2,13 +2,17 @@ package io.deltaspan.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -138,6 +142,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private synchronized void endInput() {
     hasInputEnded = true;
     notifyAll();
+  }
+
+  /** Returns whether the client has closed its side, after which it may or may not still read. */
+  synchronized boolean hasInputEnded() {
+    return hasInputEnded;
+  }
+
+  /** Sends an interim response, which precedes the final one. */
+  void sendContinue() {
+    var _ =
+        channel
+            .writeAndFlush(
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
   private synchronized boolean isExhausted() {

@@ -9,7 +9,9 @@ import io.deltaspan.common.Json;
 import io.deltaspan.control.ClusterAffiliation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -24,8 +26,16 @@ import java.io.OutputStream;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its response. One thread uses it, and may block. */
+/**
+ * One request and its response. One thread uses it, and may block. For a {@link LongRead}, the I/O
+ * thread also calls the synchronized methods.
+ */
 final class HttpExchange implements AutoCloseable {
+  /** Sends and releases a block of a response's content. */
+  interface BlockSink {
+    void sendBlock(ByteBuf block, boolean isLast) throws IOException;
+  }
+
   static final long UNKNOWN_SIZE = -1;
 
   /** A response holds two such blocks: one that is being sent, and one that is being filled. */
@@ -48,7 +58,8 @@ final class HttpExchange implements AutoCloseable {
   private HttpResponse response = createResponse(200);
   private ClusterAffiliation affiliation = ClusterAffiliation.NONE;
   private @Nullable ByteBuf block;
-  private @Nullable ChannelFuture lastWrite;
+  private BlockSink sink = this::writeChunk;
+  private volatile @Nullable ChannelFuture lastWrite;
   private boolean isComplete;
 
   HttpExchange(HttpConnection connection, HttpRequest head) {
@@ -63,6 +74,38 @@ final class HttpExchange implements AutoCloseable {
 
   RequestBody getBody() {
     return body;
+  }
+
+  Channel getChannel() {
+    return connection.getChannel();
+  }
+
+  /** Returns whether the client names {@code contentType}, and can receive it in chunks. */
+  boolean acceptsType(String contentType) {
+    return supportsChunks()
+        && !isHeadRequest()
+        && head.headers().containsValue("Accept", contentType, true);
+  }
+
+  private boolean supportsChunks() {
+    return !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+  }
+
+  synchronized void setHeader(String name, String value) {
+    response.headers().set(name, value);
+  }
+
+  /** Returns whether the response is unfinished, and the connection has taken all of it so far. */
+  synchronized boolean isWritable() {
+    ChannelFuture write = lastWrite;
+    return !isComplete && (write == null || write.isSuccess());
+  }
+
+  /** Only a write shows whether a client that has closed its side of the connection has gone. */
+  synchronized void probeHalfClosedClient() {
+    if (lastWrite == null && supportsChunks() && connection.hasInputEnded()) {
+      connection.sendContinue();
+    }
   }
 
   /** Any thread may call this; see {@link HttpConnection#isActive}. */
@@ -88,7 +131,7 @@ final class HttpExchange implements AutoCloseable {
 
   void sendNoContent() {
     response = createResponse(204);
-    writeBlock(true);
+    writeChunk(Unpooled.EMPTY_BUFFER, true);
   }
 
   /** Nothing is sent until a block is full, so an earlier failure can still get its own status. */
@@ -98,15 +141,19 @@ final class HttpExchange implements AutoCloseable {
     if (sizeBytes != UNKNOWN_SIZE) {
       HttpUtil.setContentLength(response, sizeBytes);
     }
+    writeBlocks(writer, this::writeChunk);
+  }
+
+  /** Passes each block of {@code writer} to {@code blockSink} once the previous one is sent. */
+  void writeBlocks(Route.ContentWriter writer, BlockSink blockSink) throws IOException {
+    sink = blockSink;
     writer.writeTo(new BlockStream());
-    awaitLastWrite();
-    writeBlock(true);
+    sendBlock(true);
   }
 
   /** Sends what the writer of {@link #sendContent} has written, and with that the status. */
   void flushContent() throws IOException {
-    awaitLastWrite();
-    writeBlock(false);
+    sendBlock(false);
   }
 
   /**
@@ -123,13 +170,15 @@ final class HttpExchange implements AutoCloseable {
     } else if (error.getCode() == ErrorCode.UNAUTHORIZED) {
       response.headers().set("WWW-Authenticate", "Bearer");
     }
+    writeChunk(Unpooled.wrappedBuffer(Json.encode(describeError(error))), true);
+  }
+
+  static ErrorResponse describeError(DeltaspanException error) {
     String message = error.getMessage();
     if (message.length() > MAX_MESSAGE_LENGTH) {
       message = message.substring(0, MAX_MESSAGE_LENGTH) + "...";
     }
-    releaseBlock();
-    block = Unpooled.wrappedBuffer(Json.encode(new ErrorResponse(error.getCode(), message)));
-    writeBlock(true);
+    return new ErrorResponse(error.getCode(), message);
   }
 
   /** Ends the exchange without blocking. */
@@ -138,15 +187,18 @@ final class HttpExchange implements AutoCloseable {
     close();
   }
 
-  private void awaitLastWrite() throws IOException {
-    if (lastWrite != null) {
-      connection.awaitWrite(lastWrite);
+  private void sendBlock(boolean isLast) throws IOException {
+    ChannelFuture write = lastWrite;
+    if (write != null) {
+      connection.awaitWrite(write);
     }
-  }
-
-  private void writeBlock(boolean isLast) {
     ByteBuf content = block == null ? Unpooled.EMPTY_BUFFER : block;
     block = null;
+    sink.sendBlock(content, isLast);
+  }
+
+  /** Sends and releases {@code content}, after the headers if it is the first. Does not block. */
+  synchronized void writeChunk(ByteBuf content, boolean isLast) {
     if (lastWrite == null) {
       if (affiliation.hasLeader() && affiliation.clusterId() != null) {
         response.headers().set(ClusterHeaders.CLUSTER_ID, affiliation.clusterId());
@@ -154,16 +206,15 @@ final class HttpExchange implements AutoCloseable {
           response.headers().set(ClusterHeaders.OTHER_CLUSTER, true);
         }
       }
-      boolean supportsChunks = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
       if (!HttpUtil.isContentLengthSet(response)) {
         if (isLast) {
           HttpUtil.setContentLength(response, content.readableBytes());
         } else {
-          HttpUtil.setTransferEncodingChunked(response, supportsChunks && !isHeadRequest());
+          HttpUtil.setTransferEncodingChunked(response, supportsChunks() && !isHeadRequest());
         }
       }
       HttpUtil.setKeepAlive(
-          response, supportsChunks && HttpUtil.isKeepAlive(head) && body.isRead());
+          response, supportsChunks() && HttpUtil.isKeepAlive(head) && body.isRead());
       var _ = connection.getChannel().write(response);
     }
     if (isHeadRequest()) {
@@ -174,7 +225,8 @@ final class HttpExchange implements AutoCloseable {
         connection
             .getChannel()
             .writeAndFlush(
-                isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content));
+                isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content))
+.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     isComplete = isLast;
   }
 
@@ -190,11 +242,12 @@ final class HttpExchange implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     releaseBlock();
     body.releaseContent();
-    if (isComplete && lastWrite != null) {
-      connection.finishRequest(lastWrite, HttpUtil.isKeepAlive(response), body.isRead());
+    ChannelFuture write = lastWrite;
+    if (isComplete && write != null) {
+      connection.finishRequest(write, HttpUtil.isKeepAlive(response), body.isRead());
     } else {
       connection.abort();
     }
@@ -217,8 +270,7 @@ final class HttpExchange implements AutoCloseable {
         block.writeBytes(bytes, offset, count);
         offset += count;
         if (block.maxWritableBytes() == 0) {
-          awaitLastWrite();
-          writeBlock(false);
+          sendBlock(false);
         }
       }
     }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.deltaspan.api.ErrorResponse;
 import io.deltaspan.api.Job;
+import io.deltaspan.api.ResponseEvent;
 import io.deltaspan.common.Json;
 import java.util.List;
 import java.util.Locale;
@@ -84,6 +85,9 @@ final class OpenApiDocument {
       addContent(success, JSON_TYPE, responseType);
     }
     operation.contentTypes().forEach(success.withObjectProperty("content")::putObject);
+    if (operation.isLongRead()) {
+      success.withObjectProperty("content").putObject(ResponseEvent.CONTENT_TYPE);
+    }
     responses.putObject("default").put("$ref", "#/components/responses/Error");
   }
 

@@ -1,12 +1,9 @@
 package io.deltaspan.server.http;
 
 import io.deltaspan.api.BodyLimit;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,7 +15,7 @@ final class RequestBody extends InputStream {
   private final HttpRequest head;
   private BodyLimit limit = BodyLimit.SMALL;
   private @Nullable HttpContent content;
-  private boolean hasLastContent;
+  private volatile boolean hasLastContent;
   private long readBytes;
 
   RequestBody(HttpConnection connection, HttpRequest head) {
@@ -38,7 +35,7 @@ final class RequestBody extends InputStream {
     return readBytes;
   }
 
-  /** Returns whether nothing of this request remains to be received. */
+  /** Returns whether nothing of this request remains to be received. Thread-safe. */
   boolean isRead() {
     return hasLastContent;
   }
@@ -56,11 +53,7 @@ final class RequestBody extends InputStream {
         return -1;
       }
       if (content == null && HttpUtil.is100ContinueExpected(head)) {
-        var _ =
-            connection
-                .getChannel()
-                .writeAndFlush(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        connection.sendContinue();
       }
       releaseContent();
       content = connection.takeContent();

@@ -49,6 +49,7 @@ public record ResultRoutes(
                 "getDistance",
                 "One distance; it is absent if the vertex is unreachable.")
             .withResponse(Distance.class)
+            .withSupervision()
             .withAdmission(distances::awaitTurn)
             .withConcurrencyLimit(8 * MAX_PATH_COUNT)
             .serve(this::readDistance),
@@ -58,6 +59,7 @@ public record ResultRoutes(
                 "getPath",
                 "The edges of a shortest path.")
             .withResponse(ShortestPath.class)
+            .withSupervision()
             .withAdmission(distances::awaitTurn)
             .withConcurrencyLimit(MAX_PATH_COUNT)
             .serve(this::tracePath),
@@ -68,16 +70,18 @@ public record ResultRoutes(
                 "exportResult",
                 "Streams rows of a result.")
             .withContent(TABLE_TYPES)
+            .withSupervision()
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
-                (request, export) -> streamRows(openJobRows(request), export)),
+                (request, export) -> streamRows(request, openJobRows(request), export)),
         declare(
                 READER,
                 "POST /v1/jobs/{job_id}/export-plan",
                 "planExport",
                 "The pieces of an export, for a parallel download.")
             .withResponse(ExportPlan.class)
+            .withSupervision()
             .serveJson(
                 ExportRequest.class,
                 BodyLimit.TARGETS,
@@ -88,6 +92,7 @@ public record ResultRoutes(
                 "exportPiece",
                 "One piece or batch of an export's plan, as a whole file.")
             .withContent(TABLE_TYPES)
+            .withSupervision()
             .serveJson(
                 ExportPiece.class,
                 BodyLimit.TARGETS,
@@ -98,6 +103,7 @@ public record ResultRoutes(
                 "exportOnServer",
                 "Starts or resumes an export to the nodes' export directory. Repeat it until the state is complete.")
             .withResponse(ServerExport.class)
+            .withSupervision()
             .serveJson(ServerExportRequest.class, BodyLimit.TARGETS, this::exportOnServer),
         declare(
                 READER,
@@ -105,6 +111,7 @@ public record ResultRoutes(
                 "exportSnapshot",
                 "Streams the edges of a snapshot, as a table that a load reads.")
             .withContent(TABLE_TYPES)
+            .withSupervision()
             .serveJson(ExportRequest.class, BodyLimit.SMALL, this::exportSnapshot),
         declare(
                 READER,
@@ -112,6 +119,7 @@ public record ResultRoutes(
                 "planSnapshotExport",
                 "The pieces of a snapshot's export, for a parallel download.")
             .withResponse(ExportPlan.class)
+            .withSupervision()
             .serveJson(ExportRequest.class, BodyLimit.SMALL, this::planSnapshotExport),
         declare(
                 READER,
@@ -119,6 +127,7 @@ public record ResultRoutes(
                 "exportSnapshotPiece",
                 "One piece of the plan of a snapshot's export, as a whole file.")
             .withContent(TABLE_TYPES)
+            .withSupervision()
             .serveJson(ExportPiece.class, BodyLimit.SMALL, this::exportSnapshotPiece),
         declare(
                 READER,
@@ -193,8 +202,9 @@ public record ResultRoutes(
     return jobRows.openRows(request.getPathParameter(), DecodedJobCache.REQUEST_TIMEOUT);
   }
 
-  private Route.StreamedContent streamRows(RowSource rows, ExportRequest export) {
+  private Route.StreamedContent streamRows(ApiRequest request, RowSource rows, ExportRequest export) {
     ExportPlan plan = rows.planExport(export);
+    plan.notes().forEach(request.getLongRead()::sendNote);
     return new Route.StreamedContent(
         getContentType(export),
         output -> new RowStreamer(jobRows.getResources()).writeExport(rows, plan, output));
@@ -206,7 +216,7 @@ public record ResultRoutes(
   }
 
   private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest body) {
-    return streamRows(edges.openRows(request.getPathParameter()), applySnapshotId(request, body));
+    return streamRows(request, edges.openRows(request.getPathParameter()), applySnapshotId(request, body));
   }
 
   private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {

@@ -41,6 +41,7 @@ public record Route(
    * @param query such as {@code required&[optional]}
    * @param responseType a record or an array of records, or null if the response is not JSON
    * @param contentTypes the response's other content types; with neither, the status is 204
+   * @param isLongRead whether a {@link LongRead} supervises the request
    */
   record Description(
       String operationId,
@@ -48,7 +49,8 @@ public record Route(
       String query,
       @Nullable Class<?> responseType,
       List<String> contentTypes,
-      boolean hasIdempotencyKey) {}
+      boolean hasIdempotencyKey,
+      boolean isLongRead) {}
 
   /** The body of a request: a record as JSON, or raw bytes if {@code type} is {@code byte[]}. */
   record Body(Class<?> type, BodyLimit limit) {}
@@ -109,6 +111,7 @@ public record Route(
     private @Nullable Class<?> responseType;
     private List<String> contentTypes = List.of();
     private boolean hasIdempotencyKey;
+    private boolean isLongRead;
     private Runnable admission = () -> {};
     private int concurrencyLimit = Integer.MAX_VALUE;
 
@@ -131,6 +134,12 @@ public record Route(
 
     Builder withIdempotencyKey() {
       hasIdempotencyKey = true;
+      return this;
+    }
+
+    /** For a request whose duration depends on the graph, and which may be interrupted. */
+    Builder withSupervision() {
+      isLongRead = true;
       return this;
     }
 
@@ -184,7 +193,7 @@ public record Route(
                   .replaceAll("\\{\\w+}", "([^/]+)")),
           role,
           new Description(
-              operationId, summary, parts[2], responseType, contentTypes, hasIdempotencyKey),
+              operationId, summary, parts[2], responseType, contentTypes, hasIdempotencyKey, isLongRead),
           body,
           admission,
           new Semaphore(concurrencyLimit, true),

@@ -20,6 +20,7 @@ final class SnapRoute {
             "The nearest vertex of each point, by great-circle distance; of equally near ones, the lowest id.")
         .withResponse(SnappedPoints.class)
         .withConcurrencyLimit(MAX_REQUEST_COUNT)
+        .withSupervision()
         .serveJson(
             SnapRequest.class,
             BodyLimit.POINTS,

@@ -1,0 +1,147 @@
+package io.deltaspan.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.deltaspan.api.ErrorResponse;
+import io.deltaspan.api.FlowRequest;
+import io.deltaspan.api.ResponseEvent;
+import io.deltaspan.common.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
+
+/** Responses whose status precedes their outcome. */
+class ResponseEventsTest {
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private final List<String> reports = new CopyOnWriteArrayList<>();
+
+  private OutputStream startEvents(HttpExchange exchange) throws IOException {
+    requestCount.incrementAndGet();
+    assertThat(exchange.getRequestHeaders().getFirst("Accept"))
+        .contains(ResponseEvent.CONTENT_TYPE);
+    exchange.getRequestBody().readAllBytes();
+    exchange.getResponseHeaders().set("Content-Type", ResponseEvent.CONTENT_TYPE);
+    exchange.sendResponseHeaders(200, 0);
+    OutputStream output = exchange.getResponseBody();
+    output.write(ResponseEvent.ofProgress(0.5).encodeLine());
+    output.write(ResponseEvent.ofNote("skipped").encodeLine());
+    output.write(ResponseEvent.ofContent(2, 4L, false).encodeLine());
+    output.write(new byte[] {'a', '\n'});
+    return output;
+  }
+
+  private static void writeLastPart(OutputStream output) throws IOException {
+    output.write(ResponseEvent.ofContent(2, 4L, true).encodeLine());
+    output.write(new byte[] {'b', '\n'});
+  }
+
+  private static void writeError(OutputStream output, ErrorCode code, boolean isHeapExhausted)
+      throws IOException {
+    output.write(
+        ResponseEvent.ofError(new ErrorResponse(code, "late"), isHeapExhausted).encodeLine());
+  }
+
+  private String exportFlows(StubNode node) throws IOException {
+    ByteArrayOutputStream table = new ByteArrayOutputStream();
+    ProgressListener listener =
+        new ProgressListener() {
+          @Override
+          public void reportProgress(String phase, double fraction) {
+            reports.add(phase + " " + fraction);
+          }
+
+          @Override
+          public void reportNote(String note) {
+            reports.add(note);
+          }
+        };
+    StubNode.createClient(node.getAddress())
+        .exportFlows("job-1", new FlowRequest("demands", "csv"), new byte[1], table, listener);
+    return table.toString(StandardCharsets.UTF_8);
+  }
+
+  private static FailoverTransport createTransport(StubNode node) {
+    return new FailoverTransport(
+        new ClientConfig(List.of(node.getAddress()), "token", null), Duration.ZERO, "user");
+  }
+
+  /** Without a code, the first response ends before its last event. */
+  @ParameterizedTest
+  @NullSource
+  @EnumSource(names = {"BUSY", "UNAVAILABLE"})
+  void repeatsARequestAfterATransientError(ErrorCode code) throws IOException {
+    StubNode.Handler handler =
+        exchange -> {
+          try (OutputStream output = startEvents(exchange)) {
+            if (requestCount.get() > 1) {
+              writeLastPart(output);
+            } else if (code != null) {
+              writeError(output, code, false);
+            }
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      assertThat(exportFlows(node)).isEqualTo("a\nb\n");
+      assertThat(reports).contains("flows 0.5").containsOnlyOnce("skipped");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATA_LOST, false, DATA_LOST, 1", "BUSY, true, INSUFFICIENT_CAPACITY, 2"})
+  void endsAtAFinalErrorOrTheSecondExhaustedHeap(
+      ErrorCode code, boolean isHeapExhausted, ErrorCode expectedCode, int expectedRequestCount)
+      throws IOException {
+    StubNode.Handler handler =
+        exchange -> {
+          try (OutputStream output = startEvents(exchange)) {
+            writeError(output, code, isHeapExhausted);
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      assertThatThrownBy(() -> exportFlows(node)).hasFieldOrPropertyWithValue("code", expectedCode);
+      assertThat(requestCount).hasValue(expectedRequestCount);
+    }
+  }
+
+  @Test
+  void readsASlowPiece() throws IOException {
+    StubNode.Handler handler =
+        exchange -> {
+          try (OutputStream output = startEvents(exchange)) {
+            writeLastPart(output);
+          }
+        };
+    try (StubNode node = new StubNode(handler)) {
+      PieceReader.Piece piece =
+          createTransport(node)
+              .send(
+                  new HttpCall<>(
+                      "GET", "/v1/piece", null, null, HttpCall.DATA_TIMEOUT, new PieceReader()));
+      assertThat(new String(piece.buffer(), 0, piece.sizeBytes(), StandardCharsets.UTF_8))
+          .isEqualTo("a\nb\n");
+    }
+  }
+
+  @Test
+  void doesNotCallANodeUnreachableThatAnswersProbes() throws IOException {
+    try (StubNode node = new StubNode(_ -> new CountDownLatch(1).await())) {
+      HttpCall<String> call =
+          new HttpCall<>("GET", "/v1/jobs", null, null, Duration.ofSeconds(5), _ -> "");
+      assertThatThrownBy(() -> createTransport(node).send(call))
+          .hasMessageContaining("is running, but did not answer this request in time");
+    }
+  }
+}

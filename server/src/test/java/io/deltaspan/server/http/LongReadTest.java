@@ -1,0 +1,158 @@
+package io.deltaspan.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.deltaspan.api.ResponseEvent;
+import io.deltaspan.common.DeltaspanException;
+import io.deltaspan.common.ErrorCode;
+import io.deltaspan.common.Futures;
+import io.deltaspan.control.ClusterAffiliation;
+import io.deltaspan.server.auth.Authenticator;
+import io.deltaspan.server.metrics.NodeMetrics;
+import io.deltaspan.transport.tls.ClusterCredentials;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Heartbeats, late errors and the end of abandoned work, on a raw socket. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LongReadTest {
+  private static final ClusterCredentials CREDENTIALS = ClusterCredentials.generate();
+  private static final String LAST_CHUNK = "\r\n0\r\n\r\n";
+
+  private final CountDownLatch started = new CountDownLatch(1);
+  private final CompletableFuture<Object> response = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> wasInterrupted = new CompletableFuture<>();
+  private final AtomicLong exhaustionCount = new AtomicLong(7);
+  private final Socket socket = new Socket();
+  private HttpListener server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    Route route =
+        Route.declarePublic("GET /read", "", "").withSupervision().serve(this::awaitResponse);
+    server =
+        new HttpListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null,
+            new HttpListener.Limits(1, 8, Duration.ofMinutes(5), Duration.ofMinutes(5)),
+            new ApiServer(
+                List.of(route),
+                new Authenticator(null, CREDENTIALS),
+                new NodeMetrics(null),
+                () -> ClusterAffiliation.NONE,
+                (_, _, _) -> {},
+                64 << 20,
+                exhaustionCount::get));
+  }
+
+  private Object awaitResponse(ApiRequest request) {
+    request.getLongRead().setProgress(0.25);
+    started.countDown();
+    try {
+      return Futures.awaitResult(response);
+    } finally {
+      wasInterrupted.complete(Thread.currentThread().isInterrupted());
+    }
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    socket.close();
+    server.close();
+  }
+
+  private void sendRequest(boolean acceptsEvents) throws IOException, InterruptedException {
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
+    String head =
+        "GET /read HTTP/1.1\r\nConnection: close\r\nAccept: %s*/*\r\n\r\n"
+            .formatted(acceptsEvents ? ResponseEvent.CONTENT_TYPE + ", " : "");
+    socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
+    started.await();
+  }
+
+  private String readUntil(String suffix) throws IOException {
+    StringBuilder text = new StringBuilder();
+    while (!text.toString().endsWith(suffix)) {
+      int value = socket.getInputStream().read();
+      assertThat(value).as("the byte after %s", text).isNotNegative();
+      text.append((char) value);
+    }
+    return text.toString();
+  }
+
+  private String readAll() throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+
+  @Test
+  void sendsHeartbeatsAndThenTheContent() throws Exception {
+    sendRequest(true);
+    assertThat(readUntil("{\"progress\":0.25}\n"))
+        .startsWith("HTTP/1.1 200")
+        .contains("Content-Type: " + ResponseEvent.CONTENT_TYPE);
+    readUntil("{\"progress\":0.25}\n");
+    response.complete(new Route.Content("text/csv", "rows".getBytes(StandardCharsets.UTF_8)));
+    assertThat(readAll())
+        .endsWith("{\"content_bytes\":4,\"total_bytes\":4,\"last\":true}\nrows" + LAST_CHUNK);
+  }
+
+  @Test
+  void keepsTheCodeOfAnErrorAfterContent() throws Exception {
+    response.complete(
+        new Route.StreamedContent(
+            "text/csv",
+            output -> {
+              output.write(new byte[1 << 20]);
+              throw new DeltaspanException(ErrorCode.DATA_LOST, "no copy");
+            }));
+    sendRequest(true);
+    assertThat(readAll())
+        .contains("{\"content_bytes\":131072}\n")
+        .endsWith("{\"error\":{\"code\":\"DATA_LOST\",\"message\":\"no copy\"}}\n" + LAST_CHUNK);
+  }
+
+  @Test
+  void answersAPlainClientThatHasOnlyClosedItsOutput() throws Exception {
+    sendRequest(false);
+    socket.shutdownOutput();
+    for (int count = 0; count < 3; count++) {
+      assertThat(readUntil("\r\n\r\n")).isEqualTo("HTTP/1.1 100 Continue\r\n\r\n");
+    }
+    response.completeExceptionally(new DeltaspanException(ErrorCode.DATA_LOST, "no copy"));
+    assertThat(readAll())
+        .contains("HTTP/1.1 500")
+        .endsWith("\r\n\r\n{\"code\":\"DATA_LOST\",\"message\":\"no copy\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptsTheRequestOfAClientThatHasGone(boolean acceptsEvents) throws Exception {
+    sendRequest(acceptsEvents);
+    socket.close();
+    assertThat(wasInterrupted.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheRequestWhenTheHeapIsExhausted(boolean acceptsEvents) throws Exception {
+    sendRequest(acceptsEvents);
+    exhaustionCount.incrementAndGet();
+    assertThat(readAll())
+        .contains("\"code\":\"BUSY\"", acceptsEvents ? "\"heap_exhausted\":true" : "HTTP/1.1 429");
+    assertThat(wasInterrupted.get()).isTrue();
+  }
+}
