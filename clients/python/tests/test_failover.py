@@ -53,6 +53,11 @@ def drop_response(_pid):
     raise ProtocolError("the response was dropped")
 
 
+def kill_and_drop_response(pid):
+    kill_process(pid)
+    drop_response(pid)
+
+
 @pytest.fixture
 def injector(client, monkeypatch):
     return FaultInjector(client, monkeypatch)
@@ -102,10 +107,6 @@ def test_downloads_survive_killed_nodes(result, injector, tmp_path):
     expected_table = rows.to_arrow()
     assert expected_table.num_rows == 5_000_000
     expected_bytes = rows.export_file(tmp_path / "expected.parquet").read_bytes()
-
-    def kill_and_drop_response(pid):
-        kill_process(pid)
-        drop_response(pid)
 
     injector.inject_fault("/export-piece", kill_and_drop_response)
     assert rows.to_arrow().equals(expected_table)
@@ -176,6 +177,6 @@ def test_flows_survive_the_loss_of_their_node(result, injector):
     pairs = [(source, vertex) for source in result.sources for vertex in range(3, 10_000, 50)]
     demands = pd.DataFrame(pairs, columns=["source", "vertex"]).assign(demand=1)
     expected = result.get_edge_flows(demands)
-    injector.inject_fault("/flows", kill_process)
+    injector.inject_fault("/flows", kill_and_drop_response)
     assert result.get_edge_flows(demands).equals(expected)
     assert sum("/flows" in path for path in injector.requests) > 1

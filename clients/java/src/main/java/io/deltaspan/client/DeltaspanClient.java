@@ -401,7 +401,12 @@ public final class DeltaspanClient {
   public ServerExport exportOnServer(
       String jobId, ServerExportRequest request, ProgressListener listener) {
     for (boolean isFirst = true; ; isFirst = false) {
-      ServerExport export = advanceServerExport(jobId, request.withStart(isFirst), POLL_DURATION, isFirst ? listener : ProgressListener.NONE);
+      ServerExport export =
+          advanceServerExport(
+              jobId,
+              request.withStart(isFirst),
+              POLL_DURATION,
+              isFirst ? listener : ProgressListener.NONE);
       export.notes().forEach(listener::reportNote);
       if (export.state().equals("complete")) {
         return export;
@@ -517,7 +522,8 @@ public final class DeltaspanClient {
               request.longitudes().subList(start, end),
               request.latitudes().subList(start, end),
               request.maxSnapDistance());
-      points.addAll(postWithProgress(path, batch, SnappedPoints.class, "snap", batchListener).points());
+      points.addAll(
+          postWithProgress(path, batch, SnappedPoints.class, "snap", batchListener).points());
     }
     return points;
   }

@@ -42,7 +42,10 @@ final class ExportDownloader {
     ExportPlan plan =
         transport.send(
             createCall(
-                "/export-plan", request, new ReportingReader<>(HttpCall.ResponseReader.decodeJson(ExportPlan.class), "plan", listener)));
+                "/export-plan",
+                request,
+                new ReportingReader<>(
+                    HttpCall.ResponseReader.decodeJson(ExportPlan.class), "plan", listener)));
     plan.notes().forEach(listener::reportNote);
     Map<Integer, List<String>> addressesOfCell = new HashMap<>();
     plan.cells().forEach(cell -> addressesOfCell.put(cell.cell(), cell.httpAddresses()));

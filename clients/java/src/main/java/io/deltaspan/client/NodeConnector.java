@@ -51,9 +51,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused process still accepts connections, and no fixed timeout separates it from a node that
  * is decoding a large cell. So while an attempt is pending, the node's health endpoint is probed,
- * and the attempt is abandoned when a probe times out and no response bytes arrive. The probe also tells whether the node is
- * working on the request. If it is not and no response bytes arrive, the connection has stalled:
- * the request is sent on another one too, and the first outcome counts.
+ * and the attempt is abandoned when a probe times out and no response bytes arrive. The probe also
+ * tells whether the node is working on the request. If it is not and no response bytes arrive, the
+ * connection has stalled: the request is sent on another one too, and the first outcome counts.
  */
 final class NodeConnector {
   private static final long PROBE_INTERVAL_MILLIS = 1000;
@@ -71,7 +71,9 @@ final class NodeConnector {
   /** The node answers probes, so it must not be reported as unreachable. */
   static final class LateResponseException extends IOException {
     LateResponseException(String address, SocketTimeoutException timeout) {
-      super("the node at " + address + " is running, but did not answer this request in time", timeout);
+      super(
+          "the node at " + address + " is running, but did not answer this request in time",
+          timeout);
     }
   }
 

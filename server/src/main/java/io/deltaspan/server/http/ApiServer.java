@@ -61,7 +61,14 @@ public final class ApiServer {
       Supplier<ClusterAffiliation> affiliationSupplier,
       RequestObserver observer,
       long memoryBytes) {
-    this(routes, authenticator, metrics, affiliationSupplier, observer, memoryBytes, new HeapMonitor()::countExhaustions);
+    this(
+        routes,
+        authenticator,
+        metrics,
+        affiliationSupplier,
+        observer,
+        memoryBytes,
+        new HeapMonitor()::countExhaustions);
   }
 
   ApiServer(
@@ -125,7 +132,13 @@ public final class ApiServer {
       if (match.matches() && route.method().equals(method)) {
         serveRequest(
             route,
-            new ApiRequest(exchange, new LongRead(exchange, exhaustionCounter), match, target.parameters(), authenticator, openExchanges));
+            new ApiRequest(
+                exchange,
+                new LongRead(exchange, exhaustionCounter),
+                match,
+                target.parameters(),
+                authenticator,
+                openExchanges));
         return;
       } else if (match.matches()) {
         otherMethods.add(route.method());
@@ -217,21 +230,26 @@ public final class ApiServer {
     }
   }
 
-  private static void sendResponse(HttpExchange exchange, LongRead longRead, Object response) throws IOException {
+  private static void sendResponse(HttpExchange exchange, LongRead longRead, Object response)
+      throws IOException {
     if (response instanceof Route.StreamedContent content) {
       if (exchange.getHead().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
         throw new DeltaspanException(
             ErrorCode.INVALID_INPUT,
             "this request needs HTTP/1.1, since HTTP/1.0 cannot tell a truncated response from a whole one; in nginx, set proxy_http_version 1.1");
       }
-      longRead.sendContent(content.contentType(), HttpExchange.UNKNOWN_SIZE, true, content.writer());
+      longRead.sendContent(
+          content.contentType(), HttpExchange.UNKNOWN_SIZE, true, content.writer());
     } else if (response instanceof Route.Content(String contentType, byte[] body)) {
       longRead.sendContent(contentType, body.length, false, output -> output.write(body));
     } else if (response.equals(Route.NO_CONTENT)) {
       exchange.sendNoContent();
     } else {
       longRead.sendContent(
-          "application/json", HttpExchange.UNKNOWN_SIZE, false, output -> writeJson(output, response));
+          "application/json",
+          HttpExchange.UNKNOWN_SIZE,
+          false,
+          output -> writeJson(output, response));
     }
   }
 

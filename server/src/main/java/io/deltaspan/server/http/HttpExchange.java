@@ -226,7 +226,7 @@ final class HttpExchange implements AutoCloseable {
             .getChannel()
             .writeAndFlush(
                 isLast ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content))
-.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     isComplete = isLast;
   }
 

@@ -112,7 +112,9 @@ final class LongRead {
     return new DeltaspanException(ErrorCode.BUSY, "this node is short of memory; retry later");
   }
 
-  /** Returns whether the heap was exhausted while the request ran, which {@code failure} may show. */
+  /**
+   * Returns whether the heap was exhausted while the request ran, which {@code failure} may show.
+   */
   synchronized boolean checkHeapExhausted(Throwable failure) {
     isHeapExhausted |= DeltaspanException.isOutOfMemory(failure);
     return isHeapExhausted;

@@ -202,7 +202,8 @@ public record ResultRoutes(
     return jobRows.openRows(request.getPathParameter(), DecodedJobCache.REQUEST_TIMEOUT);
   }
 
-  private Route.StreamedContent streamRows(ApiRequest request, RowSource rows, ExportRequest export) {
+  private Route.StreamedContent streamRows(
+      ApiRequest request, RowSource rows, ExportRequest export) {
     ExportPlan plan = rows.planExport(export);
     plan.notes().forEach(request.getLongRead()::sendNote);
     return new Route.StreamedContent(
@@ -216,7 +217,8 @@ public record ResultRoutes(
   }
 
   private Route.StreamedContent exportSnapshot(ApiRequest request, ExportRequest body) {
-    return streamRows(request, edges.openRows(request.getPathParameter()), applySnapshotId(request, body));
+    return streamRows(
+        request, edges.openRows(request.getPathParameter()), applySnapshotId(request, body));
   }
 
   private ExportPlan planSnapshotExport(ApiRequest request, ExportRequest body) {
