@@ -18,6 +18,8 @@ from graphs import create_grid_edges
 REPOSITORY = Path(__file__).parents[3]
 OSM_HEADING = "## From OpenStreetMap"
 CSV_RECIPES, OSM_RECIPE = (REPOSITORY / "docs/recipes.md").read_text().split(OSM_HEADING)
+README_SECTIONS = (REPOSITORY / "README.md").read_text().split("\n## ")
+FIRST_RUN = next(section for section in README_SECTIONS if section.startswith("A first run"))
 SIDE_LENGTH = 12
 ISLAND = 900
 DEPOTS = [0, 77, 143]
@@ -83,9 +85,10 @@ def run_recipes(cluster, directory, text):
 
 @pytest.fixture(scope="module")
 def directory(cluster, tmp_path_factory):
-    """The directory in which all recipes before ``OSM_HEADING`` have run."""
+    """The directory in which all recipes before ``OSM_HEADING`` have run, after the README."""
     directory = tmp_path_factory.mktemp("recipes")
     write_inputs(directory)
+    run_recipes(cluster, directory, re.sub("deltaspan cluster start.*", "", FIRST_RUN))
     assert "skipped the unknown source 4040" in run_recipes(cluster, directory, CSV_RECIPES)
     return directory
 

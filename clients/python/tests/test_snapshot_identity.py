@@ -127,12 +127,12 @@ def test_prune_measures_age_from_date_of_submitting_client(client, snapshot_name
     assert plan == deltaspan.PrunePlan(jobs=[], snapshots=[])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=deltaspan.ConflictError, reason="the digest depends on the record batches"
-)
-def test_accepts_an_equal_table_in_other_batches(client, snapshot_name):
-    ids = pa.array(range(300_000))
-    table = pa.table({"source": ids, "target": ids[::-1], "weight": ids})
+@pytest.mark.parametrize("id_type", [pa.int64(), pa.string(), pa.string_view()])
+def test_accepts_an_equal_table_in_other_batches(client, snapshot_name, id_type):
+    ids = pa.array(range(300_000)).cast(pa.string()).cast(id_type)
+    table = pa.table(
+        {"source": ids, "target": pa.concat_arrays([ids[1:], ids[:1]]), "weight": range(len(ids))}
+    )
     loaded = client.load_snapshot(snapshot_name, table, directed=True, if_absent=True)
     batches = pa.Table.from_batches(table.to_batches(65_537))
     repeated = client.load_snapshot(snapshot_name, batches, directed=True, if_absent=True)

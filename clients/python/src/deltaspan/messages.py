@@ -39,7 +39,7 @@ def _format_value(annotation: str, value: str) -> str | None:
     """Return None if ``value`` is the sentence's next word."""
     text = value.removeprefix("'").removesuffix("'")
     if annotation.startswith("Mapping") and re.search("[=,]", text):
-        entries = [entry.partition("=") for entry in text.split(",")]
+        entries = [entry.partition("=") for entry in re.split(r",(?=\w+=)", text)]
         names = {role: name for role, _, name in entries}
         literal = json.dumps(names if "=" in text else text.split(","), ensure_ascii=False)
         return literal.replace(': "-"', ": None")

@@ -17,6 +17,7 @@ from deltaspan import values
 from deltaspan.errors import InvalidInputError, VerificationError
 from deltaspan.flows import Demands, FlowRows
 from deltaspan.inputs import ArrowStream
+from deltaspan.loading import format_columns
 from deltaspan.models import Job, JobSummary, Priority, Snapshot
 from deltaspan.rows import Rows
 from deltaspan.session import Session
@@ -208,9 +209,8 @@ class SsspResult(_Result):
         ``demands`` is a table or a file of ``source, vertex, demand``; ``columns`` maps these roles
         to other names. The demand without a route is logged.
         """
-        entries = [f"{role}={name}" for role, name in (columns or {}).items()]
         options = {
-            "columns": ",".join(entries) or None,
+            "columns": json.dumps(format_columns(columns)) if columns else None,
             "skip_unknown_ids": skip_unknown_ids,
             "geometry": geometry,
             "skip_lines": skip_lines,
@@ -269,7 +269,7 @@ class SsspResult(_Result):
             "vertex": values.format_id("vertex", vertex),
         }
         if names := _list_names(sum_attributes):
-            pair["sum"] = ",".join(names)
+            pair["sum"] = json.dumps(names)
         path = f"{format_path('jobs', self.job_id, resource)}?{urlencode(pair, quote_via=quote)}"
         return json.loads(self._session.transport.fetch_path(path))
 

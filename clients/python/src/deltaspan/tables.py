@@ -78,9 +78,10 @@ def _write_batches(reader: pa.RecordBatchReader, path: Path, causes: dict[str, s
     with pq.ParquetWriter(
         path, empty.schema, compression="none", use_dictionary=False, write_statistics=False
     ) as writer:
-        for batches in _group_batches(converted):
-            for table in _split_table(pa.Table.from_batches(batches)):
-                writer.write_table(table, _ROW_GROUP_SIZE)
+        for group in _group_batches(converted):
+            for table in _split_table(group):
+                # The writer also ends a page by the chunks of its column.
+                writer.write_table(table.combine_chunks(), _ROW_GROUP_SIZE)
     causes.update(late_causes)
     return bool(late_causes)
 
@@ -89,17 +90,20 @@ def _create_reader(schema: pa.Schema, batches: Iterable[pa.RecordBatch]) -> pa.R
     return pa.RecordBatchReader.from_batches(schema, batches)
 
 
-def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[list[pa.RecordBatch]]:
-    """A row group per batch would make a stream of small batches slow to load."""
+def _group_batches(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
+    """Cut the rows by their number alone, so that equal tables have equal files and digests."""
     group, row_count = [], 0
     for batch in batches:
-        group.append(batch)
-        row_count += batch.num_rows
-        if row_count >= _ROW_GROUP_SIZE:
-            yield group
-            group, row_count = [], 0
-    if row_count > 0:
-        yield group
+        start = 0
+        while start < batch.num_rows:
+            group.append(batch.slice(start, _ROW_GROUP_SIZE - row_count))
+            start += group[-1].num_rows
+            row_count += group[-1].num_rows
+            if row_count == _ROW_GROUP_SIZE:
+                yield pa.Table.from_batches(group)
+                group, row_count = [], 0
+    if group:
+        yield pa.Table.from_batches(group)
 
 
 def _split_table(table: pa.Table, row_count: int = _ROW_GROUP_SIZE) -> Iterator[pa.Table]:

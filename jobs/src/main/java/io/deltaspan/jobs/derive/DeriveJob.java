@@ -281,7 +281,10 @@ public final class DeriveJob extends LoadJob {
         digester.computeFingerprint(),
         columnNames,
         new LoadDetail.Derivation(
-            context.getSnapshot().name(), result.maxEdgeId(), detail.normalizesIds()),
+            context.getSnapshot().name(),
+            result.maxEdgeId(),
+            detail.normalizesIds(),
+            context.getSnapshot().createdAtMillis()),
         result.schema(),
         result.columns());
   }

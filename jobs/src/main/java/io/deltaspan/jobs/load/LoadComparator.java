@@ -92,7 +92,7 @@ public record LoadComparator(
         Optional.ofNullable(request.baseId())
             .or(() -> control.findSnapshotId(base))
             .orElse(stored.baseId());
-    if (baseId != stored.baseId()) {
+    if (baseId != stored.baseId() && !isRestoredBase(base, baseId)) {
       throw createConflict(
           "was derived from another base with the name '%s' (its id was %d and is now %d)"
               .formatted(base, stored.baseId(), baseId));
@@ -107,6 +107,17 @@ public record LoadComparator(
           "was derived with other kinds of change: %s instead of %s"
               .formatted(stored.changes(), changes));
     }
+  }
+
+  /** A restore gives a snapshot a new id, and keeps its name and its time of creation. */
+  private boolean isRestoredBase(String name, long baseId) {
+    LoadDetail.Derivation derivation = LoadDetail.decode(snapshot).derivation();
+    if (derivation == null || control.findSnapshotId(name).filter(id -> id == baseId).isEmpty()) {
+      return false;
+    }
+    SnapshotRecord base = control.getSnapshot(name).requireId(baseId);
+    return base.restored()
+        && Objects.equals(derivation.baseCreatedAtMillis(), base.createdAtMillis());
   }
 
   /** Earlier releases kept the base's id and the changes only in the job that made the snapshot. */

@@ -53,8 +53,11 @@ public record LoadDetail(
    * @param base the name that its base had
    * @param maxEdgeId the largest id of an edge that it or one of its bases has had
    * @param normalizesIds whether the spellings of a vertex id are merged
+   * @param baseCreatedAtMillis with the name, identifies the base even after a restore has changed
+   *     its id; null up to release 0.3.0
    */
-  public record Derivation(String base, long maxEdgeId, boolean normalizesIds) {}
+  public record Derivation(
+      String base, long maxEdgeId, boolean normalizesIds, @Nullable Long baseCreatedAtMillis) {}
 
   public LoadDetail(
       SnapshotLayout layout,

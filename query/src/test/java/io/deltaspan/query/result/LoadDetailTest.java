@@ -49,7 +49,7 @@ class LoadDetailTest {
             List.of("columns: weight='km'; ignored: '" + name + "'"),
             null,
             Map.of(ColumnRole.WEIGHT, "km"),
-            base == null ? null : new LoadDetail.Derivation(base, 0, false),
+            base == null ? null : new LoadDetail.Derivation(base, 0, false, null),
             null);
     CommittedStage load =
         new CommittedStage(

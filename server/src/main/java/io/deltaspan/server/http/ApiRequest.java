@@ -12,8 +12,10 @@ import io.deltaspan.common.Role;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.query.result.DecodedJobCache;
 import io.deltaspan.server.auth.Authenticator;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -110,9 +112,24 @@ final class ApiRequest implements AutoCloseable {
                 new DeltaspanException(ErrorCode.INVALID_INPUT, "the query has no '" + name + "'"));
   }
 
-  /** Returns the comma-separated entries of the query parameter {@code name}, if it is present. */
+  /**
+   * Returns the entries of the query parameter {@code name}, if it is present. They are separated
+   * by commas, or a JSON array, whose entries may contain commas.
+   */
   List<String> getList(String name) {
-    return findQueryParameter(name).map(text -> List.of(text.split(",", -1))).orElse(List.of());
+    return findQueryParameter(name).map(text -> parseList(name, text)).orElse(List.of());
+  }
+
+  private static List<String> parseList(String name, String text) {
+    if (!text.startsWith("[\"")) {
+      return List.of(text.split(",", -1));
+    }
+    List<String> entries =
+        Arrays.asList(Json.decode(text.getBytes(StandardCharsets.UTF_8), String[].class));
+    if (entries.contains(null)) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, name + " must not contain null");
+    }
+    return List.copyOf(entries);
   }
 
   /** Returns the query parameter {@code name}, which is false by default. */

@@ -155,6 +155,7 @@ public final class ApiServer {
     LongRead longRead = request.getLongRead();
     long startNanos = System.nanoTime();
     ErrorCode errorCode = null;
+    Object response = null;
     try (request) {
       checkCluster(route, exchange);
       request.checkRole(route.role());
@@ -162,14 +163,16 @@ public final class ApiServer {
       if (route.role() != null) {
         request.checkQuery(route.listQueryNames());
       }
-      if (route.description().isLongRead()) {
-        longRead.startSupervision();
-      }
-      Object response = runHandler(route, request);
+      longRead.startSupervision(route.description().supervision());
+      response = runHandler(route, request);
       observer.observeRequest(route, request, response);
       sendResponse(exchange, longRead, response);
     } catch (IOException failure) {
       LOG.debug("the connection of {} failed", route.getName(), failure);
+      if (response == null) {
+        observer.observeRequest(
+            route, request, new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString()));
+      }
     } catch (RuntimeException | OutOfMemoryError failure) {
       DeltaspanException error =
           longRead.checkHeapExhausted(failure)

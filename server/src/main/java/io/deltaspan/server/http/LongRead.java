@@ -25,6 +25,13 @@ final class LongRead {
   private static final long CHECK_INTERVAL_MILLIS = 100;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  /** What a route's requests get. */
+  enum Supervision {
+    NONE,
+    HEARTBEATS,
+    INTERRUPTIBLE
+  }
+
   private enum State {
     /** Nothing is sent yet, and the client accepts events. */
     UNDECIDED,
@@ -43,6 +50,7 @@ final class LongRead {
   private @Nullable Future<?> timer;
   private long heartbeatNanos = System.nanoTime();
   private double progress;
+  private boolean isInterruptible;
   private boolean isHeapExhausted;
 
   /** {@code exhaustionCounter} is {@link HeapMonitor#countExhaustions}. */
@@ -51,8 +59,11 @@ final class LongRead {
     this.exhaustionCounter = exhaustionCounter;
   }
 
-  /** Without this call, the response is plain and the request is never interrupted. */
-  synchronized void startSupervision() {
+  synchronized void startSupervision(Supervision supervision) {
+    if (supervision == Supervision.NONE) {
+      return;
+    }
+    isInterruptible = supervision == Supervision.INTERRUPTIBLE;
     initialExhaustionCount = exhaustionCounter.getAsLong();
     state = exchange.acceptsType(ResponseEvent.CONTENT_TYPE) ? State.UNDECIDED : State.PLAIN;
     timer =
@@ -83,8 +94,8 @@ final class LongRead {
     if (timer == null) {
       return;
     }
-    isHeapExhausted |= exhaustionCounter.getAsLong() != initialExhaustionCount;
-    if (isHeapExhausted || !exchange.getChannel().isActive()) {
+    isHeapExhausted |= isInterruptible && exhaustionCounter.getAsLong() != initialExhaustionCount;
+    if (isHeapExhausted || (isInterruptible && !exchange.getChannel().isActive())) {
       thread.interrupt();
     }
     // A proxy stops forwarding the request's body once the response begins.

@@ -85,7 +85,7 @@ final class OpenApiDocument {
       addContent(success, JSON_TYPE, responseType);
     }
     operation.contentTypes().forEach(success.withObjectProperty("content")::putObject);
-    if (operation.isLongRead()) {
+    if (operation.supervision() != LongRead.Supervision.NONE) {
       success.withObjectProperty("content").putObject(ResponseEvent.CONTENT_TYPE);
     }
     responses.putObject("default").put("$ref", "#/components/responses/Error");

@@ -41,7 +41,6 @@ public record Route(
    * @param query such as {@code required&[optional]}
    * @param responseType a record or an array of records, or null if the response is not JSON
    * @param contentTypes the response's other content types; with neither, the status is 204
-   * @param isLongRead whether a {@link LongRead} supervises the request
    */
   record Description(
       String operationId,
@@ -50,7 +49,7 @@ public record Route(
       @Nullable Class<?> responseType,
       List<String> contentTypes,
       boolean hasIdempotencyKey,
-      boolean isLongRead) {}
+      LongRead.Supervision supervision) {}
 
   /** The body of a request: a record as JSON, or raw bytes if {@code type} is {@code byte[]}. */
   record Body(Class<?> type, BodyLimit limit) {}
@@ -111,7 +110,7 @@ public record Route(
     private @Nullable Class<?> responseType;
     private List<String> contentTypes = List.of();
     private boolean hasIdempotencyKey;
-    private boolean isLongRead;
+    private LongRead.Supervision supervision = LongRead.Supervision.NONE;
     private Runnable admission = () -> {};
     private int concurrencyLimit = Integer.MAX_VALUE;
 
@@ -139,7 +138,13 @@ public record Route(
 
     /** For a request whose duration depends on the graph, and which may be interrupted. */
     Builder withSupervision() {
-      isLongRead = true;
+      supervision = LongRead.Supervision.INTERRUPTIBLE;
+      return this;
+    }
+
+    /** Like {@link #withSupervision}, for a change, which must run to its outcome. */
+    Builder withHeartbeats() {
+      supervision = LongRead.Supervision.HEARTBEATS;
       return this;
     }
 
@@ -199,7 +204,7 @@ public record Route(
               responseType,
               contentTypes,
               hasIdempotencyKey,
-              isLongRead),
+              supervision),
           body,
           admission,
           new Semaphore(concurrencyLimit, true),

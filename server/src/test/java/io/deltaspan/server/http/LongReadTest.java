@@ -50,7 +50,11 @@ class LongReadTest {
             null,
             new HttpListener.Limits(1, 8, Duration.ofMinutes(5), Duration.ofMinutes(5)),
             new ApiServer(
-                List.of(route),
+                List.of(
+                    route,
+                    Route.declarePublic("GET /change", "", "")
+                        .withHeartbeats()
+                        .serve(this::awaitResponse)),
                 new Authenticator(null, CREDENTIALS),
                 new NodeMetrics(null),
                 () -> ClusterAffiliation.NONE,
@@ -76,10 +80,15 @@ class LongReadTest {
   }
 
   private void sendRequest(boolean acceptsEvents) throws IOException, InterruptedException {
+    sendRequest("/read", acceptsEvents);
+  }
+
+  private void sendRequest(String path, boolean acceptsEvents)
+      throws IOException, InterruptedException {
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
     String head =
-        "GET /read HTTP/1.1\r\nConnection: close\r\nAccept: %s*/*\r\n\r\n"
-            .formatted(acceptsEvents ? ResponseEvent.CONTENT_TYPE + ", " : "");
+        "GET %s HTTP/1.1\r\nConnection: close\r\nAccept: %s*/*\r\n\r\n"
+            .formatted(path, acceptsEvents ? ResponseEvent.CONTENT_TYPE + ", " : "");
     socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
     started.await();
   }
@@ -123,6 +132,17 @@ class LongReadTest {
     assertThat(readAll())
         .contains("{\"content_bytes\":131072}\n")
         .endsWith("{\"error\":{\"code\":\"DATA_LOST\",\"message\":\"no copy\"}}\n" + LAST_CHUNK);
+  }
+
+  @Test
+  void letsAChangeRunToItsOutcome() throws Exception {
+    sendRequest("/change", true);
+    exhaustionCount.incrementAndGet();
+    readUntil("{\"progress\":0.25}\n");
+    readUntil("{\"progress\":0.25}\n");
+    response.complete("done");
+    assertThat(readAll()).endsWith("\"done\"" + LAST_CHUNK);
+    assertThat(wasInterrupted.get()).isFalse();
   }
 
   @Test
