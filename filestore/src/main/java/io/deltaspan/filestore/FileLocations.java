@@ -9,12 +9,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stores that an operator has given a node, which serves only locations under them. */
-public record FileLocations(List<FileStore> importStores, @Nullable FileStore exportStore) {
-  /** Opens directories and {@code s3://} prefixes, without accessing them. */
+public record FileLocations(
+    List<FileStore> importStores,
+    @Nullable PooledFileStore exportStore,
+    List<PooledFileStore> backupStores) {
+  /**
+   * Opens directories and {@code s3://} prefixes, without accessing them. Loads read the import
+   * stores on their own workers; the backup stores are the export store and those, with pools.
+   */
   public static FileLocations open(List<String> importLocations, @Nullable String exportLocation) {
+    List<FileStore> importStores = importLocations.stream().map(FileLocations::openStore).toList();
+    PooledFileStore exportStore =
+        exportLocation == null ? null : new PooledFileStore(openStore(exportLocation));
     return new FileLocations(
-        importLocations.stream().map(FileLocations::openStore).toList(),
-        exportLocation == null ? null : openStore(exportLocation));
+        importStores,
+        exportStore,
+        Stream.concat(
+                Stream.ofNullable(exportStore), importStores.stream().map(PooledFileStore::new))
+            .toList());
   }
 
   private static FileStore openStore(String location) {
@@ -35,9 +47,9 @@ public record FileLocations(List<FileStore> importStores, @Nullable FileStore ex
     return segments;
   }
 
-  /** Returns the directory {@code location} of the export store, which it creates. */
+  /** Creates the directory {@code location} of the export store for a request, and returns it. */
   public FileStore createDirectory(String location) throws IOException {
-    FileStore store = exportStore;
+    FileStore store = exportStore == null ? null : exportStore.withRequestTimeout();
     String key = store == null ? null : findKey(store, location);
     if (store == null || key == null) {
       throw createRefusal(location, "--export-dir", Stream.ofNullable(store));
@@ -47,15 +59,13 @@ public record FileLocations(List<FileStore> importStores, @Nullable FileStore ex
   }
 
   /** Returns the directories that {@code location} may name, that of the export store first. */
-  public List<FileStore> openDirectories(String location) {
-    List<FileStore> stores =
-        Stream.concat(Stream.ofNullable(exportStore), importStores.stream()).toList();
-    List<FileStore> directories =
-        stores.stream()
+  public List<PooledFileStore> openDirectories(String location) {
+    List<PooledFileStore> directories =
+        backupStores.stream()
             .flatMap(store -> Stream.ofNullable(findKey(store, location)).map(store::openDirectory))
             .toList();
     if (directories.isEmpty()) {
-      throw createRefusal(location, "--export-dir or --import-dir", stores.stream());
+      throw createRefusal(location, "--export-dir or --import-dir", backupStores.stream());
     }
     return directories;
   }
@@ -77,7 +87,7 @@ public record FileLocations(List<FileStore> importStores, @Nullable FileStore ex
   }
 
   private static DeltaspanException createRefusal(
-      String location, String options, Stream<FileStore> stores) {
+      String location, String options, Stream<? extends FileStore> stores) {
     return new DeltaspanException(
         ErrorCode.INVALID_INPUT,
         "'%s' is not under the nodes' %s %s"

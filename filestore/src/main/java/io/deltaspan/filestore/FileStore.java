@@ -3,6 +3,7 @@ package io.deltaspan.filestore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,8 +13,8 @@ import java.util.Optional;
  * Thread-safe, and any call may block.
  *
  * <p>A <b>draft</b> collects the files of one prefix. A file system publishes them at once. Object
- * storage publishes one after the other, and last, in key order, those whose names start with an
- * underscore. So a writer adds such a manifest, and a portable reader trusts only that.
+ * storage publishes one after the other, and the manifests last, so a portable reader trusts only
+ * those.
  */
 public interface FileStore {
   /**
@@ -28,6 +29,11 @@ public interface FileStore {
     void writeContent(OutputStream output) throws IOException;
   }
 
+  /** Reads the content of a file. */
+  interface ContentReader<T> {
+    T readContent(InputStream input) throws IOException;
+  }
+
   /** Returns the path or URL of {@code key}, for users; that of the store if it is empty. */
   String getLocation(String key);
 
@@ -37,19 +43,26 @@ public interface FileStore {
   Optional<FileInfo> findFile(String key) throws IOException;
 
   /**
-   * Streams the stored bytes of {@code file} from {@code offset} on. Fails, at the latest when the
-   * stream is closed, if {@code file} is no longer the current version.
+   * Passes the stored bytes of {@code file} from {@code offset} on to {@code reader}. Fails if
+   * {@code file} is no longer the current version.
    */
-  InputStream openFile(FileInfo file, long offset) throws IOException;
+  <T> T readFile(FileInfo file, long offset, ContentReader<T> reader) throws IOException;
 
   /** Creates or replaces a file atomically and durably. After a failure, it is unchanged. */
   void writeFile(String key, ContentWriter writer) throws IOException;
+
+  /**
+   * Creates a small file unless it exists, and returns whether it has {@code content}. Of callers
+   * with different contents, in any processes, at most one gets true. On a file system, the file is
+   * incomplete during the call and after a crash.
+   */
+  boolean claimFile(String key, byte[] content) throws IOException;
 
   /** Does nothing if the file is absent. */
   void deleteFile(String key) throws IOException;
 
   /** Returns how many more bytes may be written. */
-  long getAvailableBytes();
+  long getAvailableBytes() throws IOException;
 
   /**
    * Returns the files below {@code prefix}, or all if that is empty. Writes may fail until {@link
@@ -63,6 +76,9 @@ public interface FileStore {
   /** Does nothing if the draft exists. {@code draftId} is one segment. */
   void createDraft(String draftId, String prefix) throws IOException;
 
+  /** Returns false from the start of the draft's deletion. */
+  boolean hasDraft(String draftId) throws IOException;
+
   /**
    * Returns the files of a draft. Those outside its prefix are private to it. Writes fail with
    * {@link java.nio.file.NoSuchFileException} unless the draft exists.
@@ -70,10 +86,13 @@ public interface FileStore {
   FileStore openDraft(String draftId);
 
   /**
-   * Makes the draft's files below {@code prefix} those of this store. The prefix must be unused,
-   * except by an interrupted call.
+   * Makes the draft's files below {@code prefix}, which are {@code partNames} and {@code
+   * manifestNames}, those of this store. The manifests appear in their order, and only beside all
+   * parts. The prefix must be unused, except by an interrupted call.
    */
-  void publishDraft(String draftId, String prefix) throws IOException;
+  void publishDraft(
+      String draftId, String prefix, List<String> partNames, List<String> manifestNames)
+      throws IOException;
 
   /** Deletes a draft, if it exists, with the files that it has not published. */
   void deleteDraft(String draftId) throws IOException;
@@ -82,14 +101,27 @@ public interface FileStore {
 
   /** Reads {@code length} bytes at {@code offset}, or fewer where the file ends. */
   default byte[] readRange(FileInfo file, long offset, int length) throws IOException {
-    try (InputStream input = openFile(file, offset)) {
-      return input.readNBytes(length);
-    }
+    return readFile(file, offset, input -> input.readNBytes(length));
   }
 
-  /** Returns the content of a small file. */
+  /** Returns the content of a small file, which another process may change or delete meanwhile. */
   default Optional<byte[]> findContent(String key) throws IOException {
-    FileInfo file = findFile(key).orElse(null);
-    return file == null ? Optional.empty() : Optional.of(readRange(file, 0, Integer.MAX_VALUE));
+    for (FileInfo file = findFile(key).orElse(null); file != null; ) {
+      try {
+        return Optional.of(readRange(file, 0, Integer.MAX_VALUE));
+      } catch (IOException failure) {
+        FileInfo current = findFile(key).orElse(null);
+        if (file.equals(current)) {
+          throw failure;
+        }
+        file = current;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether a small file exists, and has {@code content}. */
+  default boolean hasContent(String key, byte[] content) throws IOException {
+    return Arrays.equals(findContent(key).orElse(null), content);
   }
 }

@@ -9,9 +9,7 @@ import io.deltaspan.common.FileModes;
 import io.deltaspan.common.FileStatus;
 import io.deltaspan.common.PageCache;
 import java.io.File;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
@@ -92,21 +90,18 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
   }
 
   @Override
-  public InputStream openFile(FileInfo file, long offset) throws IOException {
+  public <T> T readFile(FileInfo file, long offset, ContentReader<T> reader) throws IOException {
     Path path = resolveKey(file.key());
     if (bypassesCache) {
       PageCache.evictFile(path);
     }
-    FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, NOFOLLOW_LINKS);
-    return new FilterInputStream(Channels.newInputStream(channel.position(offset))) {
-      @Override
-      public void close() throws IOException {
-        super.close();
-        if (!findFile(file.key()).equals(Optional.of(file))) {
-          throw new IOException(path + " changed while it was read");
-        }
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, NOFOLLOW_LINKS)) {
+      T result = reader.readContent(Channels.newInputStream(channel.position(offset)));
+      if (!findFile(file.key()).equals(Optional.of(file))) {
+        throw new IOException(path + " changed while it was read");
       }
-    };
+      return result;
+    }
   }
 
   /** The temporary file is in {@code root}, so that a published prefix never has one. */
@@ -115,16 +110,34 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
     Path file = resolveKey(key);
     Path temporary = root.resolve("." + UUID.randomUUID() + DurableFiles.TEMPORARY_SUFFIX);
     try {
-      try (FileChannel channel =
-          FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        FileModes.applyInheritedUmask(temporary);
-        writer.writeContent(Channels.newOutputStream(channel));
-        channel.force(false);
-      }
+      createFile(temporary, writer);
       movePath(temporary, file);
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  private static void createFile(Path file, ContentWriter writer) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      FileModes.applyInheritedUmask(file);
+      writer.writeContent(Channels.newOutputStream(channel));
+      channel.force(false);
+    }
+  }
+
+  /** A hard link would make the content atomic too, but many network file systems have none. */
+  @Override
+  public boolean claimFile(String key, byte[] content) throws IOException {
+    Path file = resolveKey(key);
+    createDirectory(getParent(file));
+    try {
+      createFile(file, output -> output.write(content));
+    } catch (FileAlreadyExistsException _) {
+      return hasContent(key, content);
+    }
+    DurableFiles.syncDirectory(getParent(file));
+    return true;
   }
 
   @Override
@@ -166,12 +179,19 @@ public record LocalFileStore(Path root, boolean bypassesCache) implements FileSt
   }
 
   @Override
+  public boolean hasDraft(String draftId) throws IOException {
+    return FileStatus.isDirectory(openDraft(draftId).root);
+  }
+
+  @Override
   public LocalFileStore openDraft(String draftId) {
     return new LocalFileStore(root.resolve(DRAFT_PREFIX + draftId), true);
   }
 
   @Override
-  public void publishDraft(String draftId, String prefix) throws IOException {
+  public void publishDraft(
+      String draftId, String prefix, List<String> partNames, List<String> manifestNames)
+      throws IOException {
     movePath(openDraft(draftId).resolveKey(prefix), resolveKey(prefix));
   }
 

@@ -5,21 +5,49 @@ import io.deltaspan.common.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Objects;
+import java.time.Duration;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.client.config.ClientOverrideConfiguration;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** One bucket, whose client is created at its first use. It gives the SDK's failures a meaning. */
 final class S3Bucket {
+  /** The object is not the version that a request requires, or exists although it must not. */
+  static final class PreconditionException extends IOException {
+    PreconditionException(String url) {
+      super(url + " changed while it was read");
+    }
+  }
+
+  private static final int REQUEST_TIMEOUT = 408;
   private static final int PRECONDITION_FAILED = 412;
-  private static final int NOT_FOUND = 404;
+  private static final int NOT_IMPLEMENTED = 501;
+
+  /** The errors with a status below 500 that a new attempt at the whole file can avoid. */
+  private static final Set<String> TRANSIENT_ERROR_CODES =
+      Set.of(
+          "BadDigest",
+          "ConditionalRequestConflict",
+          "ExpiredToken",
+          "IncompleteBody",
+          "NoSuchUpload",
+          "OperationAborted",
+          "RequestTimeout");
+
+  /** A socket has a timeout only for reads, so an upload to a silent server would never end. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(5);
 
   /** The SDK makes three, after which a whole multipart upload would be repeated. */
   private static final int DEFAULT_ATTEMPT_COUNT = 8;
@@ -27,6 +55,9 @@ final class S3Bucket {
   private final String name;
 
   private @Nullable S3Client client;
+
+  /** Once a request has been signed and sent, no failure of the client is one of its settings. */
+  private volatile boolean hasSentRequest;
 
   S3Bucket(String name) {
     this.name = name;
@@ -49,40 +80,69 @@ final class S3Bucket {
           S3Client.builder()
               .httpClientBuilder(UrlConnectionHttpClient.builder())
               .forcePathStyle(hasEndpoint);
-      if (System.getenv("AWS_MAX_ATTEMPTS") == null) {
-        builder.overrideConfiguration(
-            settings ->
-                settings.retryStrategy(retries -> retries.maxAttempts(DEFAULT_ATTEMPT_COUNT)));
-      }
+      builder.overrideConfiguration(this::configureRequests);
       client = builder.build();
     }
     return client;
   }
 
+  private void configureRequests(ClientOverrideConfiguration.Builder settings) {
+    settings
+        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+        .addExecutionInterceptor(new S3ReplyValidator())
+        .addExecutionInterceptor(
+            new ExecutionInterceptor() {
+              @Override
+              public void beforeTransmission(
+                  Context.BeforeTransmission context, ExecutionAttributes attributes) {
+                hasSentRequest = true;
+              }
+            });
+    settings.retryStrategy(
+        retries -> {
+          // The SDK does not repeat a request whose reply it cannot parse, such as a cut date.
+          retries.retryOnException(
+              failure -> hasSentRequest && failure.getClass() == SdkClientException.class);
+          if (System.getenv("AWS_MAX_ATTEMPTS") == null) {
+            retries.maxAttempts(DEFAULT_ATTEMPT_COUNT);
+          }
+        });
+  }
+
   /**
    * Runs {@code call}. A failure that outlasts the SDK's retries, but may pass, is {@code
-   * UNAVAILABLE}.
+   * UNAVAILABLE}. Only a missing object is a {@link NoSuchFileException}.
    */
   <T> T sendRequest(String objectKey, Function<S3Client, T> call) throws IOException {
     try {
       return call.apply(getClient());
     } catch (S3Exception failure) {
-      if (failure.statusCode() >= 500 || failure.isThrottlingException()) {
+      if (isTransient(failure)) {
         throw createUnavailable(objectKey, failure);
       }
-      throw switch (failure.statusCode()) {
-        case NOT_FOUND -> new NoSuchFileException(getUrl(objectKey), null, failure.getMessage());
-        case PRECONDITION_FAILED ->
-            new IOException(getUrl(objectKey) + " changed while it was read");
-        default -> new IOException(getUrl(objectKey) + ": " + failure.getMessage());
-      };
+      if (failure instanceof NoSuchKeyException) {
+        throw new NoSuchFileException(getUrl(objectKey), null, failure.getMessage());
+      }
+      throw failure.statusCode() == PRECONDITION_FAILED
+          ? new PreconditionException(getUrl(objectKey))
+          : new IOException(getUrl(objectKey) + ": " + failure.getMessage());
     } catch (SdkException | UncheckedIOException failure) {
-      if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-          .anyMatch(cause -> cause instanceof IOException || cause instanceof RetryableException)) {
+      if (hasSentRequest
+          && !(failure.getCause() instanceof S3ReplyValidator.IgnoredRangeException)) {
         throw createUnavailable(objectKey, failure);
       }
       throw new IOException(getUrl(objectKey) + ": " + failure.getMessage());
     }
+  }
+
+  private static boolean isTransient(S3Exception failure) {
+    AwsErrorDetails details = failure.awsErrorDetails();
+    String code = details == null ? null : details.errorCode();
+    int status = failure.statusCode();
+    return (status >= 500 && status != NOT_IMPLEMENTED)
+        || status == REQUEST_TIMEOUT
+        || failure.isThrottlingException()
+        || (code != null && TRANSIENT_ERROR_CODES.contains(code));
   }
 
   DeltaspanException createUnavailable(String objectKey, Exception cause) {

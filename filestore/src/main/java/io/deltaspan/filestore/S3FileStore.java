@@ -10,13 +10,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
@@ -31,8 +31,6 @@ public final class S3FileStore implements FileStore {
 
   /** A draft exists while it has this file. */
   private static final String DRAFT_MARKER = ".exists";
-
-  private static final int CONCURRENT_REQUEST_COUNT = 32;
 
   private final S3Bucket bucket;
 
@@ -129,17 +127,18 @@ public final class S3FileStore implements FileStore {
   }
 
   @Override
-  public InputStream openFile(FileInfo file, long offset) {
-    return new S3InputStream(
-        bucket, resolveKey(file.key()), file.version(), offset, file.sizeBytes());
+  public <T> T readFile(FileInfo file, long offset, ContentReader<T> reader) throws IOException {
+    try (InputStream input =
+        new S3InputStream(bucket, resolveKey(file.key()), file, offset, file.sizeBytes())) {
+      return reader.readContent(input);
+    }
   }
 
   @Override
   public byte[] readRange(FileInfo file, long offset, int length) throws IOException {
     byte[] bytes = new byte[Math.clamp(file.sizeBytes() - offset, 0, length)];
     try (InputStream input =
-        new S3InputStream(
-            bucket, resolveKey(file.key()), file.version(), offset, offset + bytes.length)) {
+        new S3InputStream(bucket, resolveKey(file.key()), file, offset, offset + bytes.length)) {
       input.readNBytes(bytes, 0, bytes.length);
     }
     return bytes;
@@ -154,6 +153,23 @@ public final class S3FileStore implements FileStore {
         throw new NoSuchFileException(getLocation(""));
       }
       output.commitObject();
+    }
+  }
+
+  @Override
+  public boolean claimFile(String key, byte[] content) throws IOException {
+    String objectKey = resolveKey(key);
+    try {
+      bucket.sendRequest(
+          objectKey,
+          client ->
+              client.putObject(
+                  put -> put.bucket(bucket.getName()).key(objectKey).ifNoneMatch("*"),
+                  RequestBody.fromBytes(content)));
+      return true;
+    } catch (S3Bucket.PreconditionException _) {
+      // The SDK may have repeated a request that had succeeded.
+      return hasContent(key, content);
     }
   }
 
@@ -189,37 +205,47 @@ public final class S3FileStore implements FileStore {
   }
 
   @Override
-  public void publishDraft(String draftId, String prefix) throws IOException {
-    S3FileStore draft = openDraft(draftId);
-    FileAction copy =
-        key ->
-            bucket.sendRequest(
-                resolveKey(key),
-                client ->
-                    client.copyObject(
-                        request ->
-                            request
-                                .sourceBucket(bucket.getName())
-                                .sourceKey(draft.resolveKey(key))
-                                .destinationBucket(bucket.getName())
-                                .destinationKey(resolveKey(key))));
-    List<FileInfo> files = draft.listFiles(prefix);
-    // A deletion removes the marker first, so the listing is whole.
-    if (draft.findFile(DRAFT_MARKER).isEmpty()) {
-      throw new NoSuchFileException(draft.getLocation(""));
+  public boolean hasDraft(String draftId) throws IOException {
+    return openDraft(draftId).findFile(DRAFT_MARKER).isPresent();
+  }
+
+  @Override
+  public void publishDraft(
+      String draftId, String prefix, List<String> partNames, List<String> manifestNames)
+      throws IOException {
+    S3FileStore source = openDraft(draftId).openDirectory(prefix);
+    S3FileStore target = openDirectory(prefix);
+    ParallelCalls.forEachItem(partNames, name -> target.copyFile(source, name));
+    Set<String> copiedNames =
+        target.listFiles("").stream().map(FileInfo::key).collect(Collectors.toSet());
+    if (!copiedNames.containsAll(partNames) || !hasDraft(draftId)) {
+      throw new DeltaspanException(
+          ErrorCode.UNAVAILABLE,
+          "files of " + getLocation(prefix) + " were deleted while they were published");
     }
-    Predicate<FileInfo> isManifest = file -> file.key().startsWith(prefix + "/_");
-    runConcurrently(files.stream().filter(isManifest.negate()).toList(), copy);
-    for (FileInfo manifest : files.stream().filter(isManifest).toList()) {
-      copy.run(manifest.key());
+    for (String name : manifestNames) {
+      target.copyFile(source, name);
     }
+  }
+
+  private void copyFile(S3FileStore source, String key) throws IOException {
+    bucket.sendRequest(
+        resolveKey(key),
+        client ->
+            client.copyObject(
+                request ->
+                    request
+                        .sourceBucket(bucket.getName())
+                        .sourceKey(source.resolveKey(key))
+                        .destinationBucket(bucket.getName())
+                        .destinationKey(resolveKey(key))));
   }
 
   @Override
   public void deleteDraft(String draftId) throws IOException {
     S3FileStore draft = openDraft(draftId);
     draft.deleteFile(DRAFT_MARKER);
-    runConcurrently(draft.listFiles(""), draft::deleteFile);
+    ParallelCalls.forEachItem(draft.listFiles(""), file -> draft.deleteFile(file.key()));
   }
 
   @Override
@@ -229,29 +255,5 @@ public final class S3FileStore implements FileStore {
         .flatMap(page -> page.commonPrefixes().stream())
         .map(draft -> draft.prefix().substring(keyPrefix.length()).replaceFirst("/$", ""))
         .toList();
-  }
-
-  private interface FileAction {
-    void run(String key) throws IOException;
-  }
-
-  private static void runConcurrently(List<FileInfo> files, FileAction action) throws IOException {
-    Function<FileInfo, Optional<IOException>> attempt =
-        file -> {
-          try {
-            action.run(file.key());
-            return Optional.empty();
-          } catch (IOException failure) {
-            return Optional.of(failure);
-          }
-        };
-    Optional<IOException> failure =
-        files.stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_REQUEST_COUNT, attempt))
-            .flatMap(Optional::stream)
-            .findFirst();
-    if (failure.isPresent()) {
-      throw failure.get();
-    }
   }
 }

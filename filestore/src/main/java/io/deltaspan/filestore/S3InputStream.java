@@ -4,9 +4,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 
 /**
  * A byte range of one version of an object. It continues after a cut connection, unlike the SDK.
@@ -17,15 +19,16 @@ final class S3InputStream extends InputStream {
 
   private final S3Bucket bucket;
   private final String objectKey;
-  private final String version;
+  private final FileStore.FileInfo file;
   private final long endOffset;
   private long offset;
-  private @Nullable ResponseInputStream<?> response;
+  private @Nullable ResponseInputStream<GetObjectResponse> response;
 
-  S3InputStream(S3Bucket bucket, String objectKey, String version, long offset, long endOffset) {
+  S3InputStream(
+      S3Bucket bucket, String objectKey, FileStore.FileInfo file, long offset, long endOffset) {
     this.bucket = bucket;
     this.objectKey = objectKey;
-    this.version = version;
+    this.file = file;
     this.offset = offset;
     this.endOffset = endOffset;
   }
@@ -42,21 +45,15 @@ final class S3InputStream extends InputStream {
       return length == 0 ? 0 : -1;
     }
     for (int failureCount = 1; ; failureCount++) {
+      boolean isNew = response == null;
       if (response == null) {
-        String range = "bytes=" + offset + "-" + (endOffset - 1);
-        response =
-            bucket.sendRequest(
-                objectKey,
-                client ->
-                    client.getObject(
-                        get ->
-                            get.bucket(bucket.getName())
-                                .key(objectKey)
-                                .ifMatch(version)
-                                .range(range)));
+        response = requestRange();
       }
       try {
-        int count = response.read(bytes, start, length);
+        if (isNew) {
+          requireListedSize(response.response());
+        }
+        int count = response.read(bytes, start, (int) Math.min(length, endOffset - offset));
         if (count < 0) {
           throw new EOFException("the response ended at byte " + offset);
         }
@@ -71,12 +68,37 @@ final class S3InputStream extends InputStream {
     }
   }
 
+  private ResponseInputStream<GetObjectResponse> requestRange() throws IOException {
+    String range = "bytes=" + offset + "-" + (endOffset - 1);
+    return bucket.sendRequest(
+        objectKey,
+        client ->
+            client.getObject(
+                get ->
+                    get.bucket(bucket.getName())
+                        .key(objectKey)
+                        .ifMatch(file.version())
+                        .range(range)));
+  }
+
+  /** The size of {@code file} may come from a reply to HEAD that was cut inside Content-Length. */
+  private void requireListedSize(GetObjectResponse reply) throws IOException {
+    String size =
+        reply.contentRange() != null
+            ? reply.contentRange().substring(reply.contentRange().indexOf('/') + 1)
+            : Objects.toString(reply.contentLength(), "*");
+    if (!size.equals("*") && !size.equals(String.valueOf(file.sizeBytes()))) {
+      throw new IOException(
+          "replies give its size as %d and as %s bytes".formatted(file.sizeBytes(), size));
+    }
+  }
+
   /** Keeps the connection only if the whole response has been read. */
   @Override
   public void close() throws IOException {
-    ResponseInputStream<?> open = response;
+    ResponseInputStream<GetObjectResponse> open = response;
     response = null;
-    if (open != null && offset < endOffset) {
+    if (open != null && (offset < endOffset || open.response().contentRange() == null)) {
       open.abort();
     } else if (open != null) {
       open.close();

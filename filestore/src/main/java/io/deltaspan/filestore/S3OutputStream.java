@@ -7,8 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** Writes one object, in parts unless it is small. It exists only after {@link #commitObject}. */
 final class S3OutputStream extends OutputStream {
@@ -57,6 +61,14 @@ final class S3OutputStream extends OutputStream {
         "application/octet-stream");
   }
 
+  /** If the SDK adds a checksum to each part, S3 expects the upload to name it and to list them. */
+  private static @Nullable ChecksumAlgorithm selectChecksum(S3Client client) {
+    return client.serviceClientConfiguration().requestChecksumCalculation()
+            == RequestChecksumCalculation.WHEN_REQUIRED
+        ? null
+        : ChecksumAlgorithm.CRC32;
+  }
+
   private void uploadPart() throws IOException {
     if (uploadId == null) {
       uploadId =
@@ -65,25 +77,33 @@ final class S3OutputStream extends OutputStream {
                   objectKey,
                   client ->
                       client.createMultipartUpload(
-                          create -> create.bucket(bucket.getName()).key(objectKey)))
+                          create ->
+                              create
+                                  .bucket(bucket.getName())
+                                  .key(objectKey)
+                                  .checksumAlgorithm(selectChecksum(client))))
               .uploadId();
     }
     int partNumber = parts.size() + 1;
-    String version =
-        bucket
-            .sendRequest(
-                objectKey,
-                client ->
-                    client.uploadPart(
-                        upload ->
-                            upload
-                                .bucket(bucket.getName())
-                                .key(objectKey)
-                                .uploadId(uploadId)
-                                .partNumber(partNumber),
-                        createBody()))
-            .eTag();
-    parts.add(CompletedPart.builder().partNumber(partNumber).eTag(version).build());
+    UploadPartResponse part =
+        bucket.sendRequest(
+            objectKey,
+            client ->
+                client.uploadPart(
+                    upload ->
+                        upload
+                            .bucket(bucket.getName())
+                            .key(objectKey)
+                            .uploadId(uploadId)
+                            .partNumber(partNumber)
+                            .checksumAlgorithm(selectChecksum(client)),
+                    createBody()));
+    parts.add(
+        CompletedPart.builder()
+            .partNumber(partNumber)
+            .eTag(part.eTag())
+            .checksumCRC32(part.checksumCRC32())
+            .build());
     bufferedBytes = 0;
   }
 

@@ -70,6 +70,14 @@ abstract class FileStoreContract {
     assertThatThrownBy(() -> getStore().readRange(second, 0, 3)).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void grantsAClaimToOneContent() throws IOException {
+    byte[] first = {1};
+    assertThat(getStore().claimFile("a/b", first)).isTrue();
+    assertThat(getStore().claimFile("a/b", new byte[] {2})).isFalse();
+    assertThat(getStore().claimFile("a/b", first)).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", ".", "..", "../a", "a/../b", "/a", "a/", "a//b"})
   void refusesInvalidKey(String key) {
@@ -84,7 +92,7 @@ abstract class FileStoreContract {
     writeText(getStore().openDraft("first"), "private", "note");
     getStore().createDraft("first", "a/b");
     assertThat(getStore().listDraftIds()).containsExactly("first");
-    getStore().publishDraft("first", "a/b");
+    getStore().publishDraft("first", "a/b", List.of("part"), List.of());
     getStore().deleteDraft("first");
     assertThat(getStore().listFiles("a")).extracting(FileInfo::key).containsExactly("a/b/part");
     assertThat(getStore().findFile("private")).isEmpty();
@@ -96,8 +104,10 @@ abstract class FileStoreContract {
     getStore().createDraft("first", "a");
     FileStore draft = getStore().openDraft("first");
     writeText(draft, "a/part", "rows");
+    assertThat(getStore().hasDraft("first")).isTrue();
     getStore().deleteDraft("first");
     getStore().deleteDraft("first");
+    assertThat(getStore().hasDraft("first")).isFalse();
     assertThatThrownBy(() -> writeText(draft, "a/part", "rows"))
         .isInstanceOf(NoSuchFileException.class);
     assertThat(getStore().listFiles("a")).isEmpty();

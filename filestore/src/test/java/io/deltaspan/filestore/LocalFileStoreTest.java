@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,8 @@ class LocalFileStoreTest extends FileStoreContract {
     writeText(getStore().openDraft("first"), "a/part", "rows");
     assertThat(root.resolve("a")).doesNotExist();
     FileStore.FileInfo other = writeText(getStore(), "a/other", "kept");
-    assertThatThrownBy(() -> getStore().publishDraft("first", "a")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> getStore().publishDraft("first", "a", List.of("part"), List.of()))
+        .isInstanceOf(IOException.class);
     assertThat(getStore().listFiles("a")).containsExactly(other);
   }
 

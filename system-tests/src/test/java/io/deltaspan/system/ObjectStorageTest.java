@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(300)
 class ObjectStorageTest {
-  private static final String SHARED_URL = S3Server.BUCKET_URL + "/shared";
+  static final String SHARED_URL = S3Server.BUCKET_URL + "/shared";
 
   @Test
   void movesDataThroughObjectStorage(@TempDir Path directory) throws Exception {
@@ -28,7 +28,7 @@ class ObjectStorageTest {
     TemporaryCluster.deleteRecursively(dataDirectory);
     try (S3Server server = new S3Server(directory);
         ProcessCluster cluster = new ProcessCluster(dataDirectory)) {
-      startNodes(server, dataDirectory);
+      startNodes(server, dataDirectory, 3, 1);
       StringBuilder edges = new StringBuilder("edge_id,source,target,weight\n");
       for (int vertex = 0; vertex < 300_000; vertex++) {
         edges.append("%d,%d,%d,%d\n".formatted(vertex, vertex, vertex + 1, 1 + vertex % 7));
@@ -121,7 +121,8 @@ class ObjectStorageTest {
   }
 
   /** The nodes inherit the SDK's settings from the environment of the launcher. */
-  private static void startNodes(S3Server server, Path dataDirectory) throws Exception {
+  static void startNodes(S3Server server, Path dataDirectory, int nodeCount, int faultTolerance)
+      throws Exception {
     ProcessBuilder launcher =
         new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
@@ -129,8 +130,8 @@ class ObjectStorageTest {
             "cluster",
             "start",
             "--data-dir=" + dataDirectory,
-            "--nodes=3",
-            "--fault-tolerance=1",
+            "--nodes=" + nodeCount,
+            "--fault-tolerance=" + faultTolerance,
             "--threads-per-node=1",
             "--memory-per-node=400m",
             "--import-dir=" + SHARED_URL,

@@ -223,12 +223,29 @@ class ServerExportTest {
 
   @Test
   void laterTokenOwnsExportOnlyIfItInherits() throws Exception {
-    Path config =
-        cluster.getImportDirectory().resolveSibling(ProcessCluster.createName() + ".json");
-    cluster.run("token", "create", name, "--output", config).requireSuccess();
-    createInterruptedExport(new DeltaspanClient(ClientConfig.read(config)));
+    createInterruptedExport(new DeltaspanClient(ClientConfig.read(createToken(name))));
     cancelWithNewToken(false).requireFailure(2, name + "~revoked");
     cancelWithNewToken(true).requireSuccess();
+  }
+
+  @Test
+  void resumesAnExportOnlyForItsOwnerOrAnAdministrator() throws Exception {
+    DeltaspanClient owner = new DeltaspanClient(ClientConfig.read(createToken(name + "-ada")));
+    DeltaspanClient other = new DeltaspanClient(ClientConfig.read(createToken(name + "-bob")));
+    Path draft = createInterruptedExport(owner);
+    assertThatThrownBy(() -> other.exportOnServer(jobId, request, ProgressListener.NONE))
+        .hasMessageContaining("belongs to " + name + "-ada");
+    assertThatThrownBy(() -> owner.exportOnServer(jobId, request, ProgressListener.NONE))
+        .hasMessageContaining("cannot write");
+    assertThat(findExport().user()).isEqualTo(name + "-ada");
+    Files.delete(draft.resolve("_manifest.json"));
+    assertThat(client.exportOnServer(jobId, request, ProgressListener.NONE).partCount()).isOne();
+  }
+
+  private Path createToken(String user) {
+    Path config = cluster.getImportDirectory().resolveSibling(user + ".json");
+    cluster.run("token", "create", user, "--output", config).requireSuccess();
+    return config;
   }
 
   private CommandResult cancelWithNewToken(boolean inherit) {

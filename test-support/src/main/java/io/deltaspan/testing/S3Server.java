@@ -17,11 +17,19 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A MinIO server on loopback with one bucket, behind a proxy that can throttle and cut connections.
+ * A MinIO server on loopback with one bucket, behind a proxy that can throttle and cut connections,
+ * or let a test answer each request.
  */
 public final class S3Server implements AutoCloseable {
+  /** Answers the requests of the proxy, concurrently. */
+  public interface Interceptor {
+    /** Returns the bytes that the client receives before the connection ends. */
+    byte[] answerRequest(S3Request request) throws IOException, InterruptedException;
+  }
+
   public static final String BUCKET_URL = "s3://bucket";
   public static final String ACCESS_KEY = "test-access-key";
   public static final String SECRET_KEY = "test-secret-key";
@@ -38,6 +46,7 @@ public final class S3Server implements AutoCloseable {
   private final AtomicInteger throttledCount = new AtomicInteger();
   private final AtomicInteger cutCount = new AtomicInteger();
   private volatile boolean injectsFaults;
+  private volatile @Nullable Interceptor interceptor;
 
   /** Configures the SDK of this process. Skips the test unless {@code minio} is on the path. */
   public S3Server(Path directory) throws IOException {
@@ -142,7 +151,18 @@ public final class S3Server implements AutoCloseable {
    * From now on throttles one of four connections, and cuts another after 100 kB in one direction.
    */
   public void injectFaults(boolean isEnabled) throws IOException {
+    interceptor = null;
     injectsFaults = isEnabled;
+    closeConnections();
+  }
+
+  /** Passes all further requests to {@code newInterceptor}, until {@link #injectFaults}. */
+  public void interceptRequests(Interceptor newInterceptor) throws IOException {
+    interceptor = newInterceptor;
+    closeConnections();
+  }
+
+  private void closeConnections() throws IOException {
     for (Socket connection : connections) {
       connection.close();
     }
@@ -161,10 +181,22 @@ public final class S3Server implements AutoCloseable {
       for (int index = 0; ; index++) {
         Socket client = proxy.accept();
         int faultIndex = injectsFaults ? index % 4 : -1;
-        Thread.startVirtualThread(() -> serveConnection(client, faultIndex));
+        Interceptor current = interceptor;
+        Thread.startVirtualThread(
+            current == null
+                ? () -> serveConnection(client, faultIndex)
+                : () -> serveRequest(client, current));
       }
     } catch (IOException _) {
       // The server was closed.
+    }
+  }
+
+  private void serveRequest(Socket client, Interceptor current) {
+    try (client) {
+      client.getOutputStream().write(current.answerRequest(new S3Request(client, serverPort)));
+    } catch (IOException | InterruptedException _) {
+      // One side has closed the connection.
     }
   }
 

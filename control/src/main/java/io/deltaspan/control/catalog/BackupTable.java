@@ -16,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  * being deleted, or from a backup to the catalog, which its last commit adds at once.
  */
 final class BackupTable {
-  /** The serialized table. */
+  /** The serialized table. That of 0.3.0 has no {@code backupIdsByJob}. */
   record Image(
       Map<String, CatalogContents> capturedByJob,
-      Map<String, Map<Integer, CatalogContents>> pagesByJob) {}
+      Map<String, Map<Integer, CatalogContents>> pagesByJob,
+      @Nullable Map<String, String> backupIdsByJob) {}
 
   private final ArtifactTable artifacts;
   private final SnapshotTable snapshots;
   private final JobIndex jobs;
   private final Map<String, CatalogContents> capturedByJob = new TreeMap<>();
+  private final Map<String, String> backupIdsByJob = new TreeMap<>();
   private final Map<String, Map<Integer, CatalogContents>> pagesByJob = new TreeMap<>();
 
   BackupTable(ArtifactTable artifacts, SnapshotTable snapshots, JobIndex jobs) {
@@ -44,10 +46,16 @@ final class BackupTable {
       contents.listOwnedIds().forEach(artifacts::retain);
       capturedByJob.put(command.jobId(), contents);
     }
+    if (command.backupId() != null && capturedByJob.containsKey(command.jobId())) {
+      backupIdsByJob.putIfAbsent(command.jobId(), command.backupId());
+    }
   }
 
-  Optional<CatalogContents> findCaptured(String jobId) {
-    return Optional.ofNullable(capturedByJob.get(jobId));
+  Optional<CapturedBackup> findCaptured(String jobId) {
+    return Optional.ofNullable(backupIdsByJob.get(jobId))
+        .map(
+            backupId ->
+                new CapturedBackup(backupId, Objects.requireNonNull(capturedByJob.get(jobId))));
   }
 
   void addPage(Command.AddRestoredPage command) {
@@ -102,6 +110,7 @@ final class BackupTable {
   }
 
   void releaseEndedJobs() {
+    backupIdsByJob.keySet().removeIf(jobId -> !jobs.isUnfinished(jobId));
     pagesByJob.keySet().removeIf(jobId -> !jobs.isUnfinished(jobId));
     for (String jobId : List.copyOf(capturedByJob.keySet())) {
       if (!jobs.isUnfinished(jobId)) {
@@ -118,12 +127,16 @@ final class BackupTable {
     pages.replaceAll((_, jobPages) -> new TreeMap<>(jobPages));
     return capturedByJob.isEmpty() && pages.isEmpty()
         ? null
-        : new Image(new TreeMap<>(capturedByJob), pages);
+        : new Image(
+            new TreeMap<>(capturedByJob),
+            pages,
+            backupIdsByJob.isEmpty() ? null : new TreeMap<>(backupIdsByJob));
   }
 
   void restoreImage(@Nullable Image image) {
     if (image != null) {
       capturedByJob.putAll(image.capturedByJob());
+      backupIdsByJob.putAll(Objects.requireNonNullElse(image.backupIdsByJob(), Map.of()));
       image.pagesByJob().forEach((jobId, pages) -> pagesByJob.put(jobId, new TreeMap<>(pages)));
     }
   }

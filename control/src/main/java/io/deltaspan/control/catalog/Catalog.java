@@ -404,8 +404,15 @@ public final class Catalog implements ReplicatedState {
   }
 
   /** Returns what {@link Command.CaptureContents} has fixed for an unfinished job. */
-  public synchronized Optional<CatalogContents> findCapturedContents(String jobId) {
-    return backups.findCaptured(jobId);
+  public synchronized Optional<CapturedBackup> findCapturedBackup(String jobId) {
+    // Another cluster does not know which dates of this one are uncertain.
+    return backups
+        .findCaptured(jobId)
+        .map(
+            backup ->
+                new CapturedBackup(
+                    backup.backupId(),
+                    backup.contents().mapRecords(this::completeDates, this::completeDates)));
   }
 
   /** Fails with {@code CONFLICT} if a snapshot or an unfinished load has one of their names. */

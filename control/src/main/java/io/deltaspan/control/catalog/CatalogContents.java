@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -77,6 +78,26 @@ public record CatalogContents(
         new CatalogContents(List.copyOf(selected.values()), selectedJobs, List.of());
     return new CatalogContents(
         owners.snapshots, selectedJobs, selectArtifacts(owners.listOwnedIds()));
+  }
+
+  CatalogContents mapRecords(
+      UnaryOperator<SnapshotRecord> snapshotMapper, UnaryOperator<JobStatus> jobMapper) {
+    return new CatalogContents(
+        snapshots.stream().map(snapshotMapper).toList(),
+        jobs.stream()
+            .map(
+                job ->
+                    new JobEntry(
+                        jobMapper.apply(job.status()),
+                        job.keyDigest(),
+                        job.details(),
+                        job.detailsId(),
+                        job.stage(),
+                        job.stepAttemptCount(),
+                        job.waits(),
+                        job.backoff()))
+            .toList(),
+        artifacts);
   }
 
   public Stream<Long> streamSnapshotArtifactIds() {

@@ -167,8 +167,13 @@ public sealed interface Command {
 
   record DetailsBlob(String jobId, long artifactId, byte[] summary, ArtifactCommit artifact) {}
 
-  /** Fixes what an unfinished job backs up, unless that is fixed: these snapshots, or all. */
-  record CaptureContents(String jobId, List<String> snapshotNames) implements Command {}
+  /**
+   * Fixes what an unfinished job backs up, unless that is fixed: these snapshots, or all.
+   *
+   * @param backupId is fixed too, unless the job has one; null in the entries of 0.3.0
+   */
+  record CaptureContents(String jobId, List<String> snapshotNames, @Nullable String backupId)
+      implements Command {}
 
   /** Sets one page of what an unfinished job restores, with the ids of the job's artifacts. */
   record AddRestoredPage(String jobId, int pageIndex, CatalogContents page) implements Command {}

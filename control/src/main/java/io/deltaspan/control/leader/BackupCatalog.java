@@ -4,15 +4,19 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.catalog.ArtifactEntry;
+import io.deltaspan.control.catalog.CapturedBackup;
 import io.deltaspan.control.catalog.Catalog;
 import io.deltaspan.control.catalog.CatalogContents;
 import io.deltaspan.control.catalog.Command;
+import io.deltaspan.control.catalog.JobEntry;
 import io.deltaspan.control.membership.Membership;
+import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.repair.CopyConfirmer;
 import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.control.term.LeaderContext;
 import io.deltaspan.storage.PlacementTable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -21,14 +25,28 @@ public record BackupCatalog(LeaderContext context, Membership membership, CopyCo
   /** A page ends with the entry whose JSON reaches this size. */
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
-  /** Returns the same contents for every call of a job, and keeps their artifacts until it ends. */
-  public CatalogContents captureContents(String jobId, List<String> snapshotNames) {
-    if (context.catalog().findCapturedContents(jobId).isEmpty()) {
-      context.commitCommand(new Command.CaptureContents(jobId, snapshotNames));
-    }
+  /** Returns the jobs of {@code job}'s kind up to it that lack a capture, the earliest first. */
+  public List<JobRecord> listUnstartedJobs(JobRecord job) {
+    return context.catalog().listUnfinishedJobs().stream()
+        .filter(entry -> entry.status().kind() == job.status().kind())
+        .filter(entry -> entry.status().jobNumber() <= job.status().jobNumber())
+        .filter(entry -> context.catalog().findCapturedBackup(entry.status().jobId()).isEmpty())
+        .sorted(Comparator.comparingLong(entry -> entry.status().jobNumber()))
+        .map(JobEntry::job)
+        .toList();
+  }
+
+  /**
+   * Fixes a job's contents and id, unless they are fixed, and keeps their artifacts until it ends.
+   */
+  public void captureContents(String jobId, List<String> snapshotNames, String backupId) {
+    context.commitCommand(new Command.CaptureContents(jobId, snapshotNames, backupId));
+  }
+
+  public CapturedBackup getCapturedBackup(String jobId) {
     return context
         .catalog()
-        .findCapturedContents(jobId)
+        .findCapturedBackup(jobId)
         .orElseThrow(() -> new DeltaspanException(ErrorCode.UNAVAILABLE, jobId + " has ended"));
   }
 

@@ -91,12 +91,20 @@ class CatalogTest {
   @Test
   void keepsTheCapturedContentsOfABackupUntilItsJobEnds() {
     long snapshotId = loadSnapshot("roads", null).load().artifactId();
+    long expectedMillis = catalog.listSnapshots("", 1).getFirst().clientTimeMillis();
     String jobId = submitJob(createBackupRequest(JobKind.Output.BACKUP));
-    apply(new Command.CaptureContents(jobId, List.of()));
+    apply(new Command.CaptureContents(jobId, List.of(), "first"));
     apply(new Command.DeleteSnapshot("deletion", "roads"));
     loadSnapshot("later", null);
-    apply(new Command.CaptureContents(jobId, List.of()));
-    assertThat(catalog.findCapturedContents(jobId).orElseThrow().snapshots())
+    apply(new Command.CaptureContents(jobId, List.of(), "second"));
+    CapturedBackup backup = catalog.findCapturedBackup(jobId).orElseThrow();
+    assertThat(backup.backupId()).isEqualTo("first");
+    // The load has no client's date, so the backup gets the latest date that it can have.
+    assertThat(backup.contents().snapshots().getFirst().clientTimeMillis())
+        .isEqualTo(expectedMillis)
+        .isPositive();
+    assertThat(backup.contents().jobs().getFirst().status().clientTimeMillis()).isPositive();
+    assertThat(backup.contents().snapshots())
         .extracting(SnapshotRecord::name)
         .containsExactly("roads");
     assertThat(catalog.hasTombstone(snapshotId)).isFalse();

@@ -1,5 +1,7 @@
 package io.deltaspan.ingest.input;
 
+import static io.deltaspan.tables.values.InvalidRowException.createError;
+
 import io.deltaspan.filestore.FileLocations;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.S3FileStore;
@@ -43,9 +45,7 @@ final class ImportedObjects implements FileTree {
         continue;
       }
       Path path = toPath(store.getLocation(key));
-      FileStore.FileInfo object =
-          key.isEmpty() || name.endsWith("/") ? null : store.findFile(key).orElse(null);
-      List<FileStore.FileInfo> files = object != null ? List.of(object) : store.listFiles(key);
+      List<FileStore.FileInfo> files = listObjects(store, key, name.endsWith("/"));
       for (FileStore.FileInfo file : files) {
         Path entry = toPath(store.getLocation(file.key()));
         versionsByPath.put(entry, new Version(store.getLocation(""), file));
@@ -55,6 +55,7 @@ final class ImportedObjects implements FileTree {
               .add(String.valueOf(entry.getFileName()));
         }
       }
+      requireDistinctNames(store, files);
       if (!files.isEmpty()) {
         return Optional.of(path);
       }
@@ -62,14 +63,39 @@ final class ImportedObjects implements FileTree {
     return Optional.empty();
   }
 
+  /** Some tools mark a directory by an empty object with its name, which hides no parts. */
+  private static List<FileStore.FileInfo> listObjects(
+      S3FileStore store, String key, boolean isPrefix) throws IOException {
+    FileStore.FileInfo object = key.isEmpty() || isPrefix ? null : store.findFile(key).orElse(null);
+    if (object != null && object.sizeBytes() > 0) {
+      return List.of(object);
+    }
+    List<FileStore.FileInfo> files = store.listFiles(key);
+    return object != null && files.isEmpty() ? List.of(object) : files;
+  }
+
+  /** A path is a file or a directory, so the rows of an object that is both would be skipped. */
+  private void requireDistinctNames(S3FileStore store, List<FileStore.FileInfo> files) {
+    for (FileStore.FileInfo file : files) {
+      String url = store.getLocation(file.key());
+      if (file.sizeBytes() > 0 && isDirectory(toPath(url))) {
+        throw createError(
+            "cannot import " + url + ": it is both an object and a prefix; rename one");
+      }
+    }
+  }
+
   /** Returns the version of a file that {@link #findPath} has listed. */
   Version getVersion(Path file) {
     return Objects.requireNonNull(versionsByPath.get(file));
   }
 
-  /** A directory above the import stores is empty. */
+  /**
+   * A directory above the import stores is empty. One inside them must be readable, since it may
+   * hold the log of a table of which the load names a part.
+   */
   @Override
-  public List<String> listNames(Path directory) throws IOException {
+  public List<String> listNames(Path directory) {
     Set<String> listed = namesByDirectory.get(directory);
     if (listed != null || isDirectory(directory.getParent())) {
       return listed == null ? List.of() : List.copyOf(listed);
@@ -77,7 +103,13 @@ final class ImportedObjects implements FileTree {
     for (S3FileStore store : stores) {
       String key = FileLocations.findKey(store, formatPath(directory));
       if (key != null) {
-        return store.listNames(key);
+        try {
+          return store.listNames(key);
+        } catch (IOException failure) {
+          throw createError(
+              "cannot check whether the input is part of a table; the nodes must be allowed to list all of their --import-dir: "
+                  + failure.getMessage());
+        }
       }
     }
     return List.of();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,11 @@ class ImportedObjectsTest {
     if (server != null) {
       server.close();
     }
+  }
+
+  @AfterEach
+  void endFaults() throws IOException {
+    server.injectFaults(false);
   }
 
   private void writeObjects(String content, String keys) throws IOException {
@@ -76,6 +82,37 @@ class ImportedObjectsTest {
     writeObjects("1,2,3\n", keys);
     assertThatThrownBy(() -> SourceFile.listFiles(createRequest(store.getLocation(name)), imports))
         .hasMessageContainingAll(S3Server.BUCKET_URL, expectedMessage);
+  }
+
+  @Test
+  void readsThePrefixBehindAnEmptyObjectOfItsName() throws IOException {
+    writeObjects("1,2,3\n", "times/a.csv");
+    writeObjects("", "empty");
+    // MinIO cannot have both, so the empty object exists only in the reply.
+    server.interceptRequests(
+        request ->
+            request.matchesTarget("^HEAD .*/times$")
+                ? "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"0\"\r\nContent-Length: 0\r\n\r\n"
+                    .getBytes(StandardCharsets.UTF_8)
+                : request.forwardToServer());
+    assertThat(SourceFile.listFiles(createRequest("times"), imports))
+        .extracting(SourceFile::name)
+        .containsExactly(store.getLocation("times/a.csv"));
+    assertThat(SourceFile.listFiles(createRequest("empty"), imports))
+        .extracting(SourceFile::sizeBytes)
+        .containsExactly(0L);
+  }
+
+  @Test
+  void refusesAPrefixWhoseTableLogCannotBeListed() throws IOException {
+    writeObjects("1,2,3\n", "table/data/a.parquet table/_delta_log/0.json");
+    server.interceptRequests(
+        request ->
+            request.matchesTarget("prefix=[^&]*/table/(&|$)")
+                ? request.createError(403, "AccessDenied")
+                : request.forwardToServer());
+    assertThatThrownBy(() -> SourceFile.listFiles(createRequest("table/data"), imports))
+        .hasMessageContainingAll("allowed to list", "403");
   }
 
   @Test

@@ -6,9 +6,11 @@ import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.FormatVersion;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.SystemErrors;
+import io.deltaspan.control.catalog.ArtifactEntry;
 import io.deltaspan.control.catalog.CatalogContents;
-import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.filestore.Cleanup;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.ParallelCalls;
 import io.deltaspan.storage.BlobId;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -20,8 +22,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,54 +47,40 @@ record BackupDirectory(FileStore store, String sourceId) {
     }
   }
 
+  static final String MANIFEST_DIRECTORY = "manifests";
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_RETRY_COUNT = 4;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(200);
   private static final Pattern MANIFEST_KEY =
-      Pattern.compile("manifests/(\\d{6}-job-\\d+)\\.json\\.gz");
-  private static final Pattern MARKER_KEY = Pattern.compile("running/(\\d{6}-job-\\d+)");
+      Pattern.compile(MANIFEST_DIRECTORY + "/(\\d{6}-job-\\d+)\\.json\\.gz");
 
   /** Returns the ids of the complete backups in {@code store}, the latest last. */
   static List<String> listBackupIds(FileStore store) throws IOException {
-    return listIds(store, "manifests", MANIFEST_KEY);
-  }
-
-  private static List<String> listIds(FileStore store, String prefix, Pattern keyPattern)
-      throws IOException {
-    return store.listFiles(prefix).stream()
-        .map(file -> keyPattern.matcher(file.key()))
+    return store.listFiles(MANIFEST_DIRECTORY).stream()
+        .map(file -> MANIFEST_KEY.matcher(file.key()))
         .filter(Matcher::matches)
         .map(match -> match.group(1))
         .toList();
   }
 
-  /**
-   * Returns the id of a job's backup. The first call takes the next number by writing the job's
-   * marker, and must not run concurrently with another job's.
-   */
-  String reserveBackupId(String jobId) throws IOException {
-    // A marker is deleted after its manifest is written, so this order misses no id.
-    TreeSet<String> ids = new TreeSet<>(listIds(store, "running", MARKER_KEY));
-    ids.addAll(listBackupIds(store));
-    String backupId = ids.stream().filter(id -> id.endsWith(jobId)).findAny().orElse(null);
-    if (backupId == null) {
-      int lastNumber = ids.isEmpty() ? 0 : Integer.parseInt(ids.getLast(), 0, 6, 10);
-      backupId = String.format(Locale.ROOT, "%06d-%s", lastNumber + 1, jobId);
-      store.writeFile("running/" + backupId, _ -> {});
-    }
-    return backupId;
-  }
-
-  /** Returns whether this node sees the directory in which the leader has reserved the job's id. */
-  boolean hasMarker(String jobId) throws IOException {
-    return listIds(store, "running", MARKER_KEY).stream().anyMatch(id -> id.endsWith(jobId));
+  BackupNumbers getNumbers() {
+    return new BackupNumbers(store);
   }
 
   static Manifest readManifest(FileStore store, String backupId) throws IOException {
     String key = getManifestKey(backupId);
-    try (InputStream input = new GZIPInputStream(store.openFile(getFile(store, key), 0))) {
+    try {
       // Only the end of the stream checks the checksum.
-      byte[] json = input.readAllBytes();
+      byte[] json =
+          store.readFile(
+              getFile(store, key),
+              0,
+              input -> {
+                try (InputStream gzip = new GZIPInputStream(input, 1 << 16)) {
+                  return gzip.readAllBytes();
+                }
+              });
       FormatVersion.check(
           "a backup", Json.decode(json, Version.class).formatVersion(), FORMAT_VERSION);
       return Json.decodeStrictly(json, Manifest.class);
@@ -105,39 +91,75 @@ record BackupDirectory(FileStore store, String sourceId) {
 
   record Version(int formatVersion) {}
 
-  /** Commits the backup of {@code job}, unless an earlier attempt has, and returns its id. */
-  String writeManifest(JobStatus job, CatalogContents contents) throws IOException {
-    String backupId = reserveBackupId(job.jobId());
-    if (store.findFile(getManifestKey(backupId)).isEmpty()) {
-      Manifest manifest = new Manifest(FORMAT_VERSION, sourceId, job.submittedAtMillis(), contents);
-      store.writeFile(
-          getManifestKey(backupId),
-          output -> {
-            GZIPOutputStream gzip = new GZIPOutputStream(output, 1 << 16);
-            Json.MAPPER
-                .writer()
-                .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-                .writeValue(gzip, manifest);
-            gzip.finish();
-          });
+  /**
+   * Commits the backup, unless an earlier attempt has. Fails unless the location still has all its
+   * parts, since it may have been emptied or unmounted.
+   */
+  void commitBackup(String backupId, long createdAtMillis, CatalogContents contents)
+      throws IOException {
+    String key = getManifestKey(backupId);
+    requireParts(contents);
+    // The marker is deleted after the manifest is written.
+    boolean hasMarker = getNumbers().hasMarker(backupId);
+    if (store.findFile(key).isEmpty()) {
+      if (!hasMarker) {
+        throw describeLoss("the marker of backup " + backupId);
+      }
+      writeManifest(key, new Manifest(FORMAT_VERSION, sourceId, createdAtMillis, contents));
+      // Without the marker, an earlier leader has committed too, or the location has just changed.
+      if (!getNumbers().hasMarker(backupId) && countMissingParts(contents) > 0) {
+        Cleanup.runQuietly(store.getLocation(""), () -> store.deleteFile(key));
+        throw describeLoss("the parts of backup " + backupId);
+      }
     }
-    store.deleteFile("running/" + backupId);
-    return backupId;
+    getNumbers().releaseMarker(backupId);
+  }
+
+  private void requireParts(CatalogContents contents) throws IOException {
+    long missingCount = countMissingParts(contents);
+    if (missingCount > 0) {
+      throw describeLoss(missingCount + " part(s)");
+    }
+  }
+
+  private long countMissingParts(CatalogContents contents) throws IOException {
+    return ParallelCalls.mapItems(contents.artifacts(), each -> listMissingParts(each).length)
+        .stream()
+        .mapToLong(Integer::longValue)
+        .sum();
+  }
+
+  private static IOException describeLoss(String subject) {
+    return new IOException(
+        subject + " disappeared, so the location was emptied or unmounted; repeat the backup");
+  }
+
+  private void writeManifest(String key, Manifest manifest) throws IOException {
+    store.writeFile(
+        key,
+        output -> {
+          GZIPOutputStream gzip = new GZIPOutputStream(output, 1 << 16);
+          Json.MAPPER
+              .writer()
+              .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+              .writeValue(gzip, manifest);
+          gzip.finish();
+        });
   }
 
   private static String getManifestKey(String backupId) {
-    return "manifests/" + backupId + ".json.gz";
+    return MANIFEST_DIRECTORY + "/" + backupId + ".json.gz";
   }
 
-  /** Returns the indexes of the parts of an artifact that have a file. */
-  BitSet listParts(long artifactId) throws IOException {
+  /** Returns the indexes of the parts that {@code artifact} stores, and that have no file. */
+  int[] listMissingParts(ArtifactEntry artifact) throws IOException {
     BitSet parts = new BitSet();
-    String prefix = getPrefix(artifactId);
+    String prefix = getPrefix(artifact.id());
     store.listFiles(prefix).stream()
         .map(file -> file.key().substring(prefix.length() + 1))
         .filter(name -> name.matches("\\d{1,8}"))
         .forEach(name -> parts.set(Integer.parseInt(name)));
-    return parts;
+    return PartBatch.streamStoredParts(artifact).filter(index -> !parts.get(index)).toArray();
   }
 
   void writePart(BlobId id, byte[] content) throws IOException {
@@ -151,12 +173,22 @@ record BackupDirectory(FileStore store, String sourceId) {
 
   byte[] readPart(BlobId id) throws IOException {
     FileStore.FileInfo file = getFile(store, getKey(id));
-    byte[] checksum;
     byte[] content = new byte[Math.clamp(file.sizeBytes() - Integer.BYTES, 0, Integer.MAX_VALUE)];
-    // A file that was replaced meanwhile fails when it is closed, and is not damaged.
-    try (InputStream input = store.openFile(file, 0)) {
-      checksum = input.readNBytes(Integer.BYTES);
-      new DataInputStream(input).readFully(content);
+    byte[] checksum;
+    try {
+      checksum =
+          store.readFile(
+              file,
+              0,
+              input -> {
+                byte[] header = input.readNBytes(Integer.BYTES);
+                new DataInputStream(input).readFully(content);
+                return header;
+              });
+    } catch (IOException failure) {
+      // It may only have been replaced meanwhile, so it does not count as damaged.
+      throw new IOException(
+          store.getLocation(file.key()) + " cannot be read: " + failure.getMessage(), failure);
     }
     if (!Arrays.equals(checksum, computeChecksum(id, content))) {
       throw new DamagedFileException(store.getLocation(file.key()) + " is damaged");
@@ -192,24 +224,34 @@ record BackupDirectory(FileStore store, String sourceId) {
 
   /**
    * Runs the idempotent {@code access}, and repeats it after an I/O error, such as a cut connection
-   * or a file that a duplicate task has replaced. The last error fails the job.
+   * or a file that a duplicate task has replaced.
    */
-  static <T> T accessFiles(String location, FileAccess<T> access) {
+  static <T> T retryAccess(FileAccess<T> access) throws IOException {
     for (int retryCount = 0; ; retryCount++) {
       try {
         return access.run();
-      } catch (DamagedFileException failure) {
-        throw new DeltaspanException(ErrorCode.INVALID_INPUT, String.valueOf(failure.getMessage()));
       } catch (IOException failure) {
-        boolean isFull = SystemErrors.isDiskFull(failure);
-        if (isFull || retryCount == MAX_RETRY_COUNT) {
-          throw new DeltaspanException(
-              isFull ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.INTERNAL,
-              "cannot access " + location + ": " + failure,
-              failure);
+        if (failure instanceof DamagedFileException
+            || SystemErrors.isDiskFull(failure)
+            || retryCount == MAX_RETRY_COUNT) {
+          throw failure;
         }
         LockSupport.parkNanos(FIRST_RETRY_DELAY.toNanos() << retryCount);
       }
+    }
+  }
+
+  /** Like {@link #retryAccess}; the last error fails the job. */
+  static <T> T accessFiles(String location, FileAccess<T> access) {
+    try {
+      return retryAccess(access);
+    } catch (DamagedFileException failure) {
+      throw new DeltaspanException(ErrorCode.INVALID_INPUT, String.valueOf(failure.getMessage()));
+    } catch (IOException failure) {
+      throw new DeltaspanException(
+          SystemErrors.isDiskFull(failure) ? ErrorCode.INSUFFICIENT_CAPACITY : ErrorCode.INTERNAL,
+          "cannot access " + location + ": " + failure,
+          failure);
     }
   }
 }

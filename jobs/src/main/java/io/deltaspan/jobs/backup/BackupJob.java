@@ -1,7 +1,7 @@
 package io.deltaspan.jobs.backup;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.deltaspan.api.BackupRequest;
 import io.deltaspan.api.BackupSummary;
 import io.deltaspan.api.BodyLimit;
@@ -17,6 +17,7 @@ import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.PooledFileStore;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.ResourceEstimate;
 import io.deltaspan.jobs.Submission;
@@ -54,12 +55,12 @@ abstract sealed class BackupJob implements JobType<BackupRequest>
   private final String description;
 
   /** The leader plans every stage from the manifest. */
-  private final LoadingCache<Spec, BackupDirectory.Manifest> manifests =
+  private final Cache<Spec, BackupDirectory.Manifest> manifests =
       Caffeine.newBuilder()
           .maximumSize(2)
           .expireAfterWrite(Duration.ofMinutes(1))
           .scheduler(com.github.benmanes.caffeine.cache.Scheduler.systemScheduler())
-          .build(this::readManifest);
+          .build();
 
   BackupJob(BackupServices services, String name, JobKind.Output output, String description) {
     this.services = services;
@@ -98,7 +99,8 @@ abstract sealed class BackupJob implements JobType<BackupRequest>
   @Override
   public JobRequest prepareJob(Submission submission, BackupRequest request) {
     String location = Submission.requireField("location", request.location());
-    for (FileStore store : services.locations().openDirectories(location)) {
+    for (PooledFileStore directory : services.locations().openDirectories(location)) {
+      FileStore store = directory.withRequestTimeout();
       List<String> ids =
           BackupDirectory.accessFiles(location, () -> BackupDirectory.listBackupIds(store));
       if (!ids.isEmpty()) {
@@ -110,7 +112,7 @@ abstract sealed class BackupJob implements JobType<BackupRequest>
                   .formatted(location, backupId, ids.reversed().stream().limit(10).toList()));
         }
         Spec spec = new Spec(store.getLocation(""), listSnapshotNames(request), backupId);
-        long sizeBytes = PartBatch.sumSizes(readManifest(spec).contents().artifacts());
+        long sizeBytes = PartBatch.sumSizes(readManifest(store, spec).contents().artifacts());
         return createRequest(submission, spec, kind.needsDisk() ? sizeBytes : 0);
       }
     }
@@ -133,13 +135,19 @@ abstract sealed class BackupJob implements JobType<BackupRequest>
 
   /** Returns the manifest with only the selected snapshots. */
   BackupDirectory.Manifest getManifest(Spec spec) {
-    return manifests.get(spec);
+    // A loading cache would hold a lock, which other locations share, during the read.
+    BackupDirectory.Manifest manifest = manifests.getIfPresent(spec);
+    if (manifest == null) {
+      manifest = readManifest(openStore(spec), spec);
+      manifests.put(spec, manifest);
+    }
+    return manifest;
   }
 
-  private BackupDirectory.Manifest readManifest(Spec spec) {
+  private static BackupDirectory.Manifest readManifest(FileStore store, Spec spec) {
     BackupDirectory.Manifest manifest =
         BackupDirectory.accessFiles(
-            spec.location(), () -> BackupDirectory.readManifest(openStore(spec), spec.backupId()));
+            spec.location(), () -> BackupDirectory.readManifest(store, spec.backupId()));
     return new BackupDirectory.Manifest(
         manifest.formatVersion(),
         manifest.sourceId(),

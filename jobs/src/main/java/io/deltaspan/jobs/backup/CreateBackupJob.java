@@ -8,13 +8,14 @@ import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Json;
 import io.deltaspan.control.catalog.ArtifactEntry;
-import io.deltaspan.control.catalog.CatalogContents;
+import io.deltaspan.control.catalog.CapturedBackup;
 import io.deltaspan.control.leader.BackupCatalog;
 import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.ParallelCalls;
 import io.deltaspan.jobs.Submission;
 import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.runtime.TaskSet;
@@ -23,11 +24,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -41,7 +42,7 @@ final class CreateBackupJob extends BackupJob {
   private record MissingParts(ArtifactEntry artifact, int[] indexes) {}
 
   private static final int MAX_ARTIFACT_COUNT = 1024;
-  private static final int CONCURRENT_LISTING_COUNT = 16;
+  private static final int CONCURRENT_LISTING_COUNT = 32;
 
   /** Tasks follow the placement table of one artifact, so only a small batch may have several. */
   private static final long MAX_MIXED_BYTES = 64 << 20;
@@ -70,21 +71,28 @@ final class CreateBackupJob extends BackupJob {
     return createRequest(submission, new Spec(store.getLocation(""), names, ""), 0);
   }
 
-  private CatalogContents captureContents(JobRecord job, Spec spec) {
-    CatalogContents contents =
-        services.catalog().get().captureContents(job.jobId(), spec.snapshotNames());
-    if (contents.snapshots().isEmpty()) {
-      // After a disaster, a scheduled backup of the new cluster must not become the latest one.
-      throw new DeltaspanException(ErrorCode.CONFLICT, "the cluster has no snapshot to back up");
-    }
-    return contents;
-  }
-
-  /** The backups of a location get their numbers in the order in which they capture the catalog. */
-  private void startBackup(JobRecord job, Spec spec, BackupDirectory directory) throws IOException {
+  /**
+   * Numbers and captures {@code job} and the earlier backups of its location, unless they are. So
+   * the order of their submissions is that of their numbers and of their states. A number counts
+   * once the catalog has it with the state, and a failed attempt leaves a gap.
+   */
+  private void startBackups(JobRecord job, Spec spec, BackupNumbers numbers) throws IOException {
+    BackupCatalog catalog = services.catalog().get();
     synchronized (startLocks.get(spec.location())) {
-      captureContents(job, spec);
-      directory.reserveBackupId(job.jobId());
+      for (JobRecord other : catalog.listUnstartedJobs(job)) {
+        Spec otherSpec = other.request().spec().unpack(Spec.class);
+        if (otherSpec.location().equals(spec.location())) {
+          String backupId = numbers.claimBackupId(other.jobId());
+          try {
+            catalog.captureContents(other.jobId(), otherSpec.snapshotNames(), backupId);
+          } catch (DeltaspanException failure) {
+            // A missing snapshot fails only the job that names it.
+            if (failure.getCode() != ErrorCode.NOT_FOUND || other.jobId().equals(job.jobId())) {
+              throw failure;
+            }
+          }
+        }
+      }
     }
   }
 
@@ -97,11 +105,15 @@ final class CreateBackupJob extends BackupJob {
             : UUID.nameUUIDFromBytes(catalog.getClusterId().getBytes(StandardCharsets.UTF_8))
                 .toString();
     BackupDirectory directory = new BackupDirectory(openStore(spec), sourceId);
-    if (previous == null) {
-      startBackup(job, spec, directory);
+    startBackups(job, spec, directory.getNumbers());
+    CapturedBackup backup = catalog.getCapturedBackup(job.jobId());
+    if (backup.contents().snapshots().isEmpty()) {
+      // After a disaster, a scheduled backup of the new cluster must not become the latest one.
+      directory.getNumbers().releaseMarker(backup.backupId());
+      throw new DeltaspanException(ErrorCode.CONFLICT, "the cluster has no snapshot to back up");
     }
     List<ArtifactEntry> order =
-        captureContents(job, spec).artifacts().stream()
+        backup.contents().artifacts().stream()
             .sorted(Comparator.comparingLong(ArtifactEntry::tableId))
             .toList();
     int start = previous == null ? 0 : previous.endPosition();
@@ -111,10 +123,8 @@ final class CreateBackupJob extends BackupJob {
     Iterator<MissingParts> listings =
         order.stream()
             .skip(start)
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENT_LISTING_COUNT,
-                    (ArtifactEntry each) -> listMissingParts(spec, directory, each)))
+            .gather(Gatherers.windowFixed(CONCURRENT_LISTING_COUNT))
+            .flatMap(window -> listMissingParts(spec, directory, window).stream())
             .iterator();
     for (;
         end < order.size()
@@ -160,16 +170,17 @@ final class CreateBackupJob extends BackupJob {
             .toList();
     return createPlan(
         parts.stream().map(PartBatch.Part::readerId).distinct().toList(),
-        PartBatch.create(sourceId, order, start, end, artifacts, tasks, Map.of()));
+        PartBatch.create(
+            sourceId, order, start, end, artifacts, tasks, Map.of(), backup.backupId()));
   }
 
-  private static MissingParts listMissingParts(
-      Spec spec, BackupDirectory directory, ArtifactEntry artifact) {
-    BitSet present =
-        BackupDirectory.accessFiles(spec.location(), () -> directory.listParts(artifact.id()));
-    return new MissingParts(
-        artifact,
-        PartBatch.streamStoredParts(artifact).filter(index -> !present.get(index)).toArray());
+  private static List<MissingParts> listMissingParts(
+      Spec spec, BackupDirectory directory, List<ArtifactEntry> artifacts) {
+    return BackupDirectory.accessFiles(
+        spec.location(),
+        () ->
+            ParallelCalls.mapItems(
+                artifacts, each -> new MissingParts(each, directory.listMissingParts(each))));
   }
 
   private static List<ArtifactEntry> listReaders(
@@ -194,10 +205,11 @@ final class CreateBackupJob extends BackupJob {
       @Override
       public byte[] transferParts(List<PartBatch.Part> parts) throws IOException {
         FileStore store = directory.store();
-        if (!parts.isEmpty() && !directory.hasMarker(context.getJob().jobId())) {
+        if (!parts.isEmpty()
+            && !directory.getNumbers().hasMarker(Objects.requireNonNull(batch.newBackupId()))) {
           throw new DeltaspanException(
               ErrorCode.INVALID_INPUT,
-              "node %s cannot see the leader's files in %s; all nodes must share that directory"
+              "node %s cannot see the leader's files in %s; all nodes must share that directory, and it must not be emptied"
                   .formatted(services.address(), store.getLocation("")));
         }
         PartTotals totals = PartTotals.ZERO;
@@ -220,8 +232,9 @@ final class CreateBackupJob extends BackupJob {
   @Override
   BackupSummary finishJob(JobRecord job, Spec spec, BackupDirectory directory, PartTotals totals)
       throws IOException {
-    CatalogContents contents = captureContents(job, spec);
-    String backupId = directory.writeManifest(job.status(), contents);
-    return summarizeBackup(spec, backupId, job.submittedAtMillis(), contents, totals);
+    CapturedBackup backup = services.catalog().get().getCapturedBackup(job.jobId());
+    directory.commitBackup(backup.backupId(), job.submittedAtMillis(), backup.contents());
+    return summarizeBackup(
+        spec, backup.backupId(), job.submittedAtMillis(), backup.contents(), totals);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan of one stage: the parts of some artifacts, cut into tasks. The job's last stage has no
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * @param startFraction the share of the job's bytes that earlier stages have done
  * @param partBytes the largest average size of an artifact's parts
  * @param newIds for a restore, the artifacts that the details of jobs in this batch may name
+ * @param newBackupId the backup that the job creates, if it does
  */
 record PartBatch(
     String sourceId,
@@ -29,7 +31,8 @@ record PartBatch(
     double startFraction,
     double endFraction,
     long partBytes,
-    Map<Long, Long> newIds) {
+    Map<Long, Long> newIds,
+    @Nullable String newBackupId) {
   /**
    * One part.
    *
@@ -57,7 +60,8 @@ record PartBatch(
       int endPosition,
       List<ArtifactEntry> artifacts,
       List<List<Part>> tasks,
-      Map<Long, Long> newIds) {
+      Map<Long, Long> newIds,
+      @Nullable String newBackupId) {
     double totalBytes = Math.max(1, sumSizes(order));
     return new PartBatch(
         sourceId,
@@ -67,7 +71,8 @@ record PartBatch(
         sumSizes(order.subList(0, startPosition)) / totalBytes,
         sumSizes(order.subList(0, endPosition)) / totalBytes,
         artifacts.stream().mapToLong(PartBatch::estimatePartBytes).max().orElse(0),
-        newIds);
+        newIds,
+        newBackupId);
   }
 
   static long sumSizes(List<ArtifactEntry> artifacts) {

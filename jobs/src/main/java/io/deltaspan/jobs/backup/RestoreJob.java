@@ -1,5 +1,8 @@
 package io.deltaspan.jobs.backup;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import io.deltaspan.api.BackupSummary;
 import io.deltaspan.common.Json;
 import io.deltaspan.common.PartId;
@@ -17,6 +20,7 @@ import io.deltaspan.jobs.stage.StageContext;
 import io.deltaspan.query.result.StageOutput;
 import io.deltaspan.runtime.TaskSet;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,6 +43,20 @@ final class RestoreJob extends BackupJob {
   private static final int MAX_ARTIFACT_COUNT = PartId.getLayer(Integer.MAX_VALUE);
   private static final long DETAILS_KEY = Long.MAX_VALUE;
 
+  /** What all stages derive from the contents of a manifest. */
+  private record Layout(
+      List<ArtifactEntry> order,
+      ToLongFunction<ArtifactEntry> tableKeys,
+      Map<Long, ArtifactEntry> artifactsById) {}
+
+  /** Weak keys are compared by identity. */
+  private final LoadingCache<CatalogContents, Layout> layouts =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .scheduler(Scheduler.systemScheduler())
+          .build(RestoreJob::computeLayout);
+
   RestoreJob(BackupServices services) {
     super(
         services,
@@ -58,7 +76,7 @@ final class RestoreJob extends BackupJob {
    * Snapshots come first and keep their order, since their ids tell which is the latest. The
    * details of jobs name other artifacts, so they come last.
    */
-  private static List<ArtifactEntry> orderArtifacts(CatalogContents contents) {
+  private static Layout computeLayout(CatalogContents contents) {
     Map<Long, ArtifactEntry> artifacts = contents.indexArtifacts();
     ToLongFunction<ArtifactEntry> tableKeys = createTableKeys(contents);
     Set<Long> snapshotIds = new HashSet<>();
@@ -68,12 +86,16 @@ final class RestoreJob extends BackupJob {
           .streamLayerIds()
           .forEach(snapshotIds::add);
     }
-    return contents.artifacts().stream()
-        .sorted(
-            Comparator.comparingLong(
-                each ->
-                    snapshotIds.contains(each.id()) ? Long.MIN_VALUE : tableKeys.applyAsLong(each)))
-        .toList();
+    List<ArtifactEntry> order =
+        contents.artifacts().stream()
+            .sorted(
+                Comparator.comparingLong(
+                    each ->
+                        snapshotIds.contains(each.id())
+                            ? Long.MIN_VALUE
+                            : tableKeys.applyAsLong(each)))
+            .toList();
+    return new Layout(order, tableKeys, artifacts);
   }
 
   /** Artifacts with one key share a placement table, except that each batch of details has one. */
@@ -98,10 +120,13 @@ final class RestoreJob extends BackupJob {
   @Override
   StagePlan planBatch(JobRecord job, Spec spec, @Nullable Detail previous) {
     BackupDirectory.Manifest manifest = getManifest(spec);
-    services.catalog().get().checkRestore(manifest.contents());
-    List<ArtifactEntry> order = orderArtifacts(manifest.contents());
+    Layout layout = layouts.get(manifest.contents());
+    List<ArtifactEntry> order = layout.order();
     int start = previous == null ? 0 : previous.endPosition();
-    ToLongFunction<ArtifactEntry> tableKeys = createTableKeys(manifest.contents());
+    if (start == 0 || start == order.size()) {
+      services.catalog().get().checkRestore(manifest.contents());
+    }
+    ToLongFunction<ArtifactEntry> tableKeys = layout.tableKeys();
     long tableKey = start == order.size() ? 0 : tableKeys.applyAsLong(order.get(start));
     List<ArtifactEntry> artifacts = new ArrayList<>();
     List<List<PartBatch.Part>> tasks = new ArrayList<>();
@@ -128,7 +153,9 @@ final class RestoreJob extends BackupJob {
     newIds
         .keySet()
         .retainAll(
-            tableKey == DETAILS_KEY ? listNamedIds(manifest.contents(), artifacts) : Set.of());
+            tableKey == DETAILS_KEY
+                ? listNamedIds(manifest.contents(), layout.artifactsById(), artifacts)
+                : Set.of());
     return createPlan(
             inputIds,
             PartBatch.create(
@@ -138,13 +165,14 @@ final class RestoreJob extends BackupJob {
                 start + artifacts.size(),
                 artifacts,
                 tasks,
-                newIds))
+                newIds,
+                null))
         .withLayers(layers);
   }
 
   /** Returns the artifacts that {@code details} may name. */
-  private static Set<Long> listNamedIds(CatalogContents contents, List<ArtifactEntry> details) {
-    Map<Long, ArtifactEntry> all = contents.indexArtifacts();
+  private static Set<Long> listNamedIds(
+      CatalogContents contents, Map<Long, ArtifactEntry> all, List<ArtifactEntry> details) {
     Set<Long> namedIds =
         contents.streamSnapshotArtifactIds().collect(Collectors.toCollection(HashSet::new));
     for (ArtifactEntry artifact : details) {
@@ -192,7 +220,7 @@ final class RestoreJob extends BackupJob {
   BackupSummary finishJob(JobRecord job, Spec spec, BackupDirectory directory, PartTotals totals) {
     BackupDirectory.Manifest manifest = getManifest(spec);
     CatalogContents contents = manifest.contents();
-    IdMapping ids = new IdMapping(mapIds(job, orderArtifacts(contents)));
+    IdMapping ids = new IdMapping(mapIds(job, layouts.get(contents).order()));
     services.catalog().get().prepareRestore(job.jobId(), ids.mapContents(contents));
     return summarizeBackup(spec, spec.backupId(), manifest.createdAtMillis(), contents, totals);
   }

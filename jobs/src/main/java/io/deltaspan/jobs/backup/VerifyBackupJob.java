@@ -9,6 +9,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.StagePlan;
 import io.deltaspan.jobs.stage.StageContext;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,8 @@ final class VerifyBackupJob extends BackupJob {
             end,
             artifacts,
             PartBatch.cutTasks(parts, artifacts),
-            Map.of()));
+            Map.of(),
+            null));
   }
 
   @Override
@@ -54,10 +56,16 @@ final class VerifyBackupJob extends BackupJob {
       StageContext context, BackupDirectory directory, PartBatch batch) {
     return parts -> {
       PartTotals totals = PartTotals.ZERO;
+      // Retries take seconds, and a whole location may be unreadable.
+      boolean retries = true;
       for (PartBatch.Part part : parts) {
+        BackupDirectory.FileAccess<byte[]> read = () -> directory.readPart(batch.getBlobId(part));
         try {
-          totals = totals.add(PartTotals.countPart(directory.readPart(batch.getBlobId(part))));
-        } catch (BackupDirectory.DamagedFileException damage) {
+          totals =
+              totals.add(
+                  PartTotals.countPart(retries ? BackupDirectory.retryAccess(read) : read.run()));
+        } catch (IOException damage) {
+          retries &= damage instanceof BackupDirectory.DamagedFileException;
           totals =
               totals.add(new PartTotals(0, 0, 1, List.of(String.valueOf(damage.getMessage()))));
         }

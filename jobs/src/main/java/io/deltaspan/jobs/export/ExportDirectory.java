@@ -7,22 +7,23 @@ import io.deltaspan.common.SystemErrors;
 import io.deltaspan.control.scheduler.Admission;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.FileStore.FileInfo;
+import io.deltaspan.tables.TableFormat;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.NoSuchFileException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /**
- * The files of one server-side export. Its parts are written to a draft, and its manifest commits
- * them. A part always has the same bytes, so nodes may repeat and overlap each other's work.
+ * The files of one server-side export. Its parts are written to a draft, which {@link
+ * ExportPublisher} commits. A part always has the same bytes, so nodes may repeat and overlap each
+ * other's work.
  *
  * @param fingerprint identifies the result and the request
  */
@@ -30,13 +31,23 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
   private static final String SEGMENT = "[A-Za-z0-9][A-Za-z0-9._=-]{0,127}";
   private static final Pattern NAME = Pattern.compile(SEGMENT + "(/" + SEGMENT + "){0,7}");
   private static final String PART_PREFIX = "part-";
-  private static final String MANIFEST_NAME = "_manifest.json";
+  private static final Pattern PART_NAME =
+      Pattern.compile(
+          Stream.of(TableFormat.values())
+              .map(TableFormat::getExtension)
+              .collect(Collectors.joining("|", PART_PREFIX + "\\d+\\.(", ")")));
+  static final String MANIFEST_NAME = "_manifest.json";
+  static final String SUCCESS_NAME = "_SUCCESS";
   private static final int FORMAT_VERSION = 1;
 
   /** The content of {@code _manifest.json}; {@code parts} are in the order of the export's rows. */
   record Manifest(int formatVersion, String jobId, String fingerprint, List<Part> parts) {}
 
-  record Part(String name, long sizeBytes) {}
+  record Part(String name, long sizeBytes) {
+    static Part describeFile(String exportName, FileInfo file) {
+      return new Part(file.key().substring(exportName.length() + 1), file.sizeBytes());
+    }
+  }
 
   ExportDirectory {
     if (name == null || !NAME.matcher(name).matches()) {
@@ -57,6 +68,10 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
 
   String getLocation() {
     return store.getLocation(name);
+  }
+
+  Manifest createManifest(String jobId, List<Part> parts) {
+    return new Manifest(FORMAT_VERSION, jobId, fingerprint, parts);
   }
 
   /** Returns the manifest if this export is complete; {@code CONFLICT} if the name is another's. */
@@ -86,12 +101,19 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
 
   /** Fails with {@code CONFLICT} if files other than this export's have its name. */
   void requireUnusedName() throws IOException {
+    new NameClaims(store).revokeAbandonedClaims(name);
     if (!store.listFiles(name).isEmpty() && findManifest().isEmpty()) {
       throw createConflict(name);
     }
   }
 
-  private DeltaspanException createConflict(String key) {
+  /** Deletes a draft, and the files that it has published without a manifest. */
+  void deleteDraft(String draftId) throws IOException {
+    store.deleteDraft(draftId);
+    new NameClaims(store).revokeAbandonedClaims(name);
+  }
+
+  DeltaspanException createConflict(String key) {
     return new DeltaspanException(
         ErrorCode.CONFLICT,
         store.getLocation(key) + " already exists with other content; choose another name");
@@ -103,8 +125,8 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
 
   private List<Part> listParts(FileStore files) throws IOException {
     return files.listFiles(name).stream()
-        .map(file -> new Part(file.key().substring(name.length() + 1), file.sizeBytes()))
-        .filter(part -> part.name().matches(PART_PREFIX + "\\d+\\.(csv|parquet)"))
+        .map(file -> Part.describeFile(name, file))
+        .filter(part -> PART_NAME.matcher(part.name()).matches())
         .toList();
   }
 
@@ -113,13 +135,30 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
       throws IOException {
     FileStore draft = store.openDraft(draftId);
     String key = name + "/" + partName;
-    if (!isIntact(draft, key, partName)) {
-      CRC32C checksum = new CRC32C();
-      draft.writeFile(
-          key, output -> writer.writeContent(new CheckedOutputStream(output, checksum)));
-      draft.writeFile(getChecksumKey(partName, checksum), _ -> {});
+    FileInfo file = draft.findFile(key).orElse(null);
+    if (file != null && isIntact(draft, file, partName)) {
+      return file.sizeBytes();
     }
-    return draft.findFile(key).orElseThrow(() -> new NoSuchFileException(key)).sizeBytes();
+    CRC32C checksum = new CRC32C();
+    AtomicLong sizeBytes = new AtomicLong();
+    draft.writeFile(
+        key,
+        output ->
+            writer.writeContent(
+                new CheckedOutputStream(output, checksum) {
+                  @Override
+                  public void write(int value) throws IOException {
+                    write(new byte[] {(byte) value}, 0, 1);
+                  }
+
+                  @Override
+                  public void write(byte[] bytes, int start, int length) throws IOException {
+                    super.write(bytes, start, length);
+                    sizeBytes.addAndGet(length);
+                  }
+                }));
+    draft.writeFile(getChecksumKey(partName, checksum), _ -> {});
+    return sizeBytes.get();
   }
 
   /** Returns the empty file whose name records the checksum of a part. */
@@ -127,59 +166,19 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
     return "_checksums/%s.%08x".formatted(partName, checksum.getValue());
   }
 
-  private static boolean isIntact(FileStore draft, String key, String partName) throws IOException {
-    FileInfo file = draft.findFile(key).orElse(null);
-    if (file == null) {
-      return false;
-    }
+  private static boolean isIntact(FileStore draft, FileInfo file, String partName)
+      throws IOException {
     CRC32C checksum = new CRC32C();
-    try (InputStream input = draft.openFile(file, 0)) {
-      input.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    try {
+      draft.readFile(
+          file,
+          0,
+          input ->
+              input.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum)));
     } catch (IOException _) {
       return false;
     }
     return draft.findFile(getChecksumKey(partName, checksum)).isPresent();
-  }
-
-  /** Commits the draft, which must have {@code partCount} parts with {@code sizeBytes} together. */
-  void commitDraft(String draftId, String jobId, int partCount, long sizeBytes) throws IOException {
-    // Otherwise the exports n and n/b could both find their names unused.
-    synchronized (store) {
-      if (findManifest().isEmpty()) {
-        requireOnlyOwnFiles(draftId);
-        publishParts(draftId, jobId, partCount, sizeBytes);
-      }
-    }
-    store.deleteDraft(draftId);
-  }
-
-  /** On object storage, an interrupted commit may have published some files of the draft. */
-  private void requireOnlyOwnFiles(String draftId) throws IOException {
-    Map<String, Long> ownSizes = new HashMap<>();
-    store
-        .openDraft(draftId)
-        .listFiles(name)
-        .forEach(file -> ownSizes.put(file.key(), file.sizeBytes()));
-    if (store.listFiles(name).stream()
-            .anyMatch(file -> file.sizeBytes() != ownSizes.getOrDefault(file.key(), -1L))
-        && findManifest().isEmpty()) {
-      throw createConflict(name);
-    }
-  }
-
-  private void publishParts(String draftId, String jobId, int partCount, long sizeBytes)
-      throws IOException {
-    List<Part> parts = listDraftParts(draftId);
-    if (parts.size() != partCount || sumSizes(parts) != sizeBytes) {
-      throw new DeltaspanException(
-          ErrorCode.UNAVAILABLE,
-          "a part that a node has written for %s is missing or truncated".formatted(name));
-    }
-    FileStore draft = store.openDraft(draftId);
-    byte[] manifest = Json.encode(new Manifest(FORMAT_VERSION, jobId, fingerprint, parts));
-    draft.writeFile(name + "/" + MANIFEST_NAME, output -> output.write(manifest));
-    draft.writeFile(name + "/_SUCCESS", _ -> {});
-    store.publishDraft(draftId, name);
   }
 
   DeltaspanException describeFailure(IOException failure) {
@@ -190,7 +189,8 @@ record ExportDirectory(FileStore store, String name, String fingerprint) {
   }
 
   /** Fails if {@code exportBytes} exceed a limit; {@code verb} says how they are known. */
-  void checkSize(String verb, long exportBytes, long writtenBytes, long maxSizeBytes) {
+  void checkSize(String verb, long exportBytes, long writtenBytes, long maxSizeBytes)
+      throws IOException {
     long availableBytes = store.getAvailableBytes();
     boolean exceedsStore = exportBytes - writtenBytes > availableBytes;
     if (exceedsStore || exportBytes > maxSizeBytes) {

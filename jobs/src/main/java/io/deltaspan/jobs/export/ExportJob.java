@@ -9,7 +9,7 @@ import io.deltaspan.control.model.JobKind;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.control.model.StagePlan;
-import io.deltaspan.filestore.FileStore;
+import io.deltaspan.filestore.PooledFileStore;
 import io.deltaspan.jobs.JobRows;
 import io.deltaspan.jobs.JobType;
 import io.deltaspan.jobs.Submission;
@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * @param store null if this node has no export directory
  * @param rows waits until the node serves reads
  */
-public record ExportJob(@Nullable FileStore store, String address, Supplier<JobRows> rows)
+public record ExportJob(@Nullable PooledFileStore store, String address, Supplier<JobRows> rows)
     implements JobType<JobSubmission> {
   static final JobKind KIND = JobKind.of("EXPORT", JobKind.Output.FILES, false);
 
-  FileStore getStore() {
+  PooledFileStore getStore() {
     if (store == null) {
       throw new DeltaspanException(
           ErrorCode.INVALID_INPUT,

@@ -9,6 +9,7 @@ import io.deltaspan.runtime.TaskSet;
 import io.deltaspan.runtime.WorkCounters;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The stage of an export job. The leader commits the export before it commits the stage. */
 record ExportProgram(ExportJob type, ExportSpec spec, StageContext context)
@@ -19,7 +20,8 @@ record ExportProgram(ExportJob type, ExportSpec spec, StageContext context)
         spec,
         openDirectory(),
         type.rows().get(),
-        context.getAssignment().getParticipant(type.address()).threadCount());
+        context.getAssignment().getParticipant(type.address()).threadCount(),
+        context.getAssignment().participants().size());
   }
 
   @Override
@@ -31,12 +33,14 @@ record ExportProgram(ExportJob type, ExportSpec spec, StageContext context)
   public StageProgram.Outcome describeResult(List<byte[]> totals, WorkCounters counters) {
     ExportDirectory directory = openDirectory();
     long sizeBytes = ExportTasks.sumSizes(totals);
-    if (sizeBytes > spec.maxSizeBytes()) {
-      directory.checkSize("takes", sizeBytes, sizeBytes, spec.maxSizeBytes());
-    }
+    List<String> partNames =
+        IntStream.range(0, spec.origin().partCount()).mapToObj(spec::formatPartName).toList();
     try {
-      directory.commitDraft(
-          spec.draftId(), spec.origin().jobId(), spec.origin().partCount(), sizeBytes);
+      if (sizeBytes > spec.maxSizeBytes()) {
+        directory.checkSize("takes", sizeBytes, sizeBytes, spec.maxSizeBytes());
+      }
+      new ExportPublisher(directory, spec.draftId())
+          .commitDraft(spec.origin().jobId(), partNames, sizeBytes);
     } catch (IOException failure) {
       throw directory.describeFailure(failure);
     }

@@ -3,6 +3,7 @@ package io.deltaspan.jobs.export;
 import io.deltaspan.api.ExportPlan;
 import io.deltaspan.control.model.JobRequest;
 import io.deltaspan.filestore.FileStore;
+import io.deltaspan.tables.TableFormat;
 import java.util.List;
 
 /**
@@ -27,6 +28,11 @@ record ExportSpec(
 
   static ExportSpec decode(JobRequest request) {
     return request.spec().unpack(ExportSpec.class);
+  }
+
+  String formatPartName(int partIndex) {
+    return ExportDirectory.formatPartName(
+        partIndex, TableFormat.parse(plan.export().format()).getExtension());
   }
 
   /** Returns {@code plan} without the addresses of nodes, which only clients need. */

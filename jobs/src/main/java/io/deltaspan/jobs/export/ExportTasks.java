@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,17 +35,22 @@ import java.util.stream.IntStream;
 final class ExportTasks implements TaskSet {
   private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
+  /** About this many nodes list the draft per {@link #SIZE_CHECK_INTERVAL}. */
+  private static final int CHECKING_NODE_COUNT = 8;
+
   private final ExportSpec spec;
   private final ExportDirectory directory;
   private final JobRows jobRows;
   private final ThreadPoolExecutor writers;
+  private final int nodeCount;
   private final TableFormat format;
   private final List<List<ExportPiece>> parts;
   private final Map<Integer, CompletableFuture<Long>> writes = new ConcurrentHashMap<>();
   private final AtomicLong checkedAtNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong tableCount = new AtomicLong();
 
-  ExportTasks(ExportSpec spec, ExportDirectory directory, JobRows jobRows, int threadCount) {
+  ExportTasks(
+      ExportSpec spec, ExportDirectory directory, JobRows jobRows, int threadCount, int nodeCount) {
     // Two parts per thread, so that a node encodes one while it syncs another.
     writers =
         new ThreadPoolExecutor(
@@ -55,6 +61,7 @@ final class ExportTasks implements TaskSet {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("export").daemon().factory());
     writers.allowCoreThreadTimeOut(true);
+    this.nodeCount = nodeCount;
     this.spec = spec;
     this.directory = directory;
     this.jobRows = jobRows;
@@ -124,7 +131,7 @@ final class ExportTasks implements TaskSet {
       sizeBytes =
           directory.writePart(
               spec.draftId(),
-              ExportDirectory.formatPartName(taskIndex, format.getExtension()),
+              spec.formatPartName(taskIndex),
               output -> writeSplits(rows, splits, write, output));
     }
     checkWrittenSize();
@@ -163,7 +170,8 @@ final class ExportTasks implements TaskSet {
     long nowNanos = System.nanoTime();
     if (directory.store().getAvailableBytes() < 0
         || (nowNanos - lastNanos > SIZE_CHECK_INTERVAL.toNanos()
-            && checkedAtNanos.compareAndSet(lastNanos, nowNanos))) {
+            && checkedAtNanos.compareAndSet(lastNanos, nowNanos)
+            && ThreadLocalRandom.current().nextInt(nodeCount) < CHECKING_NODE_COUNT)) {
       long writtenBytes = ExportDirectory.sumSizes(directory.listDraftParts(spec.draftId()));
       directory.checkSize("takes at least", writtenBytes, writtenBytes, spec.maxSizeBytes());
     }

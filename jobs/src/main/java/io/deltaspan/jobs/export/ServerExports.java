@@ -13,6 +13,7 @@ import io.deltaspan.control.model.JobFilter;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
+import io.deltaspan.filestore.Cleanup;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.jobs.Caller;
 import io.deltaspan.jobs.SubmissionServices;
@@ -29,9 +30,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Starts, lists and cancels export jobs by the export's name. An export is complete if it has a
@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
  * left a draft. A draft's id has the jobs' request digest, a date and a random number.
  */
 public record ServerExports(ExportJob type, SubmissionServices services) {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerExports.class);
   private static final long DEFAULT_MAX_SIZE_BYTES = 256L << 30;
 
   /** How long the draft of a failed job can be resumed. */
@@ -52,18 +51,27 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
     return services.control();
   }
 
+  private FileStore getStore() {
+    return type.getStore().withRequestTimeout();
+  }
+
   public long fetchDeadlineClockMillis() {
     return getControl().fetchLeaderTimes().deadlineClockMillis();
   }
 
   /** Starts or resumes the export unless it is running, and waits for at most {@code timeout}. */
   public ServerExport awaitExport(
-      String jobId, ServerExportRequest request, Caller caller, Duration timeout) {
+      String jobId,
+      ServerExportRequest request,
+      Caller caller,
+      Identity identity,
+      Duration timeout) {
     ServerExport export;
     try {
-      export = advanceExport(jobId, request, caller, timeout);
+      export = advanceExport(jobId, request, caller, identity, timeout);
     } catch (DeltaspanException refusal) {
-      if (!isRetried(refusal)) {
+      // An interrupt means that the client has gone, and it may repeat the request.
+      if (!isRetried(refusal) && !Thread.currentThread().isInterrupted()) {
         recordOutcome(request, caller, refusal);
       }
       throw refusal;
@@ -94,7 +102,11 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
   }
 
   private ServerExport advanceExport(
-      String jobId, ServerExportRequest request, Caller caller, Duration timeout) {
+      String jobId,
+      ServerExportRequest request,
+      Caller caller,
+      Identity identity,
+      Duration timeout) {
     ExportRequest export =
         Objects.requireNonNullElse(request.export(), new ExportRequest(null, null, null, null));
     ExportSubmitter submitter =
@@ -104,7 +116,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
             getControl().getJobStatus(jobId),
             export);
     String fingerprint = submitter.computeFingerprint();
-    ExportDirectory directory = new ExportDirectory(type.getStore(), request.name(), fingerprint);
+    ExportDirectory directory = new ExportDirectory(getStore(), request.name(), fingerprint);
     long maxSizeBytes = Objects.requireNonNullElse(request.maxSizeBytes(), DEFAULT_MAX_SIZE_BYTES);
     ExportSelection.requireValid(maxSizeBytes > 0, "max_size_bytes must be positive");
     long digest = JobStatus.computeFilesDigest(request.name(), fingerprint);
@@ -128,7 +140,13 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
       }
       requireUnusedName(jobs, directory.name(), digest);
       if (draftId == null) {
+        deleteCancelledDrafts(jobs, directory.name());
         directory.requireUnusedName();
+      } else if (latest != null && !identity.admin() && !latest.user().equals(identity.user())) {
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT,
+            "the interrupted export %s belongs to %s; only that user or an administrator resumes it, so choose another name"
+                .formatted(directory.name(), latest.user()));
       }
       JobStatus job;
       try {
@@ -184,7 +202,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
           spec.plan().notes());
     }
     if (spec != null && status.state() == JobState.CANCELLED) {
-      directory.store().deleteDraft(spec.draftId());
+      directory.deleteDraft(spec.draftId());
     }
     return findComplete(directory).orElseThrow(() -> describeEnd(directory, status));
   }
@@ -244,7 +262,7 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
 
   private UnfinishedExport describeExport(JobStatus job, ExportSpec.Origin origin, String draftId)
       throws IOException {
-    List<Part> parts = origin.openDirectory(type.getStore()).listDraftParts(draftId);
+    List<Part> parts = origin.openDirectory(getStore()).listDraftParts(draftId);
     return new UnfinishedExport(
         origin.name(),
         job.state().isTerminal() ? "interrupted" : "running",
@@ -279,12 +297,12 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
         JobStatus latest = findLatestJob(listJobs(), job.requestDigest());
         if (latest != null && latest.jobNumber() == job.jobNumber()) {
           for (String draftId : draftIds) {
-            type.getStore().deleteDraft(draftId);
+            getStore().deleteDraft(draftId);
           }
+          new NameClaims(getStore()).revokeAbandonedClaims(name);
         }
         // The manifest is written before the job completes.
-        if (spec != null
-            && spec.origin().openDirectory(type.getStore()).findManifest().isPresent()) {
+        if (spec != null && spec.origin().openDirectory(getStore()).findManifest().isPresent()) {
           break;
         }
         return;
@@ -301,17 +319,33 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
     if (store == null) {
       return;
     }
-    try {
-      // A draft is created after its job, so the later list has the job of every listed draft.
-      List<String> draftIds = store.listDraftIds();
-      List<JobStatus> jobs = draftIds.isEmpty() ? List.of() : listJobs();
-      for (String draftId : draftIds) {
-        if (isAbandoned(draftId, jobs, getControl().estimateLeaderWallMillis())) {
-          store.deleteDraft(draftId);
-        }
+    Cleanup.runQuietly(store.getLocation(""), () -> deleteAbandonedDrafts(store, _ -> true));
+    Cleanup.runQuietly(store.getLocation(""), new NameClaims(store)::revokeAbandonedClaims);
+  }
+
+  /**
+   * Deletes what {@code job cancel} has left of exports with {@code name}, if nobody polled them.
+   */
+  private void deleteCancelledDrafts(List<JobStatus> jobs, String name) throws IOException {
+    List<String> prefixes =
+        jobs.stream()
+            .filter(job -> job.state() == JobState.CANCELLED && job.hasDestination(name))
+            .map(job -> formatDraftPrefix(job.requestDigest()))
+            .toList();
+    if (!prefixes.isEmpty()) {
+      deleteAbandonedDrafts(getStore(), id -> prefixes.stream().anyMatch(id::startsWith));
+    }
+  }
+
+  private void deleteAbandonedDrafts(FileStore store, Predicate<String> isSelected)
+      throws IOException {
+    // A draft is created after its job, so the later list has the job of every listed draft.
+    List<String> draftIds = store.listDraftIds().stream().filter(isSelected).toList();
+    List<JobStatus> jobs = draftIds.isEmpty() ? List.of() : listJobs();
+    for (String draftId : draftIds) {
+      if (isAbandoned(draftId, jobs, getControl().estimateLeaderWallMillis())) {
+        store.deleteDraft(draftId);
       }
-    } catch (IOException failure) {
-      LOG.warn("cannot delete the abandoned exports in {}", store.getLocation(""), failure);
     }
   }
 
@@ -352,16 +386,20 @@ public record ServerExports(ExportJob type, SubmissionServices services) {
   }
 
   private ExportSpec.@Nullable Origin findOrigin(String draftId) throws IOException {
-    return type.getStore()
+    return getStore()
         .openDraft(draftId)
         .findContent(ExportSpec.ORIGIN_KEY)
         .map(content -> Json.decode(content, ExportSpec.Origin.class))
         .orElse(null);
   }
 
+  private static String formatDraftPrefix(long digest) {
+    return "%016x_".formatted(digest);
+  }
+
   private List<String> listDraftIds(long digest) throws IOException {
-    String prefix = "%016x_".formatted(digest);
-    return type.getStore().listDraftIds().stream().filter(id -> id.startsWith(prefix)).toList();
+    String prefix = formatDraftPrefix(digest);
+    return getStore().listDraftIds().stream().filter(id -> id.startsWith(prefix)).toList();
   }
 
   private @Nullable String findInterruptedDraft(JobStatus job) throws IOException {

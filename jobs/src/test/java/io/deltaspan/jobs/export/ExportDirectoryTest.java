@@ -10,6 +10,7 @@ import io.deltaspan.control.model.JobState;
 import io.deltaspan.control.model.JobStatus;
 import io.deltaspan.filestore.FileStore;
 import io.deltaspan.filestore.LocalFileStore;
+import io.deltaspan.tables.TableFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,12 +23,14 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExportDirectoryTest {
@@ -51,26 +54,43 @@ class ExportDirectoryTest {
     assertThat(directory.writePart("d", name, output -> output.write(new byte[10]))).isEqualTo(10);
   }
 
+  private static void commitDraft(
+      ExportDirectory export, String draftId, int partCount, long sizeBytes) throws IOException {
+    List<String> partNames =
+        IntStream.range(0, partCount).mapToObj("part-%d.csv"::formatted).toList();
+    new ExportPublisher(export, draftId).commitDraft("job", partNames, sizeBytes);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void publishesEveryFormat(TableFormat format) throws IOException {
+    Files.delete(root.resolve(".draft-d/monday/part-0.csv"));
+    String partName = ExportDirectory.formatPartName(0, format.getExtension());
+    writePart(partName);
+    new ExportPublisher(directory, "d").commitDraft("job", List.of(partName), 10);
+    assertThat(directory.findManifest().orElseThrow().parts())
+        .containsExactly(new ExportDirectory.Part(partName, 10));
+  }
+
   @Test
   void publishesOnlyWholeExportAndResumesAfterFailure() throws IOException {
     assertThatThrownBy(() -> directory.writePart("d", "part-1.csv", FAILING_WRITER))
         .hasMessageContaining("full");
-    assertThatThrownBy(() -> directory.commitDraft("d", "job", 2, 20))
-        .hasMessageContaining("missing");
+    assertThatThrownBy(() -> commitDraft(directory, "d", 2, 20)).hasMessageContaining("missing");
     assertThat(root.resolve("monday")).doesNotExist();
 
     assertThat(directory.writePart("d", "part-0.csv", FAILING_WRITER)).isEqualTo(10);
     writePart("part-1.csv");
-    assertThatThrownBy(() -> directory.commitDraft("d", "job", 2, 21))
-        .hasMessageContaining("truncated");
-    directory.commitDraft("d", "job", 2, 20);
+    assertThatThrownBy(() -> commitDraft(directory, "d", 2, 21)).hasMessageContaining("truncated");
+    commitDraft(directory, "d", 2, 20);
     assertThat(root.resolve("monday").toFile().list())
         .containsExactlyInAnyOrder("part-0.csv", "part-1.csv", "_manifest.json", "_SUCCESS");
 
     // A later leader repeats the stage.
     createDraft();
-    directory.commitDraft("d", "job", 2, 20);
-    assertThat(root.toFile().list()).containsExactly("monday");
+    commitDraft(directory, "d", 2, 20);
+    assertThat(root.toFile().list()).containsExactlyInAnyOrder("monday", ".claims");
+    assertThat(root.resolve(".claims")).isEmptyDirectory();
     assertThat(directory.findManifest().orElseThrow().parts()).hasSize(2);
   }
 
@@ -79,7 +99,7 @@ class ExportDirectoryTest {
   void writesADamagedPartAgain(String damagedContent) throws IOException {
     Files.writeString(root.resolve(".draft-d/monday/part-0.csv"), damagedContent);
     writePart("part-0.csv");
-    directory.commitDraft("d", "job", 1, 10);
+    commitDraft(directory, "d", 1, 10);
     assertThat(root.resolve("monday/part-0.csv")).hasBinaryContent(new byte[10]);
   }
 
@@ -87,14 +107,13 @@ class ExportDirectoryTest {
   void publishesNothingAfterACancellation() throws IOException {
     directory.store().deleteDraft("d");
     assertThatThrownBy(() -> writePart("part-0.csv")).isInstanceOf(NoSuchFileException.class);
-    assertThatThrownBy(() -> directory.commitDraft("d", "job", 1, 10))
-        .hasMessageContaining("missing");
+    assertThatThrownBy(() -> commitDraft(directory, "d", 1, 10)).hasMessageContaining("missing");
     assertThat(root).isEmptyDirectory();
   }
 
   @Test
   void refusesNameOfOtherOrDamagedExport() throws IOException {
-    directory.commitDraft("d", "job", 1, 10);
+    commitDraft(directory, "d", 1, 10);
     Files.createFile(root.resolve("monday/notes.txt"));
     directory.requireUnusedName();
     assertThatThrownBy(new ExportDirectory(directory.store(), "monday", "b")::findManifest)
@@ -130,11 +149,16 @@ class ExportDirectoryTest {
   private static String commitAfter(CyclicBarrier barrier, ExportDirectory export, String draftId)
       throws Exception {
     barrier.await();
-    try {
-      export.commitDraft(draftId, "job", 1, 10);
-      return "complete";
-    } catch (DeltaspanException failure) {
-      return failure.getCode().name();
+    while (true) {
+      try {
+        commitDraft(export, draftId, 1, 10);
+        return "complete";
+      } catch (DeltaspanException failure) {
+        // The scheduler retries these.
+        if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+          return failure.getCode().name();
+        }
+      }
     }
   }
 

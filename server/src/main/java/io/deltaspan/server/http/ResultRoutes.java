@@ -195,7 +195,11 @@ public record ResultRoutes(
       request.checkDeadline(serverExports::fetchDeadlineClockMillis);
     }
     return serverExports.awaitExport(
-        request.getPathParameter(), export, request.getCaller(), request.getWaitTimeout());
+        request.getPathParameter(),
+        export,
+        request.getCaller(),
+        request.getIdentity(),
+        request.getWaitTimeout());
   }
 
   private RowSource openJobRows(ApiRequest request) {
