@@ -7,4 +7,4 @@
 - **Fix.** Such a log of the same cluster refuses the recovery. Undoing the move ends that, and so does a rebuild, which takes that log.
 - **Rejected.** Asking for a confirmation: it would discard commits that a responding node has. Counting detached logs too: detaching is how an operator ends a second cluster, whose generation is the higher one.
 - **Tests.** `OldDiskTest.losesNothingIfTheAbsentVotersSwapTheirAddresses` on real processes, and `AbsentVoterTest.oldDiskDoesNotRecoverBesideMovedLogsThatHaveItsCommits`.
-- **Limit.** The log must record at least one of the missing entries as committed. Without an old disk, a majority of usable logs has every commit, so nothing changes.
+- **Later.** This needed a recorded commit; [now any longer log counts](moved-voters-lose-job.md).

@@ -7,4 +7,10 @@
 - **Fix.** A node with a commit of a generation from which the best log does not descend counts as absent, unless a majority has the best log's generation. With E, the three overrule A and B.
 - **Rejected.** Choosing between two logs and two: nothing in them says which confirmation was later.
 - **Tests.** `SecondConfirmationTest` on real processes, and `AbsentVoterTest.logsOfAnotherConfirmationDoNotCompleteARecovery`.
-- **Limit.** C and D are named as absent although they run. A confirmation without E still takes the higher generation, and retains and reports the other.
+- **Limit.** C and D are named as absent although they run.
+
+## A confirmation discarded a running voter's history
+
+A reviewer of the journal's limits found that a confirmation beside a responding voter of the other history still chose one of the two, although the operator had only declared that voter gone.
+It is now refused, and names the voters to stop. `AbsentVoterTest.confirmBesideForkedVoters` and `SecondConfirmationTest` expect that; both used to confirm beside those voters.
+It costs the operator a stop and a start of them.

@@ -14,3 +14,5 @@ that its own lacks, or if the best log has a later generation or other voters. T
 **Tests.** `TornWriteTest.recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotConnect`, `VoterDiskFaultTest.waitsForAVoterThatAloneHasACommitAndCannotConnect`.
 
 **Cost.** Such a voter counts among the two that may be rolled back, wiped or absent. In the excepted cases, the others still wait until it is repaired or stopped.
+
+**Later.** This fix was [replaced](voter-change-blocks-recovery.md): the others now recover from that voter's log.

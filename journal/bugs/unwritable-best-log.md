@@ -14,3 +14,5 @@ unless its log records a commit that they lack. The decision after the seal, on 
 
 **Cost.** One more field in a survey, which earlier nodes ignore. If fewer than three of the other logs are originals, they still wait,
 [as beside an absent voter](copied-logs-block-recovery.md).
+
+**Later.** This fix was [replaced](voter-change-blocks-recovery.md): the others now recover from that voter's log.

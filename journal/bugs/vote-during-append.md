@@ -25,4 +25,4 @@ Read, not reproduced.
 | 2377, 2714, 2795, 2831, 2845, 2846, 2854, 2872: reads and leases; 2722, 2806, 2814: `preAppend`, listeners, retries | Unused |
 
 One gap of the same kind is in Ratis's latest code too: an election's thread calls `changeToLeader` outside the lock, and that checks the role but not the term. It needs that thread
-to stall at this call while the member becomes a follower and, an election timeout later, a candidate again. It was not reproduced, and is not guarded.
+to stall at this call while the member becomes a follower and, an election timeout later, a candidate again. It is [guarded too](election-without-votes.md).

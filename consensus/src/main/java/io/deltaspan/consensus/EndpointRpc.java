@@ -90,6 +90,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private final StorageSync storageSync;
   private final Map<String, String> addressesById = new ConcurrentHashMap<>();
   private final Map<String, Follower> followersById = new ConcurrentHashMap<>();
+  private final ElectionVotes votes = new ElectionVotes();
   private final Set<String> stoppedMemberIds = ConcurrentHashMap.newKeySet();
 
   /** Held from the arrival of an append or a snapshot chunk until its response. */
@@ -103,6 +104,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   private final ReentrantLock termLock = new ReentrantLock(true);
 
   private volatile @Nullable RaftServer server;
+  private volatile @Nullable LeaderState electedLeader;
   private volatile boolean closed;
   private volatile boolean receivedWrite;
   private volatile long leaderContactNanos;
@@ -298,13 +300,20 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
       throw new IOException("the leader's grace period has not ended");
     }
     settings.spaceProvider().accept(0);
-    return RequestVoteReplyProto.parseFrom(
-        callMember(request.getServerRequest(), REQUEST_VOTE, request));
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            callMember(request.getServerRequest(), REQUEST_VOTE, request));
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      votes.recordVote(
+          request.getCandidateTerm(), request.getServerRequest().getReplyId().toStringUtf8());
+    }
+    return reply;
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    checkElected(request.getLeaderTerm());
     return AppendEntriesReplyProto.parseFrom(
         callMember(request.getServerRequest(), APPEND_ENTRIES, request));
   }
@@ -312,6 +321,7 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
+    checkElected(request.getLeaderTerm());
     return InstallSnapshotReplyProto.parseFrom(
         callMember(request.getServerRequest(), INSTALL_SNAPSHOT, request));
   }
@@ -329,6 +339,13 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
     } catch (IOException | RuntimeException failure) {
       LOG.warn("cannot transfer the leadership: {}", failure.toString());
       return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
+  }
+
+  /** A sender that outlives its term reads the member's new one, in which it must not write. */
+  private void checkElected(long term) throws IOException {
+    if (term != votes.getWonTerm()) {
+      throw new IOException(endpoint.getAddress() + " is not the leader of term " + term);
     }
   }
 
@@ -440,14 +457,31 @@ final class EndpointRpc implements RaftServerRpc, ServerFactory {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leaderState, FollowerInfo follower) {
+    // Ratis creates the senders before a new leader writes its first entry.
+    if (leaderState != electedLeader) {
+      verifyElection(division);
+      electedLeader = leaderState;
+    }
     // This member leads, so after a step-down it has no other leader to wait for.
     lastLeaderId = null;
     cancelGracePeriod();
     FollowerContact contact = new FollowerContact(follower, settings);
     followersById.put(follower.getId().toString(), new Follower(leaderState, follower, contact));
     return contact.applyGracePeriod(new RetryingLogAppender(division, leaderState, follower));
+  }
+
+  private void verifyElection(RaftServer.Division division) {
+    long term = division.getInfo().getCurrentTerm();
+    votes.countVotes(
+        term, division.getId().toString(), RatisTypes.toConfiguration(division.getRaftConf()));
+    if (votes.getWonTerm() != term) {
+      close();
+      LOG.error("{} stops voting: it has no quorum of votes in term {}", division.getId(), term);
+      throw new IllegalStateException("term " + term + " has no quorum of votes");
+    }
   }
 
   @Override

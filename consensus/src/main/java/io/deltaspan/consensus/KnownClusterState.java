@@ -44,6 +44,13 @@ public record KnownClusterState(
   public record Adoption(
       String clusterId, String sourceAddress, @Nullable CatalogVersion version) {}
 
+  public ReplicatedLog.Contact createContact(String localAddress) {
+    return new ReplicatedLog.Contact(
+        localAddress,
+        knownLeader.get().map(KnownLeader::term).orElse(0L),
+        followedVersion.get().map(CatalogVersion::committed).orElse(LogPosition.ORIGIN));
+  }
+
   Optional<String> findCatalogId() {
     return knownLeader.get().map(KnownLeader::catalogId);
   }

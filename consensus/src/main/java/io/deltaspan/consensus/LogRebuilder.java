@@ -30,8 +30,12 @@ final class LogRebuilder {
   private final VoterHost host;
   private final RpcEndpoint endpoint;
   private final VoterClient client;
+  private final RecoveryCoordinator coordinator;
+  private final LogSettings settings;
 
-  LogRebuilder(VoterHost host, RpcEndpoint endpoint, VoterClient client) {
+  LogRebuilder(VoterHost host, RpcEndpoint endpoint, VoterClient client, RecoveryCoordinator coordinator, LogSettings settings) {
+    this.coordinator = coordinator;
+    this.settings = settings;
     this.host = host;
     this.endpoint = endpoint;
     this.client = client;
@@ -39,7 +43,9 @@ final class LogRebuilder {
 
   /** Finds the best log, and asks its node to rebuild from it unless {@code dryRun} is set. */
   Rebuild rebuildLog(boolean dryRun) {
-    List<VoterReport> reports = VoterClient.listReports(client.surveyNodes(host.createReport()));
+    // A voter that responds late must not be left out, since a rebuild would lose its commits.
+    List<VoterReport> reports =
+        VoterClient.listReports(client.surveyNodes(host.createReport(), settings.getCallTimeout(0)));
     Rebuild plan = planRebuild(reports);
     String[] addresses = listAddresses(reports.stream()).toArray(String[]::new);
     return dryRun
@@ -90,12 +96,18 @@ final class LogRebuilder {
   }
 
   private Rebuild planRebuild(Collection<VoterReport> reports) {
-    switch (RecoveryRules.checkLaterLeaders(RecoveryRules.decideRecovery(reports), reports)) {
+    switch (RecoveryRules.proposeRecovery(reports)) {
       case RecoveryRules.Refuse _ -> {}
       case RecoveryRules.FollowLeader _ ->
           throw createConflict("the catalog needs no rebuild: the cluster has a leader");
       case RecoveryRules.Recover recovery -> {
-        if (!client.isRefusedBySoleVoter(recovery, CALL_TIMEOUT)) {
+        // A confirmation would discard the last entries of a moved log, which a rebuild keeps.
+        boolean keepsMoreEntries =
+            recovery.needsConfirmation()
+                && reports.stream()
+                    .flatMap(report -> report.movedLogs().stream())
+                    .anyMatch(log -> log.last().isAfter(recovery.source().last()));
+        if (!keepsMoreEntries && !client.isRefusedBySoleVoter(recovery, CALL_TIMEOUT)) {
           throw createConflict(
               "the catalog needs no rebuild: the cluster has enough logs to recover "
                   + (recovery.needsConfirmation()
@@ -104,6 +116,7 @@ final class LogRebuilder {
         }
       }
     }
+    coordinator.checkConnections();
     List<String> unreadable = RecoveryRules.listUnreadableNodes(reports);
     if (!unreadable.isEmpty()) {
       throw createConflict(

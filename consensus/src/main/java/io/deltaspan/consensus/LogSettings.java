@@ -88,11 +88,6 @@ record LogSettings(
     return getLeaderTimeout().multipliedBy(25);
   }
 
-  /** Returns how long a node with a longer log may take to start a recovery that is possible. */
-  Duration getCoordinatorTimeout() {
-    return getLeaderTimeout().multipliedBy(25);
-  }
-
   /** Returns the timeout of a call that may start or stop a server, or write {@code byteCount}. */
   Duration getCallTimeout(long byteCount) {
     return Duration.ofSeconds(10L * timeoutScale.getAsInt() + (byteCount >> 20));

@@ -1,12 +1,15 @@
 package io.deltaspan.consensus;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one member's log contains.
  *
  * @param committed the last entry known to be committed, or {@link LogPosition#ORIGIN}; it may be
  *     after {@code last} if the log ends in a torn write
  * @param configuration the last configuration in the log, committed or not
- * @param damaged whether entries after {@code last} are unreadable, so only a rebuild may use it
+ * @param lostEnd present if entries after {@code last} are unreadable, so that only a rebuild may
+ *     use the log: the latest position that it can have acknowledged
  */
 record LogSummary(
     Member member,
@@ -14,7 +17,16 @@ record LogSummary(
     LogPosition last,
     LogPosition committed,
     Configuration configuration,
-    boolean damaged) {
+    @Nullable LogPosition lostEnd) {
+  boolean damaged() {
+    return lostEnd != null;
+  }
+
+  /** Returns whether this log has or had entries after the end of {@code other}. */
+  boolean endsAfter(LogSummary other) {
+    return (lostEnd == null ? last : lostEnd).isAfter(other.last);
+  }
+
   CatalogVersion toVersion() {
     return new CatalogVersion(history, committed);
   }

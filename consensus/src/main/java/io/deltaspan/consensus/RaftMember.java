@@ -28,7 +28,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -251,10 +250,7 @@ final class RaftMember {
 
   /** Returns the last configuration in the log, committed or not. */
   Configuration getConfiguration() {
-    RaftConfiguration configuration = division.getRaftConf();
-    return new Configuration(
-        RatisTypes.toMembers(configuration.getCurrentPeers()),
-        RatisTypes.toMembers(configuration.getPreviousPeers()));
+    return RatisTypes.toConfiguration(division.getRaftConf());
   }
 
   ServerStatus getStatus() {
@@ -282,7 +278,7 @@ final class RaftMember {
         ? Optional.empty()
         : Optional.of(
             new LogSummary(
-                directory.member(), directory.history(), last, committed, configuration, false));
+                directory.member(), directory.history(), last, committed, configuration, null));
   }
 
   private @Nullable TermIndex findLastEntry() {

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.consensus.RecoveryCoordinator.Refusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -28,14 +29,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final int MAX_CONTACTED_SEED_COUNT = 16;
 
   /** The parts that exist once the stored logs have been read. */
   private record Voter(
       VoterHost host,
       VoterClient client,
       RecoveryCoordinator coordinator,
-      LogRebuilder rebuilder) {}
+      LogRebuilder rebuilder,
+      StateSender sender) {}
 
   /** A remote call's handler. */
   private interface Handler<Q, R> {
@@ -53,7 +54,8 @@ public final class RatisLog implements ReplicatedLog {
   private final CountDownLatch closeSignal = new CountDownLatch(1);
   private final SingleTaskRunner maintenance = new SingleTaskRunner(RatisLog::createThread);
   private final StallDetector stalls = new StallDetector();
-  private volatile String refusalReason = "";
+  private final VoterContacts contacts = new VoterContacts();
+  private volatile Refusal refusal = Refusal.NONE;
 
   /** Why this node failed its part of a recovery, since it last knew a leader. */
   private volatile String writeFailure = "";
@@ -133,7 +135,10 @@ public final class RatisLog implements ReplicatedLog {
     log.registerMethod(VoterMethods.JOIN, (voter, request) -> voter.host.handleJoin(request));
     log.registerMethod(VoterMethods.VERIFY, (voter, request) -> voter.host.handleVerify(request));
     log.registerMethod(
-        VoterMethods.RECOVER, (voter, request) -> voter.coordinator.handleRecover(request));
+        VoterMethods.READ_STATE, (voter, request) -> voter.sender.handleRead(request));
+    log.registerMethod(
+        VoterMethods.DESCRIBE_NODES,
+        (voter, addresses) -> voter.host.describeNodes(List.of(addresses)).toArray(String[]::new));
     log.registerMethod(VoterMethods.DETACH, (voter, adoption) -> voter.host.handleDetach(adoption));
     log.registerMethod(
         VoterMethods.ADOPT, (voter, adoption) -> voter.coordinator.handleAdopt(adoption));
@@ -171,20 +176,18 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public String getRefusalReason() {
-    return refusalReason.isEmpty() ? writeFailure : refusalReason;
+    String reason = refusal.reason();
+    return reason.isEmpty() ? writeFailure : reason;
   }
 
   @Override
-  public void contactSeeds() {
-    for (String address :
-        knownState.seedAddresses().get().stream().limit(MAX_CONTACTED_SEED_COUNT).toList()) {
-      var _ =
-          endpoint.call(
-              address,
-              VoterMethods.SURVEY.allowAliases(),
-              endpoint.getAddress(),
-              settings.getLeaderTimeout());
-    }
+  public boolean isWaitingForVoters() {
+    return refusal.waitsForVoters();
+  }
+
+  @Override
+  public int recordContact(Contact contact) {
+    return contacts.recordSearch(contact);
   }
 
   @Override
@@ -236,7 +239,11 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public RecoveryPlan recoverLog(@Nullable String recoveryId) {
-    return Futures.awaitResult(loadedVoter).coordinator.requestRecovery(recoveryId);
+    try {
+      return Futures.awaitResult(loadedVoter).coordinator.requestRecovery(recoveryId);
+    } catch (IOException failure) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.toString(), failure);
+    }
   }
 
   @Override
@@ -285,23 +292,23 @@ public final class RatisLog implements ReplicatedLog {
     VoterHost host;
     try {
       VoterStore store = new VoterStore(directory, endpoint.getAddress());
-      host = new VoterHost(store, endpoint, state, events, settings, knownState, stalls);
+      host = new VoterHost(store, endpoint, state, events, settings, knownState, stalls, contacts);
       var _ = host.createReport();
     } catch (RuntimeException | OutOfMemoryError failure) {
       LOG.error("cannot read {}; this node cannot be a voter", directory, failure);
-      refusalReason = failure.toString();
+      refusal = new Refusal(failure.toString(), false);
       loadedVoter.completeExceptionally(failure);
       return;
     }
     VoterClient client = new VoterClient(host, endpoint, knownState, settings);
 
-    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings);
+    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings, contacts);
     loadedVoter.complete(
-        new Voter(host, client, coordinator, new LogRebuilder(host, endpoint, client)));
+        new Voter(host, client, coordinator, new LogRebuilder(host, endpoint, client, coordinator, settings), new StateSender(host, settings)));
     try {
       do {
         if (!host.hasVoterRole()) {
-          refusalReason = "";
+          refusal = Refusal.NONE;
         }
         host.awaitVoterRole();
         runRound(host, coordinator);
@@ -328,7 +335,7 @@ public final class RatisLog implements ReplicatedLog {
       if (findLeaderAddress().isPresent()) {
         writeFailure = "";
       }
-      refusalReason = coordinator.runRound();
+      refusal = coordinator.runRound();
     } catch (IOException | RuntimeException | OutOfMemoryError failure) {
       if (closeSignal.getCount() > 0) {
         LOG.warn(
@@ -378,7 +385,7 @@ public final class RatisLog implements ReplicatedLog {
     return findMember().filter(RaftMember::isLeader);
   }
 
-  private Optional<RaftMember> findMember() {
+  Optional<RaftMember> findMember() {
     return loadedVoter.state() == Future.State.SUCCESS
         ? loadedVoter.resultNow().host.findMember()
         : Optional.empty();

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import org.apache.ratis.server.RaftConfiguration;
 import java.util.Collection;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -48,6 +49,11 @@ final class RatisTypes {
     return peers.stream()
         .map(peer -> new Member(peer.getId().toString(), peer.getAddress()))
         .toList();
+  }
+
+  static Configuration toConfiguration(RaftConfiguration configuration) {
+    return new Configuration(
+        toMembers(configuration.getCurrentPeers()), toMembers(configuration.getPreviousPeers()));
   }
 
   static Configuration toConfiguration(RaftConfigurationProto proto) {

@@ -11,7 +11,6 @@ import io.deltaspan.consensus.RecoveryRules.Recover;
 import io.deltaspan.consensus.RecoveryRules.Refuse;
 import io.deltaspan.consensus.ReplicatedLog.RecoveryPlan;
 import io.deltaspan.consensus.VoterMethods.Generation;
-import io.deltaspan.consensus.VoterMethods.RecoverRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
@@ -29,6 +28,15 @@ import org.slf4j.LoggerFactory;
 /** Surveys the voters while this node has no leader, and carries out {@link RecoveryRules}. */
 final class RecoveryCoordinator {
   /**
+   * Why no recovery is possible.
+   *
+   * @param waitsForVoters whether absent voters or an operator's confirmation would allow one
+   */
+  record Refusal(String reason, boolean waitsForVoters) {
+    static final Refusal NONE = new Refusal("", false);
+  }
+
+  /**
    * The result of one survey.
    *
    * @param responses by the address that was called
@@ -43,6 +51,15 @@ final class RecoveryCoordinator {
           : "; %s respond, but count as absent, since they have another history of this cluster"
               .formatted(forkedAddresses);
     }
+
+    String describeLongerLogs(Recover recovery) {
+      List<String> addresses = RecoveryRules.listLongerUnusableLogs(recovery.source(), reports);
+      return addresses.isEmpty()
+          ? ""
+          : ("; %s count as absent, since their logs are damaged or at other addresses, and had"
+                  + " entries that no usable log has; to keep those, undo the move or run 'deltaspan cluster rebuild'")
+              .formatted(addresses);
+    }
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
@@ -51,92 +68,143 @@ final class RecoveryCoordinator {
   private final RpcEndpoint endpoint;
   private final VoterClient client;
   private final LogSettings settings;
-  private Duration recoverableTime = Duration.ZERO;
-  private long previousRoundNanos = System.nanoTime();
+  private final SurveyCalls calls;
+  private final RecoveryTimer timer;
+  private Refusal refusal = Refusal.NONE;
   private long refusedAtNanos = System.nanoTime();
-  private String refusalReason = "";
   private boolean isRefusalLogged;
-  private boolean failed;
+
+  /** The voters that call this node, and that its own calls do not reach. */
+  private volatile List<String> unreachableVoters = List.of();
 
   RecoveryCoordinator(
-      VoterHost host, RpcEndpoint endpoint, VoterClient client, LogSettings settings) {
+      VoterHost host,
+      RpcEndpoint endpoint,
+      VoterClient client,
+      LogSettings settings,
+      VoterContacts contacts) {
     this.host = host;
     this.endpoint = endpoint;
     this.client = client;
     this.settings = settings;
+    calls = new SurveyCalls(endpoint, settings, contacts);
+    timer = new RecoveryTimer(settings, endpoint.getAddress());
   }
 
   /**
-   * Runs one survey, and the recovery that it allows. Returns why it allows none, or an empty
-   * string. A wait for absent voters is normal while nodes start, and is returned once it lasts.
+   * Runs one survey, and the recovery that it allows. Returns why it allows none. A wait for absent
+   * voters is normal while nodes start, and is returned once it lasts.
    */
-  String runRound() throws IOException {
+  Refusal runRound() throws IOException {
     VoterReport local = host.createReport();
     if (local.server() != null && local.server().leaderActive()) {
-      failed = false;
-      resetDelay("");
+      if (local.server().applied().isAfter(LogPosition.ORIGIN)) {
+        timer.recordCommit();
+      }
+      calls.clearCalls();
+      unreachableVoters = List.of();
+      postponeRecovery(Refusal.NONE);
     } else if (host.isBootstrapPending()) {
-      bootstrapCluster(local, client.surveyNodes(local));
+      bootstrapCluster(local, client.surveyNodes(local, settings.getLeaderTimeout()));
     } else {
-      Survey survey = surveyCluster(local);
+      Survey survey = createSurvey(local, client.surveyVoters(local, calls));
+      unreachableVoters =
+          RecoveryRules.streamLogs(List.of(local))
+              .flatMap(log -> log.configuration().listAddresses().stream())
+              .distinct()
+              .filter(calls::isUnreachableCaller)
+              .toList();
       host.checkLogs(RecoveryRules.streamServers(survey.reports).toList());
-      switch (RecoveryRules.proposeRecovery(survey.reports, local.address())) {
-        case FollowLeader _ -> resetDelay("");
-        case Refuse refusal -> resetDelay(refusal.reason() + survey.describeFork());
-        case Recover recovery when recovery.needsConfirmation() ->
-            resetDelay(
-                RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses()))
-                    + survey.describeFork());
-        case Recover recovery -> recoverAfterDelay(recovery, local, survey);
+      switch (RecoveryRules.proposeRecovery(survey.reports)) {
+        case FollowLeader _ -> postponeRecovery(Refusal.NONE);
+        case Recover recovery when !recovery.needsConfirmation() ->
+            recoverAfterDelay(recovery, local, survey);
+        case Decision _ when !unreachableVoters.isEmpty() ->
+            postponeRecovery(new Refusal(describeUnreachableVoters(unreachableVoters), false));
+        case Refuse refused ->
+            postponeRecovery(new Refusal(refused.reason() + survey.describeFork(), false));
+        case Recover recovery ->
+            postponeRecovery(
+                new Refusal(
+                    RecoveryWait.describeWait(host.describeNodes(recovery.absentAddresses()))
+                        + survey.describeLongerLogs(recovery)
+                        + survey.describeFork(),
+                    true));
       }
     }
-    return isRefusalLogged || !RecoveryWait.matchesMessage(refusalReason) ? refusalReason : "";
+    return isRefusalLogged || !refusal.waitsForVoters() ? refusal : Refusal.NONE;
   }
 
-  /** Passes {@link #handleRecover} to the node with the best log. */
-  RecoveryPlan requestRecovery(@Nullable String recoveryId) {
-    Recover recovery = findWaitingRecovery(surveyCluster(host.createReport()));
-    return Futures.awaitResult(
-        endpoint.call(
-            recovery.source().member().address(),
-            VoterMethods.RECOVER,
-            new RecoverRequest(recoveryId),
-            VoterMethods.OPERATOR_TIMEOUT));
+  /** Throws if this node's surveys miss running voters, so that the client asks another node. */
+  void checkConnections() {
+    List<String> addresses = unreachableVoters;
+    if (!addresses.isEmpty()) {
+      throw new DeltaspanException(ErrorCode.UNAVAILABLE, describeUnreachableVoters(addresses));
+    }
+  }
+
+  private String describeUnreachableVoters(List<String> addresses) {
+    return "%s cannot connect to the voters %s, which are running; repair its network, or stop it"
+        .formatted(endpoint.getAddress(), addresses);
   }
 
   /** A confirmation is only an argument of this call, so it cannot apply to a later recovery. */
-  RecoveryPlan handleRecover(RecoverRequest request) throws IOException {
-    Survey survey = surveyCluster(host.createReport());
+  RecoveryPlan requestRecovery(@Nullable String recoveryId) throws IOException {
+    // A voter that responds late is not absent.
+    Survey survey = surveyCluster(host.createReport(), settings.getCallTimeout(0));
     Recover recovery = findWaitingRecovery(survey);
-    RecoveryPlan plan =
-        new RecoveryPlan(recovery.computeId(), host.describeNodes(recovery.absentAddresses()));
-    if (request.recoveryId() == null) {
+    RecoveryPlan plan = new RecoveryPlan(recovery.computeId(), describeAbsentVoters(recovery));
+    if (recoveryId == null) {
       return plan;
     }
-    if (!request.recoveryId().equals(plan.recoveryId())) {
+    if (!recoveryId.equals(plan.recoveryId())) {
       throw new DeltaspanException(
           ErrorCode.CONFLICT,
           "recovery_id %s is outdated: the cluster now waits for the voters %s; check them, and plan the recovery again"
-              .formatted(request.recoveryId(), plan.absentVoters()));
+              .formatted(recoveryId, plan.absentVoters()));
     }
     LOG.warn("an operator accepts a recovery without the voters {}", plan.absentVoters());
     if (!recoverCluster(recovery, survey)) {
-      throw new IOException("the voters changed during the recovery");
+      throw new IOException("the voters changed during the recovery, or cannot write their logs");
     }
     return plan;
   }
 
-  private static Recover findWaitingRecovery(Survey survey) {
-    Decision decision = RecoveryRules.proposeRecovery(survey.reports, "");
+  /** Only a node with a log knows the names of the machines. */
+  private List<String> describeAbsentVoters(Recover recovery) {
+    return List.of(
+        Futures.awaitResult(
+            endpoint.call(
+                recovery.source().member().address(),
+                VoterMethods.DESCRIBE_NODES,
+                recovery.absentAddresses().toArray(String[]::new),
+                VoterMethods.OPERATOR_TIMEOUT)));
+  }
+
+  private Recover findWaitingRecovery(Survey survey) {
+    Decision decision = RecoveryRules.proposeRecovery(survey.reports);
     if (decision instanceof Recover recovery && recovery.needsConfirmation()) {
+      checkConnections();
+      List<String> forkedVoters =
+          survey.forkedAddresses.stream().filter(recovery.absentAddresses()::contains).toList();
+      if (!forkedVoters.isEmpty()) {
+        // Nothing in the logs shows which of two confirmations was the later one.
+        throw new DeltaspanException(
+            ErrorCode.CONFLICT,
+            ("the voters %s are not absent, but have another history of this cluster, whose commits"
+                    + " this recovery would discard; stop the nodes of the history that you give up,"
+                    + " and repeat the command; see docs/backup-and-recovery.md")
+                .formatted(forkedVoters));
+      }
       return recovery;
     }
-    if (decision instanceof Refuse refusal) {
+    if (decision instanceof Refuse refused) {
+      checkConnections();
       // The client then tries the other addresses, whose history may have enough logs.
       throw new DeltaspanException(
           survey.forkedAddresses.isEmpty() ? ErrorCode.CONFLICT : ErrorCode.UNAVAILABLE,
           "a confirmation is not enough: %s%s; see docs/backup-and-recovery.md"
-              .formatted(refusal.reason(), survey.describeFork()));
+              .formatted(refused.reason(), survey.describeFork()));
     }
     throw new DeltaspanException(
         ErrorCode.CONFLICT,
@@ -152,12 +220,12 @@ final class RecoveryCoordinator {
     }
     // A new member of the target history has a leader before it has a commit that conflicts.
     List<VoterReport> reports =
-        surveyCluster(local).reports.stream()
+        surveyCluster(local, settings.getLeaderTimeout()).reports.stream()
             .filter(
                 report ->
                     report.server() == null || !report.server().history().equals(target.history()))
             .toList();
-    Decision decision = RecoveryRules.proposeRecovery(reports, "");
+    Decision decision = RecoveryRules.proposeRecovery(reports);
     if (decision instanceof FollowLeader
         || (decision instanceof Recover recovery && !recovery.needsConfirmation())) {
       throw new DeltaspanException(
@@ -168,8 +236,11 @@ final class RecoveryCoordinator {
     return host.handleDetach(adoption);
   }
 
-  private Survey surveyCluster(VoterReport local) {
-    Map<String, VoterReport> responses = client.surveyNodes(local);
+  private Survey surveyCluster(VoterReport local, Duration timeout) {
+    return createSurvey(local, client.surveyNodes(local, timeout));
+  }
+
+  private static Survey createSurvey(VoterReport local, Map<String, VoterReport> responses) {
     List<VoterReport> reports =
         VoterClient.listReports(responses).stream()
             .filter(report -> RecoveryRules.isSameCluster(local, report))
@@ -185,40 +256,19 @@ final class RecoveryCoordinator {
 
   private void recoverAfterDelay(Recover proposal, VoterReport local, Survey survey)
       throws IOException {
-    Optional<String> refusal = checkSoleVoter(proposal, local, survey.responses);
-    refusal.ifPresentOrElse(this::resetDelay, this::advanceDelay);
-    if (refusal.isEmpty() && isDue(proposal, survey.reports)) {
-      recoverAutomatically(proposal, survey);
+    Optional<String> reason = checkSoleVoter(proposal, local, survey.responses);
+    if (reason.isPresent()) {
+      postponeRecovery(new Refusal(reason.get(), false));
       return;
     }
-    // A node can answer surveys and yet start no recovery, as when it cannot open connections.
-    // After a timeout for each, the nodes with longer logs count as absent, and are not sealed.
-    List<VoterReport> remaining = RecoveryRules.omitLongerLogs(survey.reports, local.address());
-    int stalledCount = survey.reports.size() - remaining.size();
-    if (stalledCount > 0
-        && recoverableTime.compareTo(settings.getCoordinatorTimeout().multipliedBy(stalledCount))
-            > 0
-        && RecoveryRules.decideRecovery(remaining) instanceof Recover fallback
-        && !fallback.hasSoleVoter()
-        && !fallback.needsConfirmation()
-        && fallback.source().configuration().equals(proposal.source().configuration())
-        && isDue(fallback, remaining)) {
-      recoverAutomatically(
-          fallback, new Survey(survey.responses, remaining, survey.forkedAddresses));
-    }
-  }
-
-  private void recoverAutomatically(Recover proposal, Survey survey) throws IOException {
-    boolean isInstallAttempted = true;
-    try {
-      isInstallAttempted = recoverCluster(proposal, survey);
-      failed = false;
-    } catch (IOException | RuntimeException failure) {
-      failed = true;
-      throw failure;
-    } finally {
-      if (isInstallAttempted) {
-        resetDelay("");
+    refusal = Refusal.NONE;
+    if (timer.advanceTimer(proposal, survey.reports)) {
+      boolean isInstalled = false;
+      try {
+        isInstalled = recoverCluster(proposal, survey);
+      } finally {
+        timer.recordAttempt(isInstalled);
+        calls.clearCalls();
       }
     }
   }
@@ -245,21 +295,30 @@ final class RecoveryCoordinator {
       return;
     }
     List<String> unreadable = RecoveryRules.listUnreadableNodes(responses.values());
-    Optional<String> refusal =
+    Optional<String> reason =
         unreadable.isEmpty()
             ? client.checkSoleVoter(local, responses)
             : Optional.of(unreadable + " cannot read their logs, and may belong to a cluster");
-    resetDelay(refusal.orElse(""));
-    if (refusal.isEmpty()) {
+    postponeRecovery(new Refusal(reason.orElse(""), false));
+    if (reason.isEmpty()) {
       host.bootstrapCluster();
     }
   }
 
   /**
-   * Seals the voters and installs a generation, unless their second reports forbid it or another
-   * node has the best log then. An operator has confirmed {@code proposal} if it needs that.
+   * Seals the voters and installs a generation, unless their second reports forbid it. An operator
+   * has confirmed {@code proposal} if it needs that.
    */
   private boolean recoverCluster(Recover proposal, Survey survey) throws IOException {
+    host.countCoordinators(1);
+    try {
+      return sealAndInstall(proposal, survey);
+    } finally {
+      host.countCoordinators(-1);
+    }
+  }
+
+  private boolean sealAndInstall(Recover proposal, Survey survey) throws IOException {
     boolean mayLackCommits =
         proposal.needsConfirmation()
             || !RecoveryRules.listReportsWithLaterLeader(proposal.source(), survey.reports)
@@ -275,27 +334,36 @@ final class RecoveryCoordinator {
         proposal.source().configuration().streamAllMembers().map(Member::address).toList();
     List<String> participants =
         survey.reports.stream()
+            .filter(
+                report ->
+                    voters.contains(report.address())
+                        || report.logs().contains(proposal.source()))
             .map(VoterReport::address)
-            .filter(address -> voters.contains(address) || address.equals(endpoint.getAddress()))
             .toList();
     SealRequest seal = new SealRequest(proposal.source().history().clusterId(), generation);
     List<VoterReport> sealed = client.sealNodes(participants, seal);
-    Decision decision = RecoveryRules.decideRecovery(sealed);
-    if (decision instanceof Recover recovery && !recovery.isCoveredBy(proposal)) {
-      List<String> unsealed = new ArrayList<>(participants);
-      sealed.forEach(report -> unsealed.remove(report.address()));
-      Map<String, VoterReport> responses =
-          client.callNodes(
-              unsealed, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout());
-      decision = RecoveryRules.decideRecovery(sealed, responses.values());
-    }
-    LogSummary source =
-        decision instanceof Recover recovery && recovery.isCoveredBy(proposal)
-            ? findLocalSource(recovery, sealed).orElse(null)
-            : null;
-    if (source == null) {
+    // Any node's moved log can make a voter count as absent.
+    List<String> others = new ArrayList<>(participants);
+    survey.reports.stream()
+        .filter(report -> !report.movedLogs().isEmpty() && !others.contains(report.address()))
+        .forEach(report -> others.add(report.address()));
+    sealed.forEach(report -> others.remove(report.address()));
+    List<VoterReport> unsealed =
+        RecoveryRules.selectUnsealed(
+            client
+                .callNodes(
+                    others, VoterMethods.SURVEY, endpoint.getAddress(), settings.getLeaderTimeout())
+                .values(),
+            generation);
+    unsealed.forEach(report -> others.remove(report.address()));
+    if (!(RecoveryRules.decideRecovery(sealed, unsealed) instanceof Recover recovery)
+        || !recovery.isCoveredBy(proposal)
+        // The holder of a longer log may only have responded late.
+        || (others.contains(proposal.source().member().address())
+            && proposal.source().endsAfter(recovery.source()))) {
       return false;
     }
+    LogSummary source = findLocalSource(recovery, sealed).orElse(recovery.source());
     List<String> targets =
         sealed.stream()
             .map(VoterReport::address)
@@ -305,29 +373,13 @@ final class RecoveryCoordinator {
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
     GenerationHistory history =
         source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
-    client.installGeneration(
-        new Generation(history, source.configuration().members(), seal.sealId()),
-        targets,
-        source,
-        _ -> {});
+    Generation installed = new Generation(history, source.configuration().members(), seal.sealId());
+    if (source.member().address().equals(endpoint.getAddress())) {
+      client.installGeneration(installed, targets, source, _ -> {});
+    } else {
+      client.relayGeneration(installed, targets, source);
+    }
     return true;
-  }
-
-  /**
-   * Returns whether no log is better than this node's, and the delay has elapsed. Of several equal
-   * logs, the one that the rules prefer starts first.
-   */
-  private boolean isDue(Recover recovery, List<VoterReport> reports) {
-    Duration delay =
-        settings.getRecoveryDelay(recovery.absentAddresses().size(), recovery.quorumRunning());
-    if (!recovery.source().member().address().equals(endpoint.getAddress())) {
-      delay = delay.plus(settings.getLeaderTimeout().multipliedBy(2));
-    }
-    if (failed) {
-      // The others waited while this node replayed its log, and get the next turn.
-      delay = delay.plus(settings.getLeaderTimeout().multipliedBy(4));
-    }
-    return recoverableTime.compareTo(delay) >= 0 && findLocalSource(recovery, reports).isPresent();
   }
 
   private Optional<LogSummary> findLocalSource(Recover recovery, List<VoterReport> reports) {
@@ -337,28 +389,20 @@ final class RecoveryCoordinator {
         .findFirst();
   }
 
-  /** Counts a bounded time per round, so that a pause of this process is not taken for waiting. */
-  private void advanceDelay() {
-    long now = System.nanoTime();
-    long limit = settings.getLeaderTimeout().plus(settings.getPollInterval()).toNanos();
-    recoverableTime = recoverableTime.plusNanos(Math.min(now - previousRoundNanos, limit));
-    previousRoundNanos = now;
-    refusalReason = "";
-  }
-
   /** Refusals are normal while nodes start, so only one that lasts is logged. */
-  private void resetDelay(String reason) {
-    recoverableTime = Duration.ZERO;
-    previousRoundNanos = System.nanoTime();
-    if (!reason.equals(refusalReason)) {
-      refusalReason = reason;
-      refusedAtNanos = previousRoundNanos;
+  private void postponeRecovery(Refusal latest) {
+    timer.restartTimer();
+    if (!latest.equals(refusal)) {
+      refusal = latest;
+      refusedAtNanos = System.nanoTime();
       isRefusalLogged = false;
-    } else if (!reason.isEmpty()
+    } else if (!latest.reason().isEmpty()
         && !isRefusalLogged
-        && previousRoundNanos - refusedAtNanos > settings.absentVoterDelay().toNanos()) {
+        && System.nanoTime() - refusedAtNanos > settings.absentVoterDelay().toNanos()) {
       LOG.error(
-          "{} has no leader: {}; see docs/backup-and-recovery.md", endpoint.getAddress(), reason);
+          "{} has no leader: {}; see docs/backup-and-recovery.md",
+          endpoint.getAddress(),
+          latest.reason());
       isRefusalLogged = true;
     }
   }

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
  * it replaces that id by a new one with an empty log, an ordinary membership change.
  *
  * <p>Without a leader, the nodes run one round of Paxos whose value is the initial state of a new
- * Raft group and whose ballot is that group's generation. The node with the best log seals the
+ * Raft group and whose ballot is that group's generation. A coordinator seals the
  * voters (phase 1: each stops its server and durably promises the generation), surveys them again,
- * and installs its own state on them (phase 2). The generation is chosen once it elects a leader.
+ * and installs the state of the best log on them (phase 2). The generation is chosen once it elects a leader.
  *
  * <p>Every commit is on a majority of a configuration, but one of those disks may have been rolled
  * back, which no file shows. So a recovery needs logs that intersect every majority twice, or once
@@ -44,9 +44,9 @@ final class RecoveryRules {
   record Refuse(String reason) implements Decision {}
 
   /**
-   * The holder of {@code source} may start a generation, after a delay that depends on the rest.
+   * A generation may start from {@code source}, after a delay that depends on the rest.
    *
-   * @param absentAddresses the voters that did not respond, or whose latest log is unknown
+   * @param absentAddresses the voters that did not respond, or whose latest log is unknown or unusable
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
    * @param needsConfirmation whether one old disk could hide a commit of the absent voters
    */
@@ -91,7 +91,8 @@ final class RecoveryRules {
 
   /**
    * Decides after the seal. The {@code unsealed} nodes, as on a read-only disk, were surveyed after
-   * it. They hold no log for the majority, but show that the best log lacks none of their entries.
+   * it. They hold no log for the majority, but may hold the source: a log that ends after one with
+   * every commit has every commit too.
    */
   static Decision decideRecovery(
       Collection<VoterReport> allReports, Collection<VoterReport> unsealed) {
@@ -99,7 +100,8 @@ final class RecoveryRules {
         || allReports.stream().anyMatch(VoterReport::replaying)) {
       return new FollowLeader();
     }
-    List<VoterReport> reports = selectBestHistory(allReports);
+    List<VoterReport> reports =
+        selectBestHistory(Stream.concat(allReports.stream(), unsealed.stream()).toList());
     LogSummary best = findBestLog(streamLogs(reports)).orElse(null);
     if (best == null) {
       return new Refuse(
@@ -114,7 +116,7 @@ final class RecoveryRules {
     Configuration configuration = best.configuration();
     List<String> voters = configuration.listAddresses();
     List<String> holders =
-        listHolders(reports, configuration.streamAllMembers().toList()).stream()
+        listHolders(reports.stream().filter(report -> !unsealed.contains(report)).toList(), configuration.streamAllMembers().toList()).stream()
             .filter(voters::contains)
             .toList();
     if (2 * holders.size() <= voters.size()) {
@@ -123,10 +125,7 @@ final class RecoveryRules {
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
     }
     List<String> laterHolders =
-        listLogsWithLaterCommits(
-            best,
-            streamAttachedLogs(reports)
-                .filter(log -> log.history().clusterId().equals(best.history().clusterId())));
+        listLogsWithLaterCommits(best, streamLongerUnusableLogs(best, reports));
     if (!laterHolders.isEmpty()) {
       return new Refuse(
           ("the logs of %s are damaged or from other addresses, and record commits that"
@@ -143,20 +142,13 @@ final class RecoveryRules {
           "the voters %s have seen commits that no usable log has; start the other voters, or run 'deltaspan cluster rebuild'"
               .formatted(laterFollowers));
     }
-    Stream<VoterReport> coveredUnsealed =
-        unsealed.stream()
-            .filter(report -> report.server() == null && !report.replaying())
-            .filter(
-                report ->
-                    report.logs().stream()
-                        .noneMatch(
-                            log ->
-                                log.last().isAfter(best.last())
-                                    || log.committed().isAfter(best.last())));
+    // A commit is recorded only after its acknowledgement, so any further entry may be one.
+    List<String> longerAddresses = listLongerUnusableLogs(best, reports);
     List<String> memberAddresses = configuration.streamAllMembers().map(Member::address).toList();
     List<VoterReport> responses =
-        Stream.concat(reports.stream(), coveredUnsealed)
+        reports.stream()
             .filter(report -> !report.logUnreadable())
+            .filter(report -> !longerAddresses.contains(report.address()))
             .filter(report -> memberAddresses.contains(report.address()))
             .toList();
     List<VoterReport> formerVoters = listFormerVoters(responses, best);
@@ -179,6 +171,23 @@ final class RecoveryRules {
         listAbsentAddresses(responses, possibleVoters),
         configuration.hasQuorum(running),
         needsConfirmation);
+  }
+
+  /** Returns the addresses at which the moved or damaged logs beyond {@code best} were written. */
+  static List<String> listLongerUnusableLogs(LogSummary best, Collection<VoterReport> reports) {
+    return streamLongerUnusableLogs(best, reports)
+        .map(log -> log.member().address())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private static Stream<LogSummary> streamLongerUnusableLogs(
+      LogSummary best, Collection<VoterReport> reports) {
+    return reports.stream()
+        .flatMap(report -> report.movedLogs().stream())
+        .filter(log -> log.history().clusterId().equals(best.history().clusterId()))
+        .filter(log -> log.endsAfter(best) || log.committed().isAfter(best.last()));
   }
 
   /** Omits the other nodes that conflict with {@code local}, and then those of a third history. */
@@ -236,44 +245,25 @@ final class RecoveryRules {
     return voters.filter(address -> !addresses.contains(address)).distinct().sorted().toList();
   }
 
-  /**
-   * Decides before the seal. A node that cannot be sealed cannot start a generation, so if it has
-   * the best log, the others recover as if it were absent, unless it records a commit that they
-   * lack.
-   */
-  static Decision proposeRecovery(Collection<VoterReport> reports, String localAddress) {
-    Decision decision = checkLaterLeaders(decideRecovery(reports), reports);
-    List<VoterReport> unwritable = reports.stream().filter(VoterReport::sealFailed).toList();
-    if (!(decision instanceof Recover recovery)
-        || streamLogs(unwritable).noneMatch(recovery.source()::equals)) {
-      return decision;
-    }
-    List<VoterReport> writable = reports.stream().filter(report -> !report.sealFailed()).toList();
-    Recover fallback =
-        decideRecovery(writable, unwritable) instanceof Recover candidate
-                && listLogsWithLaterCommits(candidate.source(), streamLogs(unwritable)).isEmpty()
-            ? candidate
-            : null;
-    if (fallback != null && !fallback.needsConfirmation()) {
-      return fallback;
-    }
-    // The holders of the best log retry, since only a seal shows that a disk accepts writes again.
-    LogSummary best = recovery.source();
-    if (streamLogs(reports)
-        .anyMatch(
-            log -> log.member().address().equals(localAddress) && log.last().equals(best.last()))) {
-      return decision;
-    }
-    return Objects.requireNonNullElse(
-        fallback,
-        new Refuse(best.member().address() + " cannot write its log, which the recovery needs"));
+  /** Decides before the seal, when nodes that are not voters respond too. */
+  static Decision proposeRecovery(Collection<VoterReport> reports) {
+    return checkLaterLeaders(decideRecovery(reports), reports);
+  }
+
+  /** Returns the nodes with a usable log, best first, which take turns to start a recovery. */
+  static List<String> listCoordinators(Collection<VoterReport> reports) {
+    return streamLogs(reports)
+        .sorted(LOG_ORDER.reversed())
+        .map(log -> log.member().address())
+        .distinct()
+        .toList();
   }
 
   /**
    * Refuses a recovery from obsolete voters: a node remembers a leader whose term the source lacks.
    * If most of that leader's voters respond, their logs decide.
    */
-  static Decision checkLaterLeaders(Decision decision, Collection<VoterReport> reports) {
+  private static Decision checkLaterLeaders(Decision decision, Collection<VoterReport> reports) {
     if (decision instanceof Recover recovery) {
       List<String> addresses =
           reports.stream()
@@ -304,32 +294,10 @@ final class RecoveryRules {
   }
 
   /**
-   * Returns {@code reports} as if the nodes with a longer log than that of {@code localAddress}
-   * were absent. It omits none if a log has a later generation, or records a commit that the local
-   * one lacks.
-   */
-  static List<VoterReport> omitLongerLogs(List<VoterReport> reports, String localAddress) {
-    return findBestLog(
-            streamLogs(reports).filter(log -> log.member().address().equals(localAddress)))
-        .filter(local -> listLogsWithLaterCommits(local, streamAttachedLogs(reports)).isEmpty())
-        .map(LogSummary::last)
-        .filter(
-            last ->
-                streamLogs(reports).noneMatch(log -> log.last().generation() > last.generation()))
-        .map(
-            last ->
-                reports.stream()
-                    .filter(
-                        report -> report.logs().stream().noneMatch(log -> log.last().isAfter(last)))
-                    .toList())
-        .orElse(reports);
-  }
-
-  /**
    * Returns the addresses of the logs that record a commit after the end of {@code best}. A
    * majority has synced that entry, so what looks like a torn write may be the loss of it.
    */
-  static List<String> listLogsWithLaterCommits(LogSummary best, Stream<LogSummary> logs) {
+  private static List<String> listLogsWithLaterCommits(LogSummary best, Stream<LogSummary> logs) {
     return logs.filter(log -> log.committed().isAfter(best.last()))
         .map(log -> log.member().address())
         .distinct()
@@ -429,6 +397,15 @@ final class RecoveryRules {
    */
   static List<VoterReport> selectSealed(Collection<VoterReport> reports, long generation) {
     return reports.stream().filter(report -> isSealed(report, generation)).toList();
+  }
+
+  /** Returns the nodes that missed the seal, and whose stopped logs precede {@code generation}. */
+  static List<VoterReport> selectUnsealed(Collection<VoterReport> reports, long generation) {
+    return reports.stream()
+        .filter(report -> report.server() == null && !report.replaying())
+        .filter(
+            report -> report.logs().stream().allMatch(log -> log.last().generation() < generation))
+        .toList();
   }
 
   /** A node installs a generation only while it is sealed for that generation. */

@@ -51,6 +51,9 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   record RecoveryPlan(String recoveryId, List<String> absentVoters) {}
 
+  /** A node that searches for the leader, with the latest term and commit that it has seen. */
+  record Contact(String address, long leaderTerm, LogPosition committed) {}
+
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);
 
@@ -63,8 +66,14 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Returns why this node's voter can neither find a leader nor recover, or an empty string. */
   String getRefusalReason();
 
-  /** Makes a few seeds include this node in their surveys. Does not block. */
-  void contactSeeds();
+  /** Returns whether {@link #getRefusalReason} is a wait for absent voters or for an operator. */
+  boolean isWaitingForVoters();
+
+  /**
+   * Lets a bootstrap, a recovery or a rebuild find the node of {@code contact}. Returns how many
+   * nodes have recently searched for the leader here. Does not block.
+   */
+  int recordContact(Contact contact);
 
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();

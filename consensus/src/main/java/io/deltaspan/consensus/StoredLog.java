@@ -1,5 +1,8 @@
 package io.deltaspan.consensus;
 
+import java.nio.file.Files;
+import java.io.InputStream;
+import java.util.Properties;
 import io.deltaspan.common.PageCache;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -148,6 +151,20 @@ final class StoredLog {
         last,
         Objects.requireNonNullElse(directory.committed(), committed),
         configuration,
-        last.index() < requiredIndex);
+        last.index() < requiredIndex
+            ? directory.createPosition(Math.max(last.term(), readCurrentTerm()), requiredIndex)
+            : null);
+  }
+
+  /** Returns the term that Ratis has stored, which no entry exceeds, or 0 if that is damaged too. */
+  private long readCurrentTerm() {
+    Properties metadata = new Properties();
+    try (InputStream input =
+        Files.newInputStream(directory.getSegmentDirectory().resolve("raft-meta"))) {
+      metadata.load(input);
+      return Long.parseLong(metadata.getProperty("term"));
+    } catch (IOException | IllegalArgumentException _) {
+      return 0;
+    }
   }
 }

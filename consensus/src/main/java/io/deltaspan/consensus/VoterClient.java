@@ -1,6 +1,7 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.common.ByteWriter;
+import io.deltaspan.consensus.VoterMethods.ReadRequest;
+import io.deltaspan.consensus.VoterMethods.StateChunk;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
@@ -8,7 +9,6 @@ import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,40 +21,21 @@ import java.util.function.Consumer;
 /** The calls to other nodes with which this one surveys them and starts a generation. */
 final class VoterClient {
   /** Sends a state to sealed nodes in chunks. A node that misses a chunk gets no further one. */
-  private final class StateOutput extends OutputStream {
+  private final class StateOutput extends ChunkOutput {
     private final Generation generation;
-    private final ByteWriter chunk = new ByteWriter();
     private List<String> targets;
-    private long offset;
 
     StateOutput(Generation generation, List<String> targets) {
+      super(settings.segmentBytes());
       this.generation = generation;
       this.targets = targets;
     }
 
     @Override
-    public void write(int value) throws IOException {
-      write(new byte[] {(byte) value}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int start, int length) throws IOException {
-      for (int position = start; position < start + length; ) {
-        int count = Math.min(start + length - position, settings.segmentBytes() - chunk.getSize());
-        chunk.putBytes(bytes, position, count);
-        position += count;
-        if (chunk.getSize() == settings.segmentBytes()) {
-          sendChunk(false);
-        }
-      }
-    }
-
-    void sendChunk(boolean last) throws IOException {
-      InstallRequest request = new InstallRequest(generation, offset, chunk.toByteArray(), last);
-      offset += chunk.getSize();
-      chunk.clear();
+    void sendChunk(long offset, byte[] bytes, boolean last) throws IOException {
+      InstallRequest request = new InstallRequest(generation, offset, bytes, last);
       // The last call also syncs and restores the whole state.
-      Duration timeout = settings.getCallTimeout(last ? offset : request.chunk().length);
+      Duration timeout = settings.getCallTimeout(bytes.length + (last ? offset : 0));
       targets = listAcceptors(targets, VoterMethods.INSTALL, request, timeout);
       if (targets.isEmpty()) {
         throw new IOException(
@@ -95,8 +76,28 @@ final class VoterClient {
       Consumer<ReplicatedState> stateUpdate)
       throws IOException {
     StateOutput output = new StateOutput(generation, targets);
-    host.replayLog(source, generation.history().computeGeneration(), stateUpdate, output);
-    output.sendChunk(true);
+    host.replayLog(source, stateUpdate, output);
+    output.sendLastChunk();
+  }
+
+  /** Starts {@code generation} on {@code targets} from the log {@code source} of another node. */
+  void relayGeneration(Generation generation, List<String> targets, LogSummary source)
+      throws IOException {
+    StateOutput output = new StateOutput(generation, targets);
+    long offset = 0;
+    StateChunk chunk;
+    do {
+      chunk =
+          Futures.awaitResult(
+              endpoint.call(
+                  source.member().address(),
+                  VoterMethods.READ_STATE,
+                  new ReadRequest(source, generation.sealId(), offset),
+                  settings.getCallTimeout(settings.segmentBytes())));
+      output.write(chunk.bytes());
+      offset += chunk.bytes().length;
+    } while (!chunk.last());
+    output.sendLastChunk();
   }
 
   private <Q> List<String> listAcceptors(
@@ -105,8 +106,14 @@ final class VoterClient {
     return addresses.stream().filter(address -> responses.getOrDefault(address, false)).toList();
   }
 
-  Map<String, VoterReport> surveyNodes(VoterReport local) {
-    return survey.surveyNodes(local);
+  /** Surveys every node that can be found, and waits for each for at most {@code timeout}. */
+  Map<String, VoterReport> surveyNodes(VoterReport local, Duration timeout) {
+    return survey.surveyNodes(local, timeout);
+  }
+
+  /** Surveys the nodes that can affect a recovery. */
+  Map<String, VoterReport> surveyVoters(VoterReport local, SurveyCalls calls) {
+    return survey.surveyVoters(local, calls);
   }
 
   /** See {@link RecoveryRules#checkSoleVoter}; {@code responses} are those of the latest survey. */
@@ -120,7 +127,7 @@ final class VoterClient {
   /** Returns whether this node refuses to start as the only voter. */
   boolean isSoleVoterRefused() throws IOException {
     VoterReport local = host.createReport();
-    return checkSoleVoter(local, surveyNodes(local)).isPresent();
+    return checkSoleVoter(local, surveyNodes(local, settings.getLeaderTimeout())).isPresent();
   }
 
   /**

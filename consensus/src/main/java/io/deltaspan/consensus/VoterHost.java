@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.StallDetector;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,7 +40,6 @@ final class VoterHost {
       MemberDirectory directory, CheckedFile.Writer snapshot, long nextOffset) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(VoterHost.class);
-  private static final int MAX_CONTACT_COUNT = 16;
 
   private final VoterStore store;
   private final RpcEndpoint endpoint;
@@ -50,17 +49,17 @@ final class VoterHost {
   private final KnownClusterState knownState;
 
   private final StallDetector stalls;
-  private final LinkedHashSet<String> contactAddresses = new LinkedHashSet<>();
+  private final VoterContacts contacts;
+  private final AtomicInteger coordinatorCount = new AtomicInteger();
 
   /** The logs that this process has written, each as its member and generation. */
   private final Set<Map.Entry<Member, Long>> writtenLogs = new HashSet<>();
 
   private volatile @Nullable RaftMember member;
   private @Nullable Installation installation;
-  private @Nullable Long replayDeadlineNanos;
+  private volatile @Nullable Long replayDeadlineNanos;
   private long sealedGeneration;
   private String sealId = "";
-  private boolean sealFailed;
   private boolean isStateLoaded;
   private boolean hasObsoleteLogs;
 
@@ -76,7 +75,9 @@ final class VoterHost {
       LeadershipListener listener,
       LogSettings settings,
       KnownClusterState knownState,
-      StallDetector stalls) {
+      StallDetector stalls,
+      VoterContacts contacts) {
+    this.contacts = contacts;
     this.store = store;
     this.endpoint = endpoint;
     this.state = state;
@@ -109,7 +110,6 @@ final class VoterHost {
     List<LogSummary> logs = new ArrayList<>(store.getStoppedLogs().values());
     Optional<RaftMember> running = findMember();
     running.flatMap(RaftMember::summarizeLog).ifPresent(logs::add);
-    synchronized (contactAddresses) {
       VoterReport report =
           new VoterReport(
               endpoint.getAddress(),
@@ -123,25 +123,39 @@ final class VoterHost {
                   .toList(),
               store.getPromisedGeneration(),
               sealedGeneration,
-              replayDeadlineNanos != null && System.nanoTime() - replayDeadlineNanos < 0,
+              replayDeadlineNanos != null,
               running.map(RaftMember::getStatus).orElse(null),
-              List.copyOf(contactAddresses),
+              contacts.listVoters(),
+ contacts.listSearchingNodes(),
               knownState.knownVoters().get(),
-              sealFailed,
+              coordinatorCount.get() > 0,
               knownState.knownLeader().get().orElse(null),
               knownState.followedVersion().get().orElse(null),
               store.isLatestLogUnreadable());
       loggedVersions = report.streamLoggedVersions().toList();
       return report;
-    }
   }
 
   List<CatalogVersion> getLoggedVersions() {
     return loggedVersions;
   }
 
-  VoterReport handleSurvey(String callerAddress) {
-    recordContact(callerAddress);
+  /** Adds {@code change} to the number of recoveries that this node is carrying out. */
+  void countCoordinators(int change) {
+    coordinatorCount.addAndGet(change);
+  }
+
+  /** Throws if a replay hangs, so that the other voters recover without this node. */
+  void checkReplayDeadline() throws IOException {
+    Long deadlineNanos = replayDeadlineNanos;
+    if (deadlineNanos != null && System.nanoTime() - deadlineNanos >= 0) {
+      throw new IOException("the replay of the log at " + endpoint.getAddress() + " is overdue");
+    }
+  }
+
+  VoterReport handleSurvey(String callerAddress) throws IOException {
+    contacts.recordVoter(callerAddress);
+    checkReplayDeadline();
     return createReport();
   }
 
@@ -150,7 +164,7 @@ final class VoterHost {
     if (running == null
         || !running.getDirectory().member().id().equals(message.memberId())
         || running.getDirectory().history().computeGeneration() != message.generation()) {
-      recordContact(message.senderAddress());
+      contacts.recordVoter(message.senderAddress());
       throw new DeltaspanException(
           ErrorCode.NOT_FOUND,
           endpoint.getAddress() + " does not run member " + message.memberId());
@@ -174,9 +188,7 @@ final class VoterHost {
     stopMember();
     discardInstallation();
     provideSpace();
-    sealFailed = true;
     store.promiseGeneration(request.generation());
-    sealFailed = false;
     sealedGeneration = request.generation();
     sealId = request.sealId();
     return true;
@@ -263,11 +275,10 @@ final class VoterHost {
    */
   void replayLog(
       LogSummary source,
-      long generation,
       Consumer<ReplicatedState> stateUpdate,
       OutputStream output)
       throws IOException {
-    MemberDirectory directory = startReplay(source, generation);
+    MemberDirectory directory = startReplay(source);
     boolean replayed = false;
     try {
       replayed = StoredLog.readLog(directory, state).equals(Optional.of(source));
@@ -286,13 +297,13 @@ final class VoterHost {
     }
   }
 
-  private synchronized MemberDirectory startReplay(LogSummary source, long generation)
+  private synchronized MemberDirectory startReplay(LogSummary source)
       throws IOException {
     checkNotReplaying();
     MemberDirectory directory =
         Stream.of(store.getStoppedLogs(), store.getDetachedLogs())
             .flatMap(logs -> logs.entrySet().stream())
-            .filter(stopped -> sealedGeneration == generation && stopped.getValue().equals(source))
+            .filter(stopped -> member == null && stopped.getValue().equals(source))
             .map(Map.Entry::getKey)
             .findAny()
             .orElseThrow(
@@ -478,7 +489,6 @@ final class VoterHost {
           new RaftMember(directory, initialMembers, endpoint, state, listener, settings, stalls);
       member = started;
       writtenLogs.add(Map.entry(directory.member(), directory.history().computeGeneration()));
-      sealFailed = false;
       hasObsoleteLogs = true;
       LOG.info(
           "started {} in generation {}",
@@ -537,15 +547,6 @@ final class VoterHost {
   private void checkOpen() throws IOException {
     if (closed) {
       throw new IOException("the log at " + endpoint.getAddress() + " is closed");
-    }
-  }
-
-  private void recordContact(String address) {
-    synchronized (contactAddresses) {
-      contactAddresses.addLast(address);
-      if (contactAddresses.size() > MAX_CONTACT_COUNT) {
-        contactAddresses.removeFirst();
-      }
     }
   }
 }

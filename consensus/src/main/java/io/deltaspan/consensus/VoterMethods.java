@@ -24,8 +24,19 @@ final class VoterMethods {
     }
   }
 
-  /** Confirms the recovery {@code recoveryId}; without one, only asks for the plan. */
-  record RecoverRequest(@Nullable String recoveryId) {}
+  /** Asks for the state of the stopped log {@code source} from {@code offset}. */
+  record ReadRequest(LogSummary source, String sealId, long offset) {}
+
+  record StateChunk(byte[] bytes, boolean last) {
+    byte[] encode() {
+      return new ByteWriter(bytes.length + 16).putByteArray(bytes).putByte(last ? 1 : 0).toByteArray();
+    }
+
+    static StateChunk decode(byte[] encoded) {
+      ByteReader input = new ByteReader(encoded);
+      return new StateChunk(input.getByteArray(), input.getByte() != 0);
+    }
+  }
 
   /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
   record JoinRequest(
@@ -96,9 +107,15 @@ final class VoterMethods {
       RpcMethod.forJson("consensus.seal", SealRequest.class, Boolean.class);
 
   /** Sent to the holder of the best log. */
-  static final RpcMethod<RecoverRequest, ReplicatedLog.RecoveryPlan> RECOVER =
-      RpcMethod.forJson(
-          "consensus.recover", RecoverRequest.class, ReplicatedLog.RecoveryPlan.class);
+  static final RpcMethod<ReadRequest, StateChunk> READ_STATE =
+      new RpcMethod<>(
+          "consensus.read_state",
+          Codec.forJson(ReadRequest.class),
+          new Codec<>(StateChunk::encode, StateChunk::decode));
+
+  /** Applies {@link ReplicatedState#describeNode} to each address, on a node with a log. */
+  static final RpcMethod<String[], String[]> DESCRIBE_NODES =
+      RpcMethod.forJson("consensus.describe_nodes", String[].class, String[].class);
 
   /** Makes a node leave its cluster for that of a rebuild. */
   static final RpcMethod<Adoption, Boolean> DETACH =

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param replaying whether it is replaying its log for a new generation
  * @param server the node's running Raft server
  * @param contactAddresses nodes that recently treated this node as a voter
+ * @param searchingNodes some of the nodes that recently asked this one for the leader
  * @param knownVoters the voters that a leader last named to it
- * @param sealFailed whether it could not write its latest promise, and has run no server since
+ * @param coordinating whether it is carrying out a recovery
  * @param knownLeader the leader that named {@code knownVoters}
  * @param followedVersion the latest that a leader has announced to it
  * @param logUnreadable whether an I/O error hides a log that may be later than {@code logs}
@@ -36,8 +37,9 @@ record VoterReport(
     boolean replaying,
     @Nullable ServerStatus server,
     List<String> contactAddresses,
+    List<ReplicatedLog.Contact> searchingNodes,
     List<String> knownVoters,
-    boolean sealFailed,
+    boolean coordinating,
     KnownClusterState.@Nullable KnownLeader knownLeader,
     @Nullable CatalogVersion followedVersion,
     boolean logUnreadable) {

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import java.util.function.Function;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -31,30 +32,44 @@ final class VoterStateCollector {
     this.settings = settings;
   }
 
+  Map<String, VoterReport> surveyNodes(VoterReport local, Duration timeout) {
+    return collectReports(
+        local,
+        true,
+        addresses ->
+            callNodes(addresses, VoterMethods.SURVEY.allowAliases(), local.address(), timeout));
+  }
+
+  Map<String, VoterReport> surveyVoters(VoterReport local, SurveyCalls calls) {
+    return collectReports(local, false, calls::fetchReports);
+  }
+
   /**
-   * Surveys the seeds, then every node that the reports mention, within the local cluster. Returns
+   * Surveys the seeds, then the nodes that the reports mention, within the local cluster. Returns
    * the reports by the address that was called.
    */
-  Map<String, VoterReport> surveyNodes(VoterReport local) {
+  private Map<String, VoterReport> collectReports(
+      VoterReport local,
+      boolean includesAllNodes,
+      Function<List<String>, Map<String, VoterReport>> reportFetcher) {
     Map<String, VoterReport> reports = new TreeMap<>(Map.of(local.address(), local));
     Set<String> surveyed = new HashSet<>(reports.keySet());
     // Other nodes keep the logs of all clusters, which stop a bootstrap or a rebuild.
     boolean isVoter = !local.logs().isEmpty() || local.server() != null;
     while (true) {
       List<String> pending =
-          Stream.concat(
+          Stream.of(
                   knownState.seedAddresses().get().stream(),
-                  streamMentionedAddresses(reports.values()))
+                  streamMentionedAddresses(reports.values()),
+                  streamSearchingNodes(reports.values(), includesAllNodes))
+              .flatMap(addresses -> addresses)
               .filter(surveyed::add)
               .toList();
       if (pending.isEmpty()) {
         return reports;
       }
-      callNodes(
-              pending,
-              VoterMethods.SURVEY.allowAliases(),
-              local.address(),
-              settings.getLeaderTimeout())
+      reportFetcher
+          .apply(pending)
           .forEach(
               (address, report) -> {
                 if (!isVoter || RecoveryRules.isSameCluster(local, report)) {
@@ -79,6 +94,25 @@ final class VoterStateCollector {
                   && !report.hasLog()
                   && report.findCatalogId().filter(id -> !catalogIds.contains(id)).isPresent());
     }
+  }
+
+  /**
+   * A node without a log affects a recovery only if it knows more than the best log, or if that has
+   * a sole voter. Calling the others would cost a new connection each.
+   */
+  private static Stream<String> streamSearchingNodes(
+      Collection<VoterReport> reports, boolean includesAllNodes) {
+    LogSummary best = RecoveryRules.findBestLog(RecoveryRules.streamLogs(reports)).orElse(null);
+    return reports.stream()
+        .flatMap(report -> report.searchingNodes().stream())
+        .filter(
+            contact ->
+                includesAllNodes
+                    || best == null
+                    || best.configuration().members().size() == 1
+                    || contact.leaderTerm() > best.last().term()
+                    || contact.committed().isAfter(best.last()))
+        .map(ReplicatedLog.Contact::address);
   }
 
   /** Omits the voters of detached logs, which may be those of a live cluster beside its copy. */

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import java.time.Duration;
 import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,33 @@ final class AbsentVoterTest extends FormedClusterTest {
   }
 
   @Test
+  void voterThatRespondsLateCountsForAConfirmationAndForbidsARebuild() {
+    cluster.killNodes(VOTERS);
+    // The leader timeout is 400 ms.
+    cluster.network.delayLink(
+        RaftCluster.getAddress(0), RaftCluster.getAddress(2), Duration.ofMillis(600));
+    cluster.startNodes(0, 1, 2);
+    cluster.awaitRefusal(0, WAIT);
+    assertThatThrownBy(() -> cluster.getNode(0).log().rebuildLog(true))
+        .hasMessageContaining("needs no rebuild");
+    cluster.acceptAbsentVoters(0);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void voterThatCannotConnectNamesItselfAndRefusesARebuild() {
+    cluster.killNodes(VOTERS);
+    cluster.network.failCallsFrom(RaftCluster.getAddress(0));
+    cluster.startNodes(0, 1, 2);
+    String reason = "host0:7000 cannot connect to the voters [host1:7000, host2:7000]";
+    cluster.awaitRefusal(0, reason);
+    assertThatThrownBy(() -> cluster.getNode(0).log().rebuildLog(true))
+        .hasMessageContaining("host0:7000 cannot connect");
+    cluster.acceptAbsentVoters(1);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void confirmationDoesNotReplaceAMajority() {
     cluster.killNodes(VOTERS);
     cluster.startNodes(0, 1);
@@ -121,7 +149,7 @@ final class AbsentVoterTest extends FormedClusterTest {
     }
     cluster.startNodes(4);
     if (role.equals("restarted")) {
-      cluster.acceptAbsentVoters(0);
+      confirmBesideForkedVoters(0, 4);
     }
     adoptForkedNode(4);
     assertThat(cluster.listRetainedLogs(4)).singleElement().matches(log -> !log.damaged());
@@ -183,7 +211,7 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.assertRefusal(2, "[host0:7000, host1:7000] respond, but count as absent");
     cluster.startNodes(4);
     cluster.awaitRefusal(2, "waits for the voters host0:7000, host1:7000");
-    cluster.acceptAbsentVoters(2);
+    confirmBesideForkedVoters(2, 0, 1);
     adoptForkedNode(0);
     adoptForkedNode(1);
     cluster.awaitVoters(VOTERS);
@@ -193,11 +221,11 @@ final class AbsentVoterTest extends FormedClusterTest {
   @Test
   void oldDiskDoesNotRecoverBesideMovedLogsThatHaveItsCommits() throws IOException {
     rollBackThirdVoter();
-    swapDisks(3, 4);
+    cluster.swapDisks(3, 4);
     cluster.startNodes(VOTERS);
     cluster.assertRefusal(0, "record commits that no usable log has");
     cluster.killNodes(3, 4);
-    swapDisks(3, 4);
+    cluster.swapDisks(3, 4);
     cluster.startNodes(3, 4);
     cluster.assertNoCommandLost();
   }
@@ -286,10 +314,15 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.assertNoCommandLost();
   }
 
-  private void swapDisks(int firstIndex, int secondIndex) throws IOException {
-    Path firstDisk = cluster.backUpDisk(firstIndex);
-    cluster.restoreDisk(firstIndex, cluster.backUpDisk(secondIndex));
-    cluster.restoreDisk(secondIndex, firstDisk);
+  /** The confirmation is refused until the operator has stopped the voters of the other history. */
+  private void confirmBesideForkedVoters(int index, int... forkedIndexes) {
+    cluster.awaitRefusal(index, getAddresses(forkedIndexes) + " respond, but count as absent");
+    assertThatThrownBy(() -> cluster.getNode(index).log().recoverLog(null))
+        .hasMessageContaining(getAddresses(forkedIndexes) + " are not absent");
+    cluster.killNodes(forkedIndexes);
+    cluster.acceptAbsentVoters(index);
+    cluster.awaitLeader();
+    cluster.startNodes(forkedIndexes);
   }
 
   private List<Path> backUpVoters() throws IOException {

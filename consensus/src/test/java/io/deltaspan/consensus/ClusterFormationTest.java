@@ -124,7 +124,7 @@ final class ClusterFormationTest {
     Configuration enlarged = Configuration.of(List.of(voter, Member.createAt(getAddress(2))));
     LogPosition last = new LogPosition(1, 2, 5);
     LogSummary log =
-        new LogSummary(Member.createAt(getAddress(1)), history, last, last, sole, false);
+        new LogSummary(Member.createAt(getAddress(1)), history, last, last, sole, null);
     BiPredicate<LogPosition, Configuration> mayBeStaged =
         (applied, configuration) ->
             RecoveryRules.mayBeStaged(

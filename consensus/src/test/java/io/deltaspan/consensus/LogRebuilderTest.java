@@ -174,7 +174,7 @@ final class LogRebuilderTest extends FormedClusterTest {
     GenerationHistory original = GenerationHistory.createCluster("cluster");
     LogPosition lost = new LogPosition(1, 2, 9);
     LogSummary replaced =
-        new LogSummary(member, original, lost, lost, Configuration.of(List.of(member)), false);
+        new LogSummary(member, original, lost, lost, Configuration.of(List.of(member)), null);
     GenerationHistory rebuilt =
         Json.decode(
             """

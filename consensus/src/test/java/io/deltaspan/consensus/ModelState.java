@@ -28,8 +28,13 @@ final class ModelState {
     }
   }
 
-  record Disk(List<Log> logs, long promisedGeneration) {
-    static final Disk EMPTY = new Disk(List.of(), 0);
+  /** {@code movedLogs} were written at another address, or are damaged. */
+  record Disk(List<Log> logs, long promisedGeneration, List<LogSummary> movedLogs) {
+    static final Disk EMPTY = new Disk(List.of(), 0, List.of());
+
+    Disk withLogs(List<Log> newLogs, long newPromise) {
+      return new Disk(newLogs, newPromise, movedLogs);
+    }
   }
 
   /** The server runs the last log of the disk. Only a {@code LEADER} may change the members. */
@@ -42,6 +47,7 @@ final class ModelState {
   enum Damage {
     NONE,
     WIPED,
+    MOVED,
     ROLLED_BACK
   }
 
@@ -106,9 +112,8 @@ final class ModelState {
               GenerationHistory.createCluster("model"),
               position,
               position,
-              Configuration.of(members),
-              false);
-      Disk disk = new Disk(List.of(new Log(summary, 2, List.of())), 1);
+              Configuration.of(members), null);
+      Disk disk = Disk.EMPTY.withLogs(List.of(new Log(summary, 2, List.of())), 1);
       nodes[index] =
           new Node(disk, index == 0 ? Role.LEADER : Role.FOLLOWER, 0, Damage.NONE, Set.of(), 1);
     }
@@ -165,7 +170,7 @@ final class ModelState {
     return new VoterReport(
         getAddress(index),
         logs,
-        List.of(),
+        node.disk().movedLogs(),
         List.of(),
         logs.subList(logs.size() - node.writtenLogCount(), logs.size()).stream()
             .map(LogSummary::member)
@@ -174,6 +179,7 @@ final class ModelState {
         node.sealedGeneration(),
         false,
         null,
+        List.of(),
         List.of(),
         List.of(),
         false,
@@ -211,7 +217,7 @@ final class ModelState {
     Node node = nodes[index];
     List<Log> logs = new ArrayList<>(node.disk().logs());
     logs.set(logs.size() - 1, log);
-    updateNode(index, new Disk(logs, node.disk().promisedGeneration()), role, 0, node.damage());
+    updateNode(index, node.disk().withLogs(logs, node.disk().promisedGeneration()), role, 0, node.damage());
   }
 
   /** Starts a server with a new log, beside the node's other logs. */
@@ -223,7 +229,7 @@ final class ModelState {
     }
     List<Log> logs = Stream.concat(disk.logs().stream(), Stream.of(log)).toList();
     long promise = Math.max(disk.promisedGeneration(), log.summary().last().generation());
-    updateNode(index, new Disk(logs, promise), Role.FOLLOWER, 0, damage);
+    updateNode(index, disk.withLogs(logs, promise), Role.FOLLOWER, 0, damage);
     setWrittenLogCount(index, nodes[index].writtenLogCount() + 1);
   }
 

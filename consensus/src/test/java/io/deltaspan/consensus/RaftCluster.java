@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import org.apache.ratis.server.RaftServer;
+import java.lang.reflect.Field;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +150,16 @@ final class RaftCluster implements AutoCloseable {
     return nodes.get(index);
   }
 
+  RaftMember getMember(int index) {
+    return ((RatisLog) getNode(index).log()).findMember().orElseThrow();
+  }
+
+  RaftServer.Division getDivision(int index) throws ReflectiveOperationException {
+    Field division = RaftMember.class.getDeclaredField("division");
+    division.setAccessible(true);
+    return (RaftServer.Division) division.get(getMember(index));
+  }
+
   int getAcknowledgedCount() {
     return acknowledgedIndexes.size();
   }
@@ -269,6 +281,12 @@ final class RaftCluster implements AutoCloseable {
     }
   }
 
+  void swapDisks(int firstIndex, int secondIndex) throws IOException {
+    Path firstDisk = backUpDisk(firstIndex);
+    restoreDisk(firstIndex, backUpDisk(secondIndex));
+    restoreDisk(secondIndex, firstDisk);
+  }
+
   /** Replaces a stopped node's promise with a directory, so that every seal of it fails. */
   Path blockPromise(int index) throws IOException {
     Path promise = getDirectory(index).resolve("promise");
@@ -342,19 +360,7 @@ final class RaftCluster implements AutoCloseable {
   void acceptAbsentVoters(int index) {
     awaitRefusal(index, "cluster recover --accept-absent-voters");
     ReplicatedLog log = getNode(index).log();
-    // A voter that answers the survey late counts as absent, and the confirmation is then refused.
-    waitUntil(
-        "the confirmation is accepted",
-        () -> {
-          try {
-            log.recoverLog(log.recoverLog(null).recoveryId());
-            return true;
-          } catch (DeltaspanException refusal) {
-            assertThat(refusal)
-                .hasMessageMatching(".*(a confirmation is not enough|is outdated).*");
-            return false;
-          }
-        });
+    log.recoverLog(log.recoverLog(null).recoveryId());
   }
 
   /** Asserts that the node refuses to recover with {@code expectedText}, and that no node leads. */

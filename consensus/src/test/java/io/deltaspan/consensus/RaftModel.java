@@ -50,6 +50,42 @@ final class RaftModel {
     }
   }
 
+  /**
+   * A stalled election thread makes a member the leader of the latest term, for which it has no
+   * votes. Unless {@code checksVotes} is false, {@link ElectionVotes} decides whether it goes on.
+   */
+  static void usurpTerm(ModelState state, boolean checksVotes, Consumer<ModelState> successors) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
+      if (state.nodes[index].role() != Role.FOLLOWER) {
+        continue;
+      }
+      Log log = state.nodes[index].getLog();
+      Configuration configuration = log.summary().configuration();
+      long term =
+          Arrays.stream(state.nodes)
+              .filter(node -> node.role() != Role.STOPPED)
+              .mapToLong(node -> node.getLog().currentTerm())
+              .max()
+              .orElseThrow();
+      // The model's ids are unique only together with their addresses.
+      Configuration renamed =
+          new Configuration(
+              renameMembers(configuration.members()), renameMembers(configuration.previousMembers()));
+      ElectionVotes votes = new ElectionVotes();
+      renamed.streamAllMembers().forEach(member -> votes.recordVote(term - 1, member.id()));
+      votes.countVotes(term, ModelState.getAddress(index), renamed);
+      if (!checksVotes || votes.getWonTerm() == term) {
+        ModelState next = state.copyState(index + " usurps term " + term);
+        next.updateLog(index, new Log(log.summary(), term, log.entries()), Role.FOLLOWER);
+        appendEntry(next, index, configuration, successors);
+      }
+    }
+  }
+
+  private static List<Member> renameMembers(List<Member> members) {
+    return members.stream().map(member -> new Member(member.address(), member.address())).toList();
+  }
+
   /** A leader appends a command, which reaches only itself or a quorum. */
   static void appendCommand(ModelState state, Consumer<ModelState> successors) {
     for (int leader : listLeaders(state)) {
@@ -95,7 +131,7 @@ final class RaftModel {
         new LogPosition(old.last().generation(), previous.currentTerm(), old.last().index() + 1);
     LogSummary summary =
         new LogSummary(
-            old.member(), old.history(), position, old.committed(), configuration, false);
+            old.member(), old.history(), position, old.committed(), configuration, null);
     List<LogPosition> entries =
         Stream.concat(previous.entries().stream(), Stream.of(position)).toList();
     Log log = new Log(summary, previous.currentTerm(), entries);
@@ -130,8 +166,7 @@ final class RaftModel {
               old.history(),
               old.last(),
               index == leader ? old.last() : old.committed(),
-              configuration,
-              false);
+              configuration, null);
       List<Log> logs = new ArrayList<>(node.disk().logs());
       logs.removeLast();
       if (configuration.previousMembers().isEmpty()) {
@@ -140,7 +175,7 @@ final class RaftModel {
       logs.add(new Log(summary, log.currentTerm(), log.entries()));
       Role role = index == leader ? Role.LEADER : Role.FOLLOWER;
       state.updateNode(
-          index, new Disk(logs, node.disk().promisedGeneration()), role, 0, Damage.NONE);
+          index, new Disk(logs, node.disk().promisedGeneration(), List.of()), role, 0, Damage.NONE);
     }
   }
 
@@ -184,7 +219,7 @@ final class RaftModel {
     LogSummary old = log.summary();
     return new Log(
         new LogSummary(
-            member, old.history(), old.last(), old.committed(), old.configuration(), false),
+            member, old.history(), old.last(), old.committed(), old.configuration(), null),
         log.currentTerm(),
         log.entries());
   }

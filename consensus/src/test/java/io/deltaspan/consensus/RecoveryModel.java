@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  *
  * <p>The fault assumption: if no disk is rolled back, any number of voters may be absent or wiped.
  * Otherwise at most two may be absent, wiped or rolled back; or, in a recovery that no operator
- * confirms, one is rolled back, one more may be wiped, and any number are absent. After a false
+ * confirms, one is rolled back, one more may be wiped, and any number are absent or moved. After a false
  * confirmation, the model only requires that the two histories stay apart.
  */
 record RecoveryModel(Defect defect) {
@@ -56,7 +56,13 @@ record RecoveryModel(Defect defect) {
     /** An install request is accepted under any seal for its generation. */
     NO_SEAL_ID,
     /** A node joins a leader that lacks its commit. */
-    NO_HISTORY_CHECK
+    NO_HISTORY_CHECK,
+    /** A voter with a longer log from another address counts as a response. */
+    NO_MOVED_CHECK,
+    /** A member leads a term without its votes. */
+    NO_VOTE_CHECK,
+    /** A voter that takes no part in a recovery cannot supply its longer log. */
+    NO_UNSEALED_SOURCE
   }
 
   /** A node restarts with its disk intact, empty, or as it was at any earlier time. */
@@ -79,6 +85,20 @@ record RecoveryModel(Defect defect) {
     }
   }
 
+  /** An intact node restarts with logs that a recovery cannot use. */
+  void moveNode(ModelState state, Consumer<ModelState> successors) {
+    for (int index = 0; index < CLUSTER_SIZE; index++) {
+      Disk disk = state.nodes[index].disk();
+      if (state.nodes[index].damage() == Damage.NONE && !disk.logs().isEmpty()) {
+        ModelState next = state.copyState(index + " moves");
+        List<LogSummary> movedLogs = disk.logs().stream().map(Log::summary).toList();
+        Disk moved = new Disk(List.of(), disk.promisedGeneration(), movedLogs);
+        next.updateNode(index, moved, Role.STOPPED, 0, Damage.MOVED);
+        successors.accept(next);
+      }
+    }
+  }
+
   /** A node deletes its logs if the status of another node proves that it was removed. */
   void releaseNode(ModelState state, Consumer<ModelState> successors) {
     for (Node remote : state.nodes) {
@@ -92,7 +112,7 @@ record RecoveryModel(Defect defect) {
         if (!node.disk().logs().isEmpty()
             && RecoveryRules.isRemoved(state.createReport(index), status)) {
           ModelState next = state.copyState(index + " deletes its logs");
-          Disk disk = new Disk(List.of(), node.disk().promisedGeneration());
+          Disk disk = new Disk(List.of(), node.disk().promisedGeneration(), List.of());
           // A node that lags its own addition is left without a log, as after a wipe.
           boolean isVoter = (state.voterMask & (1 << index)) != 0;
           next.updateNode(index, disk, Role.STOPPED, 0, isVoter ? Damage.WIPED : Damage.NONE);
@@ -117,10 +137,22 @@ record RecoveryModel(Defect defect) {
   void recoverCluster(ModelState state, Consumer<ModelState> successors) {
     for (int mask : listSurveys(state)) {
       long generation = RecoveryRules.chooseGeneration(state.createReports(mask));
-      recoverWith(state, mask, generation, null, successors);
+      recoverWith(state, mask, generation, null, 0, successors);
       PendingSeal pending = state.pendingSeal;
       if (pending != null && (mask & (1 << pending.index())) != 0) {
-        recoverWith(state, mask, pending.generation(), pending, successors);
+        recoverWith(state, mask, pending.generation(), pending, 0, successors);
+      }
+    }
+  }
+
+  /** Like {@link #recoverCluster}, beside one stopped node that responds and accepts no seal. */
+  void recoverBesideUnsealedNode(ModelState state, Consumer<ModelState> successors) {
+    for (int mask : listSurveys(state)) {
+      long generation = RecoveryRules.chooseGeneration(state.createReports(mask));
+      for (int index : listIndexes(mask)) {
+        if (state.nodes[index].role() == Role.STOPPED) {
+          recoverWith(state, mask & ~(1 << index), generation, null, 1 << index, successors);
+        }
       }
     }
   }
@@ -136,7 +168,7 @@ record RecoveryModel(Defect defect) {
               RecoveryRules.chooseGeneration(state.createReports(mask))
                   + jump
                   + 10L * next.nextMemberId++;
-          recoverWith(next, mask, generation, null, successors);
+          recoverWith(next, mask, generation, null, 0, successors);
         }
       }
     }
@@ -158,9 +190,10 @@ record RecoveryModel(Defect defect) {
     if (state.mayBeForked) {
       return;
     }
+    checkStalledVoter(state);
     for (int mask : listSurveys(state)) {
       List<VoterReport> reports = state.createReports(mask);
-      findSource(state, reports, mask);
+      findSource(state, reports, List.of(), mask);
       if (defect != Defect.NONE || state.countFailures(mask) > 2) {
         continue;
       }
@@ -172,12 +205,40 @@ record RecoveryModel(Defect defect) {
       boolean hasRestarted =
           Arrays.stream(listIndexes(mask & state.voterMask))
               .anyMatch(index -> state.nodes[index].hasRestartedSinceCommit());
+      boolean hasLongerMovedLog =
+          decision instanceof Recover recovery
+              && !RecoveryRules.listLongerUnusableLogs(recovery.source(), reports).isEmpty();
       boolean mayWait =
-          (state.voterMask & ~mask) != 0
+          ((state.voterMask & ~mask) != 0 || hasLongerMovedLog)
               && (isChanging || (state.countFailures(mask) == 2 && hasRestarted));
       if (!(decision instanceof Recover recovery) || (recovery.needsConfirmation() && !mayWait)) {
         throw new AssertionError(
             "recovery is refused by " + formatMask(mask) + ": " + decision + state.trace);
+      }
+    }
+  }
+
+  /**
+   * Asserts that intact voters recover by themselves beside one that only responds, and that they
+   * lose no commit which it has, even if two of their disks were rolled back.
+   */
+  private void checkStalledVoter(ModelState state) {
+    int mask = state.voterMask;
+    int rolledBackCount = Integer.bitCount(mask & state.findDamaged(Damage.ROLLED_BACK));
+    if ((defect != Defect.NONE && defect != Defect.NO_UNSEALED_SOURCE)
+        || rolledBackCount > 2
+        || state.countFailures(mask) > rolledBackCount) {
+      return;
+    }
+    for (int index : listIndexes(mask)) {
+      List<VoterReport> sealed = state.createReports(mask & ~(1 << index));
+      List<VoterReport> unsealed =
+          state.createReports(defect == Defect.NO_UNSEALED_SOURCE ? 0 : 1 << index);
+      findSource(state, sealed, unsealed, mask);
+      RecoveryRules.Decision decision = RecoveryRules.decideRecovery(sealed, unsealed);
+      if (rolledBackCount == 0
+          && !(decision instanceof Recover recovery && !recovery.needsConfirmation())) {
+        throw new AssertionError("voter " + index + " blocks recovery: " + decision + state.trace);
       }
     }
   }
@@ -217,6 +278,7 @@ record RecoveryModel(Defect defect) {
       int mask,
       long generation,
       PendingSeal pending,
+      int unsealedMask,
       Consumer<ModelState> successors) {
     ModelState next = state.copyState(formatMask(mask) + " are sealed for " + generation);
     next.pendingSeal = pending == null ? state.pendingSeal : null;
@@ -232,8 +294,10 @@ record RecoveryModel(Defect defect) {
     List<VoterReport> sealed = RecoveryRules.selectSealed(reports, generation);
     int sealedMask =
         sealed.stream().mapToInt(report -> 1 << Integer.parseInt(report.address())).sum();
-    if (isAssumed(next, sealedMask)) {
-      findSource(next, sealed, sealedMask)
+    if (isAssumed(next, sealedMask | unsealedMask)) {
+      List<VoterReport> unsealed =
+          RecoveryRules.selectUnsealed(next.createReports(unsealedMask), generation);
+      findSource(next, sealed, unsealed, sealedMask | unsealedMask)
           .ifPresent(
               source -> {
                 LogSummary log = source.summary();
@@ -250,11 +314,11 @@ record RecoveryModel(Defect defect) {
     successors.accept(next);
   }
 
-  private Optional<Log> findSource(ModelState state, List<VoterReport> reports, int mask) {
+  private Optional<Log> findSource(ModelState state, List<VoterReport> reports, List<VoterReport> unsealed, int mask) {
     Optional<LogSummary> summary =
         defect == Defect.NO_MAJORITY
             ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(reports))
-            : RecoveryRules.decideRecovery(reports) instanceof Recover recovery
+            : RecoveryRules.decideRecovery(reports, unsealed) instanceof Recover recovery
                     && (!needsConfirmation(recovery, reports) || isConfirmable(state, mask))
                 ? Optional.of(recovery.source())
                 : Optional.empty();
@@ -287,7 +351,7 @@ record RecoveryModel(Defect defect) {
     }
     Node node = state.nodes[index];
     Disk disk =
-        defect == Defect.NO_PROMISE ? node.disk() : new Disk(node.disk().logs(), generation);
+        defect == Defect.NO_PROMISE ? node.disk() : node.disk().withLogs(node.disk().logs(), generation);
     Role role = defect == Defect.NO_STOP ? node.role() : Role.STOPPED;
     state.updateNode(index, disk, role, generation, node.damage());
     if (state.pendingInstall != null && defect != Defect.NO_SEAL_ID) {
@@ -308,7 +372,7 @@ record RecoveryModel(Defect defect) {
           && (!next.mayBeForked || next.createReport(index).isContinuedBy(history))
           && RecoveryRules.isSealed(next.createReport(index), start.generation())) {
         LogSummary summary =
-            new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration, false);
+            new LogSummary(member.get(), history, start, LogPosition.ORIGIN, configuration, null);
         List<LogPosition> entries = state.pendingInstall.entries();
         Damage damage =
             entries.containsAll(state.committedEntries) ? Damage.NONE : next.nodes[index].damage();
@@ -333,7 +397,8 @@ record RecoveryModel(Defect defect) {
   private boolean needsConfirmation(Recover recovery, List<VoterReport> reports) {
     return switch (defect) {
       case NO_CONFIRMATION -> false;
-      case NO_JOINT_CHECK ->
+      case NO_MOVED_CHECK,
+ NO_JOINT_CHECK ->
           !RecoveryRules.excludesHiddenCommit(reports, recovery.source().configuration().members());
       default -> recovery.needsConfirmation();
     };

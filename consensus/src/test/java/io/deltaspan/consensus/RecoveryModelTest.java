@@ -27,12 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoveryModelTest {
   /**
    * Append, elect, change members, restart, delete, seal one node, recover, install. F confirms
-   * falsely.
+   * falsely, V moves a disk, U recovers beside an unsealed node, and T usurps a term.
    */
   private static final String STEP_KINDS = "AEMRDSCI";
 
   static Stream<String> listSchedules() {
-    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR,AF").split(",", -1));
+    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR,AF,ARVV,ARU,EAT").split(",", -1));
   }
 
   @ParameterizedTest
@@ -50,7 +50,10 @@ final class RecoveryModelTest {
     "NO_MAJORITY, A",
     "NO_STOP, CA",
     "NO_CONFIRMATION, AR",
-    "NO_RESTART_CHECK, AR"
+    "NO_RESTART_CHECK, AR",
+    "NO_MOVED_CHECK, ARVV",
+    "NO_VOTE_CHECK, AAT",
+    "NO_UNSEALED_SOURCE, ARR"
   })
   void searchFindsTheLossWhenRuleIsRemoved(Defect defect, String schedule) {
     assertThatThrownBy(() -> exploreSchedule(new RecoveryModel(defect), schedule, _ -> true))
@@ -80,7 +83,7 @@ final class RecoveryModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {STEP_KINDS, STEP_KINDS + "AEMRF"})
+  @ValueSource(strings = {STEP_KINDS, STEP_KINDS + "AEMRF", STEP_KINDS + "AEMVUT"})
   void noRandomWalkLosesCommitOrRefusesRecovery(String stepKinds) {
     RecoveryModel model = new RecoveryModel(Defect.NONE);
     LongAdder commitCount = new LongAdder();
@@ -151,6 +154,9 @@ final class RecoveryModelTest {
       case 'D' -> model.releaseNode(state, successors);
       case 'S' -> model.sealOneNode(state, successors);
       case 'C' -> model.recoverCluster(state, successors);
+      case 'V' -> model.moveNode(state, successors);
+      case 'U' -> model.recoverBesideUnsealedNode(state, successors);
+      case 'T' -> RaftModel.usurpTerm(state, model.defect() != Defect.NO_VOTE_CHECK, successors);
       case 'F' -> model.confirmFalsely(state, successors);
       case 'I' -> model.deliverInstall(state, successors);
       default -> throw new IllegalArgumentException("unknown step kind " + (char) kind);

@@ -1,5 +1,6 @@
 package io.deltaspan.consensus;
 
+import org.apache.ratis.util.ProtoUtils;
 import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -152,7 +153,7 @@ final class TornWriteTest {
   }
 
   @Test
-  void recoversWithoutAVoterThatAloneHasTheLastWriteAndCannotConnect() throws IOException {
+  void recoversBesideAVoterThatAloneHasTheLastWriteAndCannotConnect() throws IOException {
     appendUnreplicatedEntries(2);
     cluster.network.failCallsFrom(RaftCluster.getAddress(2));
     cluster.startNodes(2, 0, 1, 3, 4);
@@ -160,7 +161,44 @@ final class TornWriteTest {
   }
 
   @Test
-  void recoversWithoutAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
+  void recoversBesideAVoterThatAloneHasTheLastConfigurationAndCannotConnect() throws IOException {
+    StoppedLog log = new StoppedLog(2);
+    List<Member> members = log.readSummary().configuration().members();
+    log.appendConfiguration(members, members.subList(1, 5));
+    Files.write(log.segment, log.encodeEntries());
+    cluster.network.failCallsFrom(RaftCluster.getAddress(2));
+    cluster.startNodes(2, 0, 1, 3, 4);
+    cluster.assertNoCommandLost();
+  }
+
+  /** The three other disks look the same if one of them was rolled back before a commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void votersWithLongerUnusableLogsCountAsAbsent(boolean isMoved) throws IOException {
+    for (int index : List.of(3, 4)) {
+      StoppedLog log = new StoppedLog(index);
+      log.appendCommands(8);
+      if (isMoved) {
+        Files.write(log.segment, log.encodeEntries());
+      } else {
+        CommitMark.createSyncMark(log.directory).advanceIndex(log.entries.getLast().getIndex());
+      }
+    }
+    if (isMoved) {
+      cluster.swapDisks(3, 4);
+    }
+    cluster.startNodes(VOTERS);
+    cluster.assertRefusal(0, "[host3:7000, host4:7000] count as absent");
+    if (isMoved) {
+      assertThat(cluster.getNode(0).log().rebuildLog(true).sourceAddress())
+          .isIn(getAddresses(3, 4));
+    }
+    cluster.acceptAbsentVoters(0);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void recoversBesideAnUnwritableVoterThatAloneHasTheLastWrite() throws IOException {
     appendUnreplicatedEntries(2);
     cluster.blockPromise(2);
     cluster.startNodes(2, 0, 1, 3, 4);
@@ -223,7 +261,7 @@ final class TornWriteTest {
         .setStateMachineLogEntry(
             StateMachineLogEntryProto.newBuilder()
                 .setClientId(ClientId.randomId().toByteString())
-                .setLogData(ByteString.copyFromUtf8("x".repeat(300))))
+                .setLogData(ByteString.copyFromUtf8("%09d".formatted(index) + "x".repeat(291))))
         .build();
   }
 
@@ -262,6 +300,16 @@ final class TornWriteTest {
       for (int count = 0; count < commandCount; count++) {
         entries.add(createEntry(entries.getLast().getTerm(), entries.getLast().getIndex() + 1));
       }
+    }
+
+    void appendConfiguration(List<Member> members, List<Member> previousMembers) {
+      appendCommands(1);
+      LogEntryProto.Builder entry = entries.removeLast().toBuilder();
+      entry
+          .getConfigurationEntryBuilder()
+          .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisTypes.toPeers(members)))
+          .addAllOldPeers(ProtoUtils.toRaftPeerProtos(RatisTypes.toPeers(previousMembers)));
+      entries.add(entry.build());
     }
 
     int countSectors() throws IOException {

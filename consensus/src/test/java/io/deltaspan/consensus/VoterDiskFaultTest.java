@@ -214,25 +214,18 @@ final class VoterDiskFaultTest {
   }
 
   @Test
-  void waitsForAVoterThatAloneHasACommitAndCannotConnect() throws IOException {
+  void recoversFromAVoterThatAloneHasACommitAndCannotConnect() throws IOException {
     rollBackAllButOneHolder();
     cluster.network.failCallsFrom(RaftCluster.getAddress(4));
     cluster.startNodes(4, 0, 1, 2, 3);
-    List<VoterReport> reports = Arrays.stream(VOTERS).mapToObj(cluster::surveyNode).toList();
-    for (String address : RaftCluster.getAddresses(0, 1, 2, 3)) {
-      assertThat(RecoveryRules.omitLongerLogs(reports, address)).contains(reports.getLast());
-    }
-    cluster.network.healLinks();
     cluster.assertNoCommandLost();
   }
 
   @Test
-  void waitsForAnUnwritableVoterThatAloneHasACommit() throws IOException {
+  void recoversFromAnUnwritableVoterThatAloneHasACommit() throws IOException {
     rollBackAllButOneHolder();
-    Path promise = cluster.blockPromise(4);
+    cluster.blockPromise(4);
     cluster.startNodes(4, 0, 1, 2, 3);
-    cluster.assertRefusal(0, "host4:7000 cannot write");
-    Files.delete(promise);
     cluster.assertNoCommandLost();
   }
 

@@ -169,7 +169,7 @@ class ReplacedNodeTest {
   private static RpcEndpoint startProcess(ControlCluster cluster, int index) {
     RpcEndpoint endpoint = cluster.network.openEndpoint(getAddress(index));
     endpoint.register(
-        NodeProtocol.FIND_LEADER, _ -> new NodeProtocol.LeaderHint(null, List.of(), null));
+        NodeProtocol.FIND_LEADER, _ -> NodeProtocol.LeaderHint.create(null, List.of()));
     return endpoint;
   }
 

@@ -52,7 +52,16 @@ class SecondConfirmationTest {
           .as("nodes without a leader")
           .allMatch(node -> ReadinessTest.fetchStatus(node, "/v1/ready") == 503);
       launcher.startNode(nodes.getLast());
+      waitUntil(
+          "the confirmation is refused beside the first history",
+          () ->
+              cluster
+                  .run("cluster", "recover", "--accept-absent-voters")
+                  .error()
+                  .contains("are not absent, but have another history"));
+      nodes.subList(0, 2).forEach(LocalNode::kill);
       confirmRecovery(cluster);
+      nodes.subList(0, 2).forEach(launcher::startNode);
       waitUntil(
           "the first history is abandoned",
           () ->

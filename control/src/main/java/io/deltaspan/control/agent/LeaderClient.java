@@ -1,10 +1,10 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Futures;
-import io.deltaspan.common.RecoveryWait;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.consensus.KnownClusterState;
 import io.deltaspan.control.ControlTimings;
@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderClient {
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final int DISCOVERY_FAN_OUT = 12;
+  private static final Duration FAILED_SEED_DELAY = Duration.ofMillis(500);
+  private static final int DISCOVERY_FAN_OUT = 16;
 
   private final RpcEndpoint endpoint;
   private final NodeIdentity identity;
@@ -47,6 +48,7 @@ public final class LeaderClient {
 
   private final HistoryGuard history;
   private final Set<String> reportingAddresses = ConcurrentHashMap.newKeySet();
+  private final SeedCalls seedCalls = new SeedCalls();
   private final Signal leaderChanges = new Signal();
   private volatile Runnable detachListener = () -> {};
   private volatile @Nullable String leaderAddress;
@@ -55,7 +57,10 @@ public final class LeaderClient {
   /** Why a voter said that it cannot recover, since the latest message from a leader. */
   private volatile String refusalSuffix = "";
 
-  private volatile long refusedAtNanos;
+  /** When a voter last said that it waits for absent ones, and its reason. */
+  private volatile long waitReportedAtNanos = System.nanoTime();
+
+  private volatile String waitSuffix = "";
 
   /**
    * The leader's clocks as of their latest message, minus the monotonic time. Until then both are
@@ -133,14 +138,17 @@ public final class LeaderClient {
 
   /** Returns addresses at which voters, or nodes that know them, may be found. */
   private List<String> getSeedAddresses() {
+    return streamSeedAddresses(joinAddresses).toList();
+  }
+
+  private Stream<String> streamSeedAddresses(List<String> orderedJoinAddresses) {
     return Stream.of(
             Optional.ofNullable(leaderAddress).stream().toList(),
             identity.getVoterAddresses(),
             hintedVoterAddresses,
-            joinAddresses)
+            orderedJoinAddresses)
         .flatMap(List::stream)
-        .distinct()
-        .toList();
+        .distinct();
   }
 
   /** Returns a lower bound of the clock of deadlines, without a call. */
@@ -204,6 +212,7 @@ public final class LeaderClient {
       leaderTerm = term;
       recordTimes(probe.times());
       refusalSuffix = "";
+      waitSuffix = "";
       probedAtNanos = System.nanoTime();
       setLeaderAddress(address);
     }
@@ -265,12 +274,15 @@ public final class LeaderClient {
    * Names the leader only if its probes arrive or the local voter sees it, so no stale hint
    * spreads.
    */
-  synchronized NodeProtocol.LeaderHint getHint(
-      Optional<String> votedLeaderAddress, String refusalReason) {
+  NodeProtocol.LeaderHint answerQuery(NodeProtocol.LeaderQuery query, ReplicatedLog log) {
+    int callerCount = query.contact() == null ? 0 : log.recordContact(query.contact());
+    String refusalReason = log.getRefusalReason();
     return new NodeProtocol.LeaderHint(
-        isProbed() ? leaderAddress : votedLeaderAddress.orElse(null),
+        Optional.ofNullable(findProbingLeader()).or(log::findLeaderAddress).orElse(null),
         identity.getVoterAddresses(),
-        refusalReason.isEmpty() ? null : refusalReason);
+        refusalReason.isEmpty() ? null : refusalReason,
+        log.isWaitingForVoters(),
+        SeedCalls.computeIntervalMillis(callerCount));
   }
 
   LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
@@ -377,11 +389,9 @@ public final class LeaderClient {
           cause = failure.getMessage();
         }
       }
-      String refusal = refusalSuffix;
-      if (!isRegistration
-          && refusedAtNanos - startNanos > 0
-          && RecoveryWait.matchesMessage(refusal)) {
-        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "no leader is elected" + refusal);
+      String waitReason = isRegistration ? "" : findWaitSince(startNanos);
+      if (!waitReason.isEmpty()) {
+        throw new DeltaspanException(ErrorCode.UNAVAILABLE, "no leader is elected" + waitReason);
       }
       startDiscovery();
       leaderChanges.awaitChange(seenVersion, RETRY_DELAY);
@@ -402,7 +412,7 @@ public final class LeaderClient {
         return response.get(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         startDiscovery();
-        if (refusedAtNanos - startNanos > 0 && RecoveryWait.matchesMessage(refusalSuffix)) {
+        if (!findWaitSince(startNanos).isEmpty()) {
           break;
         }
       } catch (ExecutionException failure) {
@@ -419,20 +429,46 @@ public final class LeaderClient {
   void startDiscovery() {
     synchronized (this) {
       if (isProbed()
-          || System.nanoTime() - discoveredAtNanos < getDiscoveryTimeout().toNanos() / 5) {
+          || System.nanoTime() - discoveredAtNanos < RETRY_DELAY.toNanos() * endpoint.getTimeoutScale()) {
         return;
       }
       discoveredAtNanos = System.nanoTime();
     }
-    List<String> addresses = new ArrayList<>(getSeedAddresses());
-    Collections.shuffle(addresses);
-    addresses.addFirst(endpoint.getAddress());
-    for (String address : addresses.subList(0, Math.min(addresses.size(), DISCOVERY_FAN_OUT))) {
-      var _ =
-          endpoint
-              .call(address, NodeProtocol.FIND_LEADER, true, getDiscoveryTimeout())
-              .thenAccept(this::acceptHint);
+    callSeeds();
+  }
+
+  /**
+   * Asks the known voters and some join addresses for the leader, and thereby lets their bootstrap
+   * or recovery learn what this node remembers. Does not block.
+   */
+  void callSeeds() {
+    List<String> shuffledJoinAddresses = new ArrayList<>(joinAddresses);
+    Collections.shuffle(shuffledJoinAddresses);
+    String localAddress = endpoint.getAddress();
+    NodeProtocol.LeaderQuery query =
+        new NodeProtocol.LeaderQuery(knownState.createContact(localAddress));
+    Stream.concat(Stream.of(localAddress), streamSeedAddresses(shuffledJoinAddresses))
+        .distinct()
+        .limit(DISCOVERY_FAN_OUT)
+        .forEach(address -> callSeed(address, query));
+  }
+
+  private void callSeed(String address, NodeProtocol.LeaderQuery query) {
+    if (!seedCalls.tryStartCall(address, System.nanoTime())) {
+      return;
     }
+    // A shorter timeout would repeat the handshakes that have made the seed late.
+    Duration timeout = getDiscoveryTimeout().multipliedBy(3);
+    var _ =
+        CompletableFuture.completedFuture(query)
+            .thenCompose(_ -> endpoint.call(address, NodeProtocol.FIND_LEADER, query, timeout))
+            .whenComplete(
+                (hint, failure) ->
+                    seedCalls.finishCall(
+                        address,
+                        System.nanoTime(),
+                        failure == null ? hint.intervalMillis() : FAILED_SEED_DELAY.toMillis()))
+            .thenAccept(this::acceptHint);
   }
 
   /**
@@ -454,7 +490,11 @@ public final class LeaderClient {
       hintedVoterAddresses = hint.voterAddresses();
     }
     if (hint.refusalReason() != null) {
-      recordRefusal(hint.refusalReason());
+      refusalSuffix = "; " + hint.refusalReason() + "; see docs/backup-and-recovery.md";
+      if (hint.waitsForVoters()) {
+        waitSuffix = refusalSuffix;
+        waitReportedAtNanos = System.nanoTime();
+      }
     }
     String address = hint.leaderAddress();
     if (address != null && !isProbed()) {
@@ -462,9 +502,9 @@ public final class LeaderClient {
     }
   }
 
-  private void recordRefusal(String reason) {
-    refusalSuffix = "; " + reason + "; see docs/backup-and-recovery.md";
-    refusedAtNanos = System.nanoTime();
+  /** Returns an empty string unless a voter has reported a wait after {@code startNanos}. */
+  private String findWaitSince(long startNanos) {
+    return waitReportedAtNanos - startNanos > 0 ? waitSuffix : "";
   }
 
   private Duration getDiscoveryTimeout() {

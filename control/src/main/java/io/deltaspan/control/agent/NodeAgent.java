@@ -107,7 +107,7 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
     endpoint.register(
         NodeProtocol.FIND_LEADER,
-        _ -> leader.getHint(log.findLeaderAddress(), log.getRefusalReason()));
+        query -> leader.answerQuery(query, log));
     endpoint.register(
         NodeProtocol.ANNOUNCE_LEADER,
         hint -> {
@@ -127,7 +127,7 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
     tasks.startLoop("agent", voterChanges, MAINTENANCE_INTERVAL, this::maintainRegistration);
     health.start(tasks);
-    tasks.startVirtualLoop("announcer", MAINTENANCE_INTERVAL, () -> announceLeadership(log));
+    tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
     // Only this loop waits for a hung disk.
     tasks.startLoop(
         "collector",
@@ -278,12 +278,12 @@ public final class NodeAgent {
     if (nodeId == 0
         || System.nanoTime() - probedAtNanos > getTimings().probeTimeout().toNanos() / 2) {
       // A bootstrap or recovery must learn what this node remembers, even if it is no seed.
-      log.contactSeeds();
+      leader.callSeeds();
     }
     String address = endpoint.getAddress();
     if (nodeId != 0 && log.findLeaderAddress().filter(address::equals).isPresent()) {
       leader.announceLeader(
-          new NodeProtocol.LeaderHint(address, log.getVoterAddresses(), null),
+          NodeProtocol.LeaderHint.create(address, log.getVoterAddresses()),
           getKnownNodes().stream().map(each -> each.node().address()).collect(Collectors.toSet()));
     }
   }

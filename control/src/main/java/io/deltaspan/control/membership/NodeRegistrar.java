@@ -105,7 +105,7 @@ public final class NodeRegistrar {
             registration.address(),
             registration.incarnation(),
             NodeProtocol.FIND_LEADER,
-            true,
+            new NodeProtocol.LeaderQuery(null),
             context.timings().probeTimeout());
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.control.protocol;
 
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.consensus.GenerationHistory;
 import io.deltaspan.consensus.LogPosition;
 import io.deltaspan.control.model.JobRecord;
@@ -98,11 +99,25 @@ public final class NodeProtocol {
       @Nullable Map<Long, Long> blockedMillis,
       long wallMillis) {}
 
-  /** The addresses of the leader and the voters, as last known to one node. */
+  /** {@code contact} is absent if the caller only checks which process has the address. */
+  public record LeaderQuery(ReplicatedLog.@Nullable Contact contact) {}
+
+  /**
+   * The addresses of the leader and the voters, as last known to one node.
+   *
+   * @param waitsForVoters whether {@code refusalReason} is a wait for absent voters or an operator
+   * @param intervalMillis how long the caller waits before it asks that node again
+   */
   public record LeaderHint(
       @Nullable String leaderAddress,
       List<String> voterAddresses,
-      @Nullable String refusalReason) {}
+      @Nullable String refusalReason,
+      boolean waitsForVoters,
+      long intervalMillis) {
+    public static LeaderHint create(@Nullable String leaderAddress, List<String> voterAddresses) {
+      return new LeaderHint(leaderAddress, voterAddresses, null, false, 0);
+    }
+  }
 
   /**
    * Starts a stage. The call returns when the stage ends on that node.
@@ -209,8 +224,8 @@ public final class NodeProtocol {
       new RpcMethod<>(
           "control.urgent_probe", PROBE.requestCodec(), PROBE.responseCodec(), true, false);
 
-  public static final RpcMethod<Boolean, LeaderHint> FIND_LEADER =
-      RpcMethod.forJson("control.find_leader", Boolean.class, LeaderHint.class).allowAliases();
+  public static final RpcMethod<LeaderQuery, LeaderHint> FIND_LEADER =
+      RpcMethod.forJson("control.find_leader", LeaderQuery.class, LeaderHint.class).allowAliases();
   public static final RpcMethod<LeaderHint, Boolean> ANNOUNCE_LEADER =
       RpcMethod.forJson("control.announce_leader", LeaderHint.class, Boolean.class).allowAliases();
 
