@@ -44,9 +44,10 @@ public record KnownClusterState(
   public record Adoption(
       String clusterId, String sourceAddress, @Nullable CatalogVersion version) {}
 
-  public ReplicatedLog.Contact createContact(String localAddress) {
+  public ReplicatedLog.Contact createContact(String localAddress, String incarnation) {
     return new ReplicatedLog.Contact(
         localAddress,
+        incarnation,
         knownLeader.get().map(KnownLeader::term).orElse(0L),
         followedVersion.get().map(CatalogVersion::committed).orElse(LogPosition.ORIGIN));
   }

@@ -34,6 +34,8 @@ final class LocalRaftClient {
   private final Map<Long, CompletableFuture<RaftClientReply>> pendingReplies =
       new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<byte[]>> pendingWrites = new ConcurrentHashMap<>();
+  private final AtomicLong committedWriteCount = new AtomicLong();
+  private volatile boolean hasLastWriteFailed;
 
   LocalRaftClient(RaftServer server) {
     this.server = server;
@@ -107,7 +109,7 @@ final class LocalRaftClient {
     pendingWrites
         .values()
         .forEach(
-            response -> Thread.startVirtualThread(() -> response.completeExceptionally(failure)));
+            response -> CallbackThreads.EXECUTOR.execute(() -> response.completeExceptionally(failure)));
   }
 
   CompletableFuture<byte[]> submitMessage(Message message) {
@@ -124,7 +126,28 @@ final class LocalRaftClient {
                     response.completeExceptionally(failure);
                   }
                 });
-    return response.whenComplete((_, _) -> pendingWrites.remove(writeId));
+    return response.whenComplete(
+        (_, failure) -> {
+          hasLastWriteFailed = failure != null;
+          committedWriteCount.addAndGet(failure == null ? 1 : 0);
+          pendingWrites.remove(writeId);
+        });
+  }
+
+  long getCommittedWriteCount() {
+    return committedWriteCount.get();
+  }
+
+  /**
+   * Returns whether a write is pending. After a failed one, this submits a barrier, which shows
+   * whether the server still refuses writes.
+   */
+  boolean probeWrites() {
+    if (hasLastWriteFailed && pendingWrites.isEmpty()) {
+      var _ = commitBarrier();
+      return true;
+    }
+    return !pendingWrites.isEmpty();
   }
 
   private CompletableFuture<byte[]> sendWrite(Message message) {
@@ -141,7 +164,7 @@ final class LocalRaftClient {
                     .build()));
   }
 
-  /** Completes the result on a new thread, so that callbacks cannot block a Ratis thread. */
+  /** Completes the result on one of the {@link CallbackThreads}. */
   private CompletableFuture<byte[]> sendRequest(
       CheckedFunction<Long, CompletableFuture<RaftClientReply>, IOException> request) {
     long callId = nextCallId.incrementAndGet();
@@ -151,7 +174,7 @@ final class LocalRaftClient {
       return reply
           .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
           .whenComplete((_, _) -> pendingReplies.remove(callId))
-          .handleAsync(LocalRaftClient::extractResponse, Thread::startVirtualThread);
+          .handleAsync(LocalRaftClient::extractResponse, CallbackThreads.EXECUTOR);
     } catch (IOException | RuntimeException failure) {
       return CompletableFuture.failedFuture(convertFailure(failure));
     }

@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import io.deltaspan.consensus.Configuration.VoteMove;
+import java.util.ArrayList;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -10,7 +12,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,8 @@ import org.slf4j.LoggerFactory;
  * old configuration at once.
  */
 final class MembershipManager {
+  private record Join(String address, @Nullable Member predecessor, Future<Member> response) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
 
   /** A change waits this many times longer for new members that respond. */
@@ -48,51 +51,76 @@ final class MembershipManager {
 
   /** Adds before it removes, so that no intermediate configuration tolerates fewer losses. */
   synchronized void changeVoters(RaftMember leader, List<String> addresses) {
+    finishMove(leader, addresses);
     Configuration configuration = leader.getConfiguration();
     List<String> current = configuration.listAddresses();
-    Map<String, Future<Member>> joins = new LinkedHashMap<>();
-    addresses.stream()
-        .filter(address -> !current.contains(address))
-        .forEach(address -> joins.put(address, requestJoin(leader, address)));
-
-    Deque<String> removals =
-        current.stream()
-            .filter(
-                address -> !addresses.contains(address) && !address.equals(endpoint.getAddress()))
+    List<String> additions = addresses.stream().filter(address -> !current.contains(address)).toList();
+    Deque<Member> removals =
+        configuration.members().stream()
+            .filter(member -> !addresses.contains(member.address()))
             // While a dead voter remains, the removal of a live one would cost a tolerated loss.
-            .sorted(Comparator.comparing(address -> isRunning(leader, address)))
+            .sorted(
+                Comparator.comparing(this::isLocal)
+                    .thenComparing(member -> isRunning(leader, member))
+                    .thenComparing(Member::address))
             .collect(Collectors.toCollection(ArrayDeque::new));
+    // The first additions fill vacant seats, and each further one takes over a vote.
+    int vacancyCount =
+        current.size() == 1 ? additions.size() : Math.max(0, addresses.size() - current.size());
+    List<Join> joins = new ArrayList<>();
+    for (String address : additions) {
+      Member predecessor = joins.size() < vacancyCount ? null : removals.pollFirst();
+      joins.add(new Join(address, predecessor, requestJoin(leader, address, predecessor)));
+    }
     if (current.size() == 1 && !joins.isEmpty()) {
       // The only voter writes the joint entry itself, so the old configuration can never act alone.
       List<Member> sole = configuration.members();
-      Stream<Member> joined = joins.values().stream().map(Futures::awaitResult);
+      Stream<Member> joined = joins.stream().map(join -> Futures.awaitResult(join.response()));
       commitMembers(leader, sole, Stream.concat(sole.stream(), joined).toList());
       joins.clear();
     }
-    joins.forEach(
-        (address, join) -> {
-          Futures.awaitResult(join);
-          addVoter(leader, address);
-          if (!removals.isEmpty()
-              && leader.getConfiguration().members().size() > addresses.size()) {
-            setMember(leader, removals.removeFirst(), null);
-          }
-        });
-    removals.forEach(address -> setMember(leader, address, null));
-    if (!addresses.contains(endpoint.getAddress())) {
+    for (Join join : joins) {
+      Futures.awaitResult(join.response());
+      addVoter(leader, join.address(), join.predecessor());
+      finishMove(leader, addresses);
+    }
+    removals.forEach(member -> removeVoter(leader, member));
+  }
+
+  /**
+   * Removes the predecessor or the successor of a moving vote. {@link
+   * Configuration#selectRecoveredMembers} relies on that being the next removal.
+   */
+  private void finishMove(RaftMember leader, List<String> addresses) {
+    VoteMove move = leader.getConfiguration().findMove().orElse(null);
+    if (move != null) {
+      // Of two equal ones, the first is chosen.
+      Member removed =
+          Stream.of(move.predecessor(), move.successor())
+              .min(
+                  Comparator.comparing((Member member) -> addresses.contains(member.address()))
+                      .thenComparing(member -> isRunning(leader, member)))
+              .orElseThrow();
+      removeVoter(leader, removed);
+    }
+  }
+
+  private void removeVoter(RaftMember leader, Member member) {
+    if (isLocal(member)) {
       transferLeadership(leader);
       throw new DeltaspanException(
           ErrorCode.UNAVAILABLE,
           "leadership has moved; repeat the change of voters at the new leader");
     }
+    setMember(leader, member.address(), null);
   }
 
-  private static boolean isRunning(RaftMember leader, String address) {
-    return leader
-        .getConfiguration()
-        .findMember(address)
-        .filter(member -> leader.isResponsive(member) && !leader.isStopped(member))
-        .isPresent();
+  private boolean isLocal(Member member) {
+    return member.address().equals(endpoint.getAddress());
+  }
+
+  private static boolean isRunning(RaftMember leader, Member member) {
+    return leader.isResponsive(member) && !leader.isStopped(member);
   }
 
   /**
@@ -154,15 +182,15 @@ final class MembershipManager {
   private synchronized void replaceMember(RaftMember leader, Member member) {
     try {
       if (leader.getConfiguration().members().contains(member)) {
-        addVoter(leader, member.address());
+        addVoter(leader, member.address(), null);
       }
     } catch (DeltaspanException failure) {
       LOG.debug("could not replace {}: {}", member, failure.getMessage());
     }
   }
 
-  private void addVoter(RaftMember leader, String address) {
-    Member member = Futures.awaitResult(requestJoin(leader, address));
+  private void addVoter(RaftMember leader, String address, @Nullable Member predecessor) {
+    Member member = Futures.awaitResult(requestJoin(leader, address, predecessor));
     if (leader.getConfiguration().members().contains(member)) {
       return;
     }
@@ -176,12 +204,13 @@ final class MembershipManager {
     }
   }
 
-  private CompletableFuture<Member> requestJoin(RaftMember leader, String address) {
+  private CompletableFuture<Member> requestJoin(RaftMember leader, String address, @Nullable Member predecessor) {
     VoterMethods.JoinRequest request =
         new VoterMethods.JoinRequest(
             leader.getDirectory().history(),
             leader.getTerm(),
             leader.getConfiguration().findMember(address).orElse(null),
+ predecessor,
             knownState.findCatalogId().orElse(null));
     return endpoint.call(address, VoterMethods.JOIN, request, settings.getCallTimeout(0));
   }

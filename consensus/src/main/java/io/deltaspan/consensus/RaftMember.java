@@ -158,8 +158,11 @@ final class RaftMember {
         && ((RaftLogBase) division.getRaftLog()).isOpened();
   }
 
-  /** Called once per poll interval; ends {@link #isAlive} if the log has stopped writing. */
-  void checkFlushProgress() {
+  /** Called once per poll interval; ends {@link #isAlive} if writes or commits have stopped. */
+  void checkProgress() {
+    watchdog.checkCommitProgress(
+        division.getInfo().isLeader() && (!isLeader() || client.probeWrites()),
+        client.getCommittedWriteCount());
     TermIndex last = findLastEntry();
     if (last != null) {
       watchdog.checkFlushProgress(division.getRaftLog().getFlushIndex(), last.getIndex());
@@ -309,7 +312,7 @@ final class RaftMember {
                   ? CompletableFuture.<Void>completedFuture(null)
                   : client.commitBarrier().thenAccept(_ -> {});
             },
-            Thread::startVirtualThread);
+            CallbackThreads.EXECUTOR);
   }
 
   private CompletableFuture<Void> confirmTerm(long term) {

@@ -191,6 +191,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean hasContactSince(String incarnation, long timeNanos) {
+    return contacts.hasSearchedSince(incarnation, timeNanos);
+  }
+
+  @Override
   public List<String> getVoterAddresses() {
     return findMember().map(member -> member.getConfiguration().listAddresses()).orElse(List.of());
   }
@@ -327,7 +332,7 @@ public final class RatisLog implements ReplicatedLog {
 
       RaftMember member = host.findMember().orElse(null);
       if (member != null) {
-        member.checkFlushProgress();
+        member.checkProgress();
         member.checkLeader();
         member.stepDownWithoutQuorum();
         startMaintenance(member);

@@ -21,6 +21,8 @@ final class RatisWatchdog {
   private final Runnable failureHandler;
   private long previousFlushIndex;
   private long stalledPollCount;
+  private long previousCommitCount;
+  private long uncommittedPollCount;
 
   RatisWatchdog(Member member, LogSettings settings, Runnable failureHandler) {
     this.member = member;
@@ -76,6 +78,23 @@ final class RatisWatchdog {
           "{} has not written entry {} within {} s",
           member,
           flushIndex + 1,
+          settings.getFlushTimeout().toSeconds());
+    }
+  }
+
+  /**
+   * Like {@link #checkFlushProgress}, for a leader that completes no write, whatever the cause. Its
+   * heartbeats would keep the others from electing one that can.
+   */
+  void checkCommitProgress(boolean isLeaderWaiting, long commitCount) {
+    boolean isStalled = isLeaderWaiting && commitCount == previousCommitCount;
+    uncommittedPollCount = isStalled ? uncommittedPollCount + 1 : 0;
+    previousCommitCount = commitCount;
+    if (uncommittedPollCount > settings.getFlushTimeout().dividedBy(settings.getPollInterval())) {
+      failureHandler.run();
+      LOG.error(
+          "{} stops leading: it has committed no write within {} s",
+          member,
           settings.getFlushTimeout().toSeconds());
     }
   }

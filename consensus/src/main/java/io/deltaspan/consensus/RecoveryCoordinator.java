@@ -367,13 +367,13 @@ final class RecoveryCoordinator {
     List<String> targets =
         sealed.stream()
             .map(VoterReport::address)
-            .filter(source.configuration().listAddresses()::contains)
+            .filter(Configuration.of(recovery.members()).listAddresses()::contains)
             .toList();
     LOG.info("recovering generation {} from {} on {}", generation, source.last(), targets);
     Long firstTerm = mayLackCommits ? RecoveryRules.chooseFirstTerm(survey.reports) : null;
     GenerationHistory history =
         source.history().addFork(generation, source.last(), firstTerm, seal.sealId());
-    Generation installed = new Generation(history, source.configuration().members(), seal.sealId());
+    Generation installed = new Generation(history, recovery.members(), seal.sealId());
     if (source.member().address().equals(endpoint.getAddress())) {
       client.installGeneration(installed, targets, source, _ -> {});
     } else {

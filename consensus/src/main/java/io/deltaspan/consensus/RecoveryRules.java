@@ -46,12 +46,14 @@ final class RecoveryRules {
   /**
    * A generation may start from {@code source}, after a delay that depends on the rest.
    *
+   * @param members those of the new generation
    * @param absentAddresses the voters that did not respond, or whose latest log is unknown or unusable
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
    * @param needsConfirmation whether one old disk could hide a commit of the absent voters
    */
   record Recover(
       LogSummary source,
+      List<Member> members,
       List<String> absentAddresses,
       boolean quorumRunning,
       boolean needsConfirmation)
@@ -119,7 +121,8 @@ final class RecoveryRules {
         listHolders(reports.stream().filter(report -> !unsealed.contains(report)).toList(), configuration.streamAllMembers().toList()).stream()
             .filter(voters::contains)
             .toList();
-    if (2 * holders.size() <= voters.size()) {
+    List<Member> members = configuration.selectRecoveredMembers(holders).orElse(null);
+    if (members == null) {
       return new Refuse(
           "recovery needs the logs of %d of the voters %s, and found those of %s%s"
               .formatted(voters.size() / 2 + 1, voters, holders, describeDamage(reports)));
@@ -168,6 +171,7 @@ final class RecoveryRules {
             .toList();
     return new Recover(
         best,
+        members,
         listAbsentAddresses(responses, possibleVoters),
         configuration.hasQuorum(running),
         needsConfirmation);

@@ -52,7 +52,7 @@ public interface ReplicatedLog extends AutoCloseable {
   record RecoveryPlan(String recoveryId, List<String> absentVoters) {}
 
   /** A node that searches for the leader, with the latest term and commit that it has seen. */
-  record Contact(String address, long leaderTerm, LogPosition committed) {}
+  record Contact(String address, String incarnation, long leaderTerm, LogPosition committed) {}
 
   /** Commits and applies {@code command}. After a failure it may or may not have been committed. */
   CompletableFuture<byte[]> submitCommand(byte[] command);
@@ -74,6 +74,9 @@ public interface ReplicatedLog extends AutoCloseable {
    * nodes have recently searched for the leader here. Does not block.
    */
   int recordContact(Contact contact);
+
+  /** Returns whether the process {@code incarnation} has searched here after {@code timeNanos}. */
+  boolean hasContactSince(String incarnation, long timeNanos);
 
   /** Returns the voters' addresses as this voter last saw them; empty on other nodes. */
   List<String> getVoterAddresses();

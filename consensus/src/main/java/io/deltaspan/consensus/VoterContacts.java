@@ -17,7 +17,7 @@ final class VoterContacts {
   /** The time of each caller's latest survey or Raft message, oldest first. */
   private final LinkedHashMap<String, Long> voterCallNanos = new LinkedHashMap<>();
 
-  /** The latest call of each node that searches for the leader, oldest first. */
+  /** The latest call of each process that searches for the leader, by incarnation, oldest first. */
   private final LinkedHashMap<String, Call> searches = new LinkedHashMap<>();
 
   synchronized void recordVoter(String address) {
@@ -30,12 +30,17 @@ final class VoterContacts {
   /** Returns how many nodes search for the leader through this one. */
   synchronized int recordSearch(Contact contact) {
     long nowNanos = System.nanoTime();
-    searches.putLast(contact.address(), new Call(contact, nowNanos));
+    searches.putLast(contact.incarnation(), new Call(contact, nowNanos));
     while (searches.size() > MAX_LISTED_COUNT
         && nowNanos - searches.firstEntry().getValue().timeNanos() > SEARCH_EXPIRY.toNanos()) {
       searches.pollFirstEntry();
     }
     return searches.size();
+  }
+
+  synchronized boolean hasSearchedSince(String incarnation, long timeNanos) {
+    Call call = searches.get(incarnation);
+    return call != null && call.timeNanos() - timeNanos > 0;
   }
 
   synchronized List<String> listVoters() {

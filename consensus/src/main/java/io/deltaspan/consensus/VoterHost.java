@@ -235,7 +235,7 @@ final class VoterHost {
       stopMember();
       checkSuccessor(history);
       provideSpace();
-      Member joining = Member.createAt(endpoint.getAddress());
+      Member joining = Member.createAt(endpoint.getAddress()).withPredecessor(request.predecessor());
       running = startMember(store.createMember(joining, history), List.of());
     }
     running.recordLeaderContact();
@@ -250,7 +250,9 @@ final class VoterHost {
     if (running.getTerm() > request.term()) {
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, "term " + request.term() + " has ended");
     }
-    return running.isUnused() || running.getDirectory().member().equals(request.voter());
+    Member local = running.getDirectory().member();
+    return local.equals(request.voter())
+ || (running.isUnused() && local.hasPredecessor(request.predecessor()));
   }
 
   /** Starts a new cluster with this node as its only voter, if the marker still asks for that. */

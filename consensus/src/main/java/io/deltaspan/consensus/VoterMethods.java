@@ -38,9 +38,13 @@ final class VoterMethods {
     }
   }
 
-  /** Sent by the leader of {@code term}, whose configuration has {@code voter} at the address. */
+  /**
+   * Sent by the leader of {@code term}, whose configuration has {@code voter} at the address.
+   *
+   * @param predecessor the member whose vote moves to the address
+   */
   record JoinRequest(
-      GenerationHistory history, long term, @Nullable Member voter, @Nullable String catalogId) {}
+      GenerationHistory history, long term, @Nullable Member voter, @Nullable Member predecessor, @Nullable String catalogId) {}
 
   /** The members of a new generation, which a node installs only under the seal {@code sealId}. */
   record Generation(GenerationHistory history, List<Member> members, String sealId) {}

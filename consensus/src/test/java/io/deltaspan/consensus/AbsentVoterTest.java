@@ -186,7 +186,7 @@ final class AbsentVoterTest extends FormedClusterTest {
     ReplicatedLog leader = cluster.awaitLeader().log();
     leader.adoptNode(address, RaftCluster.CATALOG_ID).join();
     JoinRequest join =
-        new JoinRequest(leader.getLeaderVersion().history(), Long.MAX_VALUE, null, null);
+        new JoinRequest(leader.getLeaderVersion().history(), Long.MAX_VALUE, null, null, null);
     cluster
         .getNode(0)
         .endpoint()
@@ -380,7 +380,7 @@ final class AbsentVoterTest extends FormedClusterTest {
     cluster.awaitRefusal(index, "another history");
     ReplicatedLog leader = cluster.awaitLeader().log();
     String address = RaftCluster.getAddress(index);
-    JoinRequest join = new JoinRequest(leader.getLeaderVersion().history(), 1, null, null);
+    JoinRequest join = new JoinRequest(leader.getLeaderVersion().history(), 1, null, null, null);
     assertThat(
             cluster
                 .getNode(index)

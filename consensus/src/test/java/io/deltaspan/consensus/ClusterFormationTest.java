@@ -35,7 +35,7 @@ final class ClusterFormationTest {
               .call(
                   getAddress(1),
                   VoterMethods.JOIN,
-                  new JoinRequest(history, 2, null, null),
+                  new JoinRequest(history, 2, null, null, null),
                   RaftCluster.TIMEOUT)
               .join();
       AppendEntriesRequestProto.Builder heartbeat =

@@ -101,7 +101,7 @@ final class ModelState {
   /** Creates five voters with equal logs, of which node 0 is the leader. */
   ModelState() {
     List<Member> members =
-        IntStream.range(0, 5).mapToObj(index -> new Member("first", getAddress(index))).toList();
+        IntStream.range(0, 5).mapToObj(index -> new Member("first" + index, getAddress(index))).toList();
     LogPosition position = new LogPosition(1, 2, 2);
     nodes = new Node[CLUSTER_SIZE];
     Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of(), 0));

@@ -67,23 +67,15 @@ final class RaftModel {
               .mapToLong(node -> node.getLog().currentTerm())
               .max()
               .orElseThrow();
-      // The model's ids are unique only together with their addresses.
-      Configuration renamed =
-          new Configuration(
-              renameMembers(configuration.members()), renameMembers(configuration.previousMembers()));
       ElectionVotes votes = new ElectionVotes();
-      renamed.streamAllMembers().forEach(member -> votes.recordVote(term - 1, member.id()));
-      votes.countVotes(term, ModelState.getAddress(index), renamed);
+      configuration.streamAllMembers().forEach(member -> votes.recordVote(term - 1, member.id()));
+      votes.countVotes(term, log.summary().member().id(), configuration);
       if (!checksVotes || votes.getWonTerm() == term) {
         ModelState next = state.copyState(index + " usurps term " + term);
         next.updateLog(index, new Log(log.summary(), term, log.entries()), Role.FOLLOWER);
         appendEntry(next, index, configuration, successors);
       }
     }
-  }
-
-  private static List<Member> renameMembers(List<Member> members) {
-    return members.stream().map(member -> new Member(member.address(), member.address())).toList();
   }
 
   /** A leader appends a command, which reaches only itself or a quorum. */
@@ -103,7 +95,7 @@ final class RaftModel {
       for (int index = 0; index < CLUSTER_SIZE; index++) {
         String address = ModelState.getAddress(index);
         List<Member> others = members.stream().filter(m -> !m.address().equals(address)).toList();
-        if (index != leader && members.size() == CLUSTER_SIZE) {
+        if (index != leader && members.size() == CLUSTER_SIZE && isRemovable(log, address)) {
           ModelState next = state.copyState(leader + " removes " + index);
           appendEntry(next, leader, new Configuration(others, members), successors);
         }
@@ -111,16 +103,38 @@ final class RaftModel {
             && !hasLaterGeneration(state.nodes[index], log)
             && (!checksHistory
                 || state.createReport(index).isContinuedBy(log.summary().history()))) {
-          ModelState next = state.copyState(leader + " gives a new id to " + index);
-          Member member = new Member("id" + next.nextMemberId++, address);
-          next.startServer(index, copyLog(log, member), next.nodes[index].damage());
-          successors.accept(next);
-          List<Member> joined = Stream.concat(others.stream(), Stream.of(member)).toList();
-          appendEntry(
-              next.copyState("joint"), leader, new Configuration(joined, members), successors);
+          addMember(state.copyState(leader + " gives a new id to " + index), leader, index, null, successors);
+          if (others.size() == members.size()) {
+            // The followers are interchangeable, so the first vote and the last one suffice.
+            for (Member predecessor : List.of(members.getFirst(), members.getLast())) {
+              String step = "%d moves the vote of %s to %d".formatted(leader, predecessor.address(), index);
+              addMember(state.copyState(step), leader, index, predecessor, successors);
+            }
+          }
         }
       }
     }
+  }
+
+  private static boolean isRemovable(Log log, String address) {
+    return log.summary()
+        .configuration()
+        .findMove()
+        .map(move -> List.of(move.predecessor().address(), move.successor().address()).contains(address))
+        .orElse(true);
+  }
+
+  private static void addMember(
+      ModelState next, int leader, int index, Member predecessor, Consumer<ModelState> successors) {
+    Log log = next.nodes[leader].getLog();
+    List<Member> members = log.summary().configuration().members();
+    Member member =
+        new Member("id" + next.nextMemberId++, ModelState.getAddress(index)).withPredecessor(predecessor);
+    next.startServer(index, copyLog(log, member), next.nodes[index].damage());
+    successors.accept(next);
+    Stream<Member> others = members.stream().filter(other -> !other.address().equals(member.address()));
+    List<Member> joined = Stream.concat(others, Stream.of(member)).toList();
+    appendEntry(next.copyState("joint"), leader, new Configuration(joined, members), successors);
   }
 
   private static void appendEntry(

@@ -1,5 +1,7 @@
 package io.deltaspan.consensus;
 
+import java.util.stream.Stream;
+import io.deltaspan.consensus.Configuration.VoteMove;
 import static io.deltaspan.consensus.ModelState.CLUSTER_SIZE;
 import static io.deltaspan.consensus.ModelState.formatMask;
 import static io.deltaspan.consensus.ModelState.listIndexes;
@@ -191,6 +193,7 @@ record RecoveryModel(Defect defect) {
       return;
     }
     checkStalledVoter(state);
+    checkMovingVote(state);
     for (int mask : listSurveys(state)) {
       List<VoterReport> reports = state.createReports(mask);
       findSource(state, reports, List.of(), mask);
@@ -239,6 +242,32 @@ record RecoveryModel(Defect defect) {
       if (rolledBackCount == 0
           && !(decision instanceof Recover recovery && !recovery.needsConfirmation())) {
         throw new AssertionError("voter " + index + " blocks recovery: " + decision + state.trace);
+      }
+    }
+  }
+
+  /**
+   * Asserts that the running voters recover by themselves without both holders of a moving vote and
+   * any further voter, as when two machines or a zone fail.
+   */
+  private void checkMovingVote(ModelState state) {
+    boolean hasKeptRunning =
+        Arrays.stream(state.nodes)
+            .allMatch(node -> node.role() != Role.STOPPED && !node.hasRestartedSinceCommit());
+    VoteMove move =
+        hasKeptRunning && defect == Defect.NONE
+            ? state.nodes[0].getLog().summary().configuration().findMove().orElse(null)
+            : null;
+    if (move == null) {
+      return;
+    }
+    int others =
+        state.voterMask & ~ModelState.computeMask(Stream.of(move.predecessor(), move.successor()));
+    for (int index : listIndexes(others)) {
+      RecoveryRules.Decision decision =
+          RecoveryRules.decideRecovery(state.createReports(others & ~(1 << index)));
+      if (!(decision instanceof Recover recovery) || recovery.needsConfirmation()) {
+        throw new AssertionError("a moving vote blocks recovery: " + decision + state.trace);
       }
     }
   }
@@ -304,7 +333,7 @@ record RecoveryModel(Defect defect) {
                 GenerationHistory history = log.history().addFork(generation, log.last(), null, "");
                 next.pendingInstall =
                     new PendingInstall(
-                        new Generation(history, log.configuration().members(), ""),
+                        new Generation(history, selectMembers(log, sealed, unsealed), ""),
                         source.entries(),
                         sealedMask);
                 installGeneration(next, sealedMask, successors);
@@ -312,6 +341,13 @@ record RecoveryModel(Defect defect) {
               });
     }
     successors.accept(next);
+  }
+
+  private static List<Member> selectMembers(
+      LogSummary source, List<VoterReport> sealed, List<VoterReport> unsealed) {
+    return RecoveryRules.decideRecovery(sealed, unsealed) instanceof Recover recovery
+        ? recovery.members()
+        : source.configuration().members();
   }
 
   private Optional<Log> findSource(ModelState state, List<VoterReport> reports, List<VoterReport> unsealed, int mask) {

@@ -1,5 +1,9 @@
 package io.deltaspan.control;
 
+import static io.deltaspan.testing.Conditions.waitUntil;
+import io.deltaspan.consensus.LogPosition;
+import io.deltaspan.consensus.ReplicatedLog;
+import java.util.concurrent.CompletableFuture;
 import static io.deltaspan.control.ControlCluster.TIMINGS;
 import static io.deltaspan.control.ControlCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +16,6 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
-import io.deltaspan.testing.ExpectedFailure;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,9 +68,9 @@ class ReplacedNodeTest {
   }
 
   @Test
-  void replacedDiskReturnsOnceItsNameLeadsToItAgain(@TempDir Path directory) {
-    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
-        RpcEndpoint successor = startProcess(cluster, 6)) {
+  void replacedDiskReturnsOnceItsSuccessorHasStopped(@TempDir Path directory) {
+    try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS)) {
+      RpcEndpoint successor = startProcess(cluster, 6);
       int nodeId;
       try (RpcEndpoint process = startProcess(cluster)) {
         nodeId = registerNode(process, createCommand(process, "old-disk"));
@@ -77,14 +80,17 @@ class ReplacedNodeTest {
       cluster.network.clearRedirections();
       try (RpcEndpoint process = startProcess(cluster)) {
         cluster.network.pinConnection(getAddress(5), getAddress(6));
+        assertThatThrownBy(() -> registerNode(process, createCommand(process, "old-disk")))
+            .as("while the successor responds on the established connection")
+            .hasMessageContaining(LeaderProtocol.REPLACED_REASON);
+        successor.close();
         assertThat(registerNode(process, createCommand(process, "old-disk"))).isEqualTo(nodeId);
       }
     }
   }
 
-  /** The leader sees the same as after a planned return to the old machine. */
+  /** The successor gets no probes then, and searches for the leader. */
   @Test
-  @ExpectedFailure("refusal of the old machine")
   void keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer(@TempDir Path directory) {
     try (ControlCluster cluster = ControlCluster.start(directory, 1, 0, TIMINGS);
         RpcEndpoint restarted = startProcess(cluster, 6)) {
@@ -96,9 +102,22 @@ class ReplacedNodeTest {
         cluster.network.redirectCalls(getAddress(5), NodeProtocol.FIND_LEADER, getAddress(6));
         Command.RegisterNode command =
             createCommand(getAddress(5), "old-disk", restarted.getIncarnation());
-        assertThat(catchThrowable(() -> registerNode(restarted, command)))
-            .as("refusal of the old machine")
-            .isNotNull();
+        NodeProtocol.LeaderQuery query =
+            new NodeProtocol.LeaderQuery(
+                new ReplicatedLog.Contact(
+                    getAddress(5), successor.getIncarnation(), 0, new LogPosition(0, 0, 0)));
+        CompletableFuture<Throwable> refusal =
+            CompletableFuture.supplyAsync(
+                () -> catchThrowable(() -> registerNode(restarted, command)));
+        waitUntil(
+            "the registration ends",
+            () -> {
+              successor
+                  .call(getAddress(0), NodeProtocol.FIND_LEADER, query, ControlCluster.TIMEOUT)
+                  .join();
+              return refusal.isDone();
+            });
+        assertThat(refusal.join()).hasMessageContaining(LeaderProtocol.REPLACED_REASON);
       }
     }
   }
@@ -181,6 +200,7 @@ class ReplacedNodeTest {
             new LeaderProtocol.RegistrationRequest(command, null, List.of()),
             ControlCluster.TIMEOUT)
         .join()
+        .requireEnrollment()
         .nodeId();
   }
 

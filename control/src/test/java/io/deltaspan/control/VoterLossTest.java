@@ -380,7 +380,11 @@ class VoterLossTest {
         RpcEndpoint seed = cluster.network.openEndpoint(ControlCluster.getAddress(1))) {
       CompletableFuture<String> caller = new CompletableFuture<>();
       seed.register(
-          RpcMethod.forJson("consensus.survey", String.class, Boolean.class), caller::complete);
+          NodeProtocol.FIND_LEADER,
+          query -> {
+            caller.complete(query.contact().address());
+            return NodeProtocol.LeaderHint.create(null, List.of());
+          });
       cluster.startNode(5);
       assertThat(caller)
           .succeedsWithin(Duration.ofSeconds(30))

@@ -101,7 +101,7 @@ class NodeServerTest {
           "the replacement is registered",
           () ->
               peer.call(leader, LeaderProtocol.REGISTER_NODE, request, TIMEOUT)
-                  .handle((_, failure) -> failure == null)
+                  .handle((reply, _) -> reply != null && reply.enrollment() != null)
                   .join());
 
       waitUntil(

@@ -1,5 +1,7 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.control.protocol.Signal;
+import io.deltaspan.control.protocol.CarrierMonitor;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.ErrorCode;
@@ -126,8 +128,16 @@ public final class HealthAgent {
   }
 
   void start(TaskGroup tasks) {
-    tasks.startVirtualLoop(
-        "delays", SchedulingDelayMeter.INTERVAL, () -> delays.recordWakeUp(System.nanoTime()));
+    // This loop must open no file and load no class, so the monitor's first check precedes it.
+    CarrierMonitor.INSTANCE.checkCarriers();
+    tasks.startLoop(
+        "delays",
+        new Signal(),
+        SchedulingDelayMeter.INTERVAL,
+        () -> {
+          delays.recordWakeUp(System.nanoTime());
+          CarrierMonitor.INSTANCE.checkCarriers();
+        });
     tasks.startVirtualLoop("stolen-time", StolenTimeMeter.INTERVAL, this::sampleStolenTime);
   }
 

@@ -1,5 +1,6 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
 import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
@@ -287,7 +288,7 @@ public final class LeaderClient {
 
   LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
     try {
-      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, () -> request);
+      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, () -> request).requireEnrollment();
       if (!history.followVersion(enrollment.version())) {
         throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the node follows another leader");
       }
@@ -298,7 +299,7 @@ public final class LeaderClient {
       if (registrationFailure != null) {
         registrationFailure = failure.getMessage();
       }
-      if (failure.getMessage().startsWith(LeaderProtocol.FORK_REASON)) {
+      if (Kind.FORK.matchesFailure(failure)) {
         recordFork(failure.getMessage());
       }
       // The leader may be that of another cluster.
@@ -325,15 +326,15 @@ public final class LeaderClient {
                   addresses.getFirst(),
                   LeaderProtocol.FORWARD_REGISTRATION,
                   request,
-                  timings.probeTimeout().multipliedBy(3)));
+                  timings.probeTimeout().multipliedBy(3))).requireEnrollment();
       return Optional.empty();
     } catch (DeltaspanException failure) {
       return Optional.of(failure)
-          .filter(refusal -> refusal.getMessage().startsWith(LeaderProtocol.COPY_REASON));
+          .filter(Kind.COPY::matchesFailure);
     }
   }
 
-  LeaderProtocol.Enrollment forwardRegistration(LeaderProtocol.RegistrationRequest request) {
+  LeaderProtocol.RegistrationReply forwardRegistration(LeaderProtocol.RegistrationRequest request) {
     return retryCall(LeaderProtocol.REGISTER_NODE, () -> request);
   }
 
@@ -446,7 +447,7 @@ public final class LeaderClient {
     Collections.shuffle(shuffledJoinAddresses);
     String localAddress = endpoint.getAddress();
     NodeProtocol.LeaderQuery query =
-        new NodeProtocol.LeaderQuery(knownState.createContact(localAddress));
+        new NodeProtocol.LeaderQuery(knownState.createContact(localAddress, endpoint.getIncarnation()));
     Stream.concat(Stream.of(localAddress), streamSeedAddresses(shuffledJoinAddresses))
         .distinct()
         .limit(DISCOVERY_FAN_OUT)

@@ -1,5 +1,8 @@
 package io.deltaspan.control.agent;
 
+import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
@@ -50,6 +53,7 @@ public final class NodeAgent {
   private final HealthAgent health;
   private final Signal voterChanges = new Signal();
   private final ControlTimings timings;
+  private final Set<String> announcingAddresses = ConcurrentHashMap.newKeySet();
   private final Signal collectionRequests = new Signal();
   private final CompletableFuture<Boolean> replacement = new CompletableFuture<>();
   private final CompletableFuture<DeltaspanException> copyRefusal = new CompletableFuture<>();
@@ -125,9 +129,15 @@ public final class NodeAgent {
     endpoint.register(NodeProtocol.LIST_COPIES, blobs::listCopies);
     endpoint.register(NodeProtocol.MAKE_COPIES, blobs::makeCopies);
     endpoint.register(NodeProtocol.DELETE_COPIES, blobs::deleteCopies);
-    tasks.startLoop("agent", voterChanges, MAINTENANCE_INTERVAL, this::maintainRegistration);
     health.start(tasks);
-    tasks.startLoop("announcer", new Signal(), MAINTENANCE_INTERVAL, () -> announceLeadership(log));
+    tasks.startLoop(
+        "agent",
+        voterChanges,
+        MAINTENANCE_INTERVAL,
+        () -> {
+          announceNode(log, tasks);
+          maintainRegistration();
+        });
     // Only this loop waits for a hung disk.
     tasks.startLoop(
         "collector",
@@ -274,7 +284,7 @@ public final class NodeAgent {
     }
   }
 
-  private void announceLeadership(ReplicatedLog log) {
+  private void announceNode(ReplicatedLog log, TaskGroup tasks) {
     if (nodeId == 0
         || System.nanoTime() - probedAtNanos > getTimings().probeTimeout().toNanos() / 2) {
       // A bootstrap or recovery must learn what this node remembers, even if it is no seed.
@@ -282,10 +292,15 @@ public final class NodeAgent {
     }
     String address = endpoint.getAddress();
     if (nodeId != 0 && log.findLeaderAddress().filter(address::equals).isPresent()) {
-      leader.announceLeader(
-          NodeProtocol.LeaderHint.create(address, log.getVoterAddresses()),
-          getKnownNodes().stream().map(each -> each.node().address()).collect(Collectors.toSet()));
+      // The list of nodes may need a call.
+      tasks.startExclusiveTask(announcingAddresses, address, () -> announceLeadership(log));
     }
+  }
+
+  private void announceLeadership(ReplicatedLog log) {
+    leader.announceLeader(
+        NodeProtocol.LeaderHint.create(endpoint.getAddress(), log.getVoterAddresses()),
+        getKnownNodes().stream().map(each -> each.node().address()).collect(Collectors.toSet()));
   }
 
   private void registerNode() {
@@ -304,9 +319,9 @@ public final class NodeAgent {
         return;
       }
       LOG.warn("cannot register: {}", failure.getMessage());
-      if (failure.getMessage().startsWith(LeaderProtocol.REPLACED_REASON)) {
+      if (Kind.REPLACED.matchesFailure(failure)) {
         replacement.complete(true);
-      } else if (failure.getMessage().startsWith(LeaderProtocol.COPY_REASON)) {
+      } else if (Kind.COPY.matchesFailure(failure)) {
         copyRefusal.complete(failure);
       }
       throw new DeltaspanException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);

@@ -1,5 +1,6 @@
 package io.deltaspan.control.membership;
 
+import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.CatalogVersion;
@@ -68,8 +69,8 @@ public final class ForkMonitor {
     if (recordReport(new ForkReport(address, command.clusterId(), request.versions(), null))) {
       // A cluster and one that was rebuilt from it have the same disk ids, but are not copies.
       context.catalog().getSettings().checkClusterId(command);
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
+      throw new RegistrationRefusal(
+          RegistrationRefusal.Kind.FORK,
           "%s than its leader at %s; see docs/backup-and-recovery.md"
               .formatted(LeaderProtocol.FORK_REASON, context.endpoint().getAddress()));
     }

@@ -1,5 +1,8 @@
 package io.deltaspan.control.membership;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
+import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * its original runs, unless the operator has put it in the original's place.
  */
 public final class NodeRegistrar {
+  private static final Duration CONTACT_POLL_INTERVAL = Duration.ofMillis(100);
+
   private final LeaderContext context;
   private final Catalog catalog;
 
@@ -33,8 +38,8 @@ public final class NodeRegistrar {
       Command.RegisterNode command, @Nullable String previousAddress) {
     Registration registration = command.registration();
     if (isReplaced(registration)) {
-      throw new DeltaspanException(
-          ErrorCode.CONFLICT,
+      throw new RegistrationRefusal(
+          RegistrationRefusal.Kind.REPLACED,
           "%s at %s; stop this process"
               .formatted(LeaderProtocol.REPLACED_REASON, registration.address()));
     }
@@ -63,7 +68,28 @@ public final class NodeRegistrar {
         || (catalog.isDiskReplaced(registration.diskId())
             && catalog.listNodes().stream()
                 .filter(entry -> entry.getAddress().equals(registration.address()))
-                .anyMatch(successor -> ownsAddress(successor.registration())));
+                .anyMatch(successor -> isRunning(successor.registration())));
+  }
+
+  /**
+   * This leader's DNS answer may be outdated, and lead to the replaced machine. Its successor then
+   * responds only on an established connection, or else gets no probes and searches for the leader.
+   */
+  private boolean isRunning(Registration successor) {
+    long startNanos = System.nanoTime();
+    long deadlineNanos = startNanos + 2 * context.timings().probeTimeout().toNanos();
+    if (callProcess(successor).handle((_, failure) -> failure == null).join()
+        || ownsAddress(successor)) {
+      return true;
+    }
+    while (!context.log().hasContactSince(successor.incarnation(), startNanos)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      context.checkLeading();
+      LockSupport.parkNanos(CONTACT_POLL_INTERVAL.toNanos());
+    }
+    return true;
   }
 
   private boolean displacesProcess(Registration registration) {
@@ -110,8 +136,8 @@ public final class NodeRegistrar {
   }
 
   private static DeltaspanException describeCopy(Registration copy, NodeEntry original) {
-    return new DeltaspanException(
-        ErrorCode.CONFLICT,
+    return new RegistrationRefusal(
+        RegistrationRefusal.Kind.COPY,
         ("%s: %s belongs to node %d at %s. To make a separate cluster from copies, use 'deltaspan"
                 + " cluster detach' and 'deltaspan cluster rebuild' (docs/backup-and-recovery.md). If the node has moved, stop it at"
                 + " that address, and pass --moved-from %s")

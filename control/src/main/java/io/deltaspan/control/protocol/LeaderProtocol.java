@@ -1,5 +1,7 @@
 package io.deltaspan.control.protocol;
 
+import java.util.function.Supplier;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.Command;
@@ -26,6 +28,25 @@ public final class LeaderProtocol {
   /** The identity that the catalog gave a disk. */
   public record Enrollment(
       String clusterId, int nodeId, int faultTolerance, CatalogVersion version) {}
+
+  /** An enrollment or a refusal, which is a value because a failed call would lose its kind. */
+  public record RegistrationReply(
+      @Nullable Enrollment enrollment, RegistrationRefusal.@Nullable Kind kind, String reason) {
+    public static RegistrationReply capture(Supplier<Enrollment> registration) {
+      try {
+        return new RegistrationReply(registration.get(), null, "");
+      } catch (RegistrationRefusal refusal) {
+        return new RegistrationReply(null, refusal.getKind(), refusal.getMessage());
+      }
+    }
+
+    public Enrollment requireEnrollment() {
+      if (enrollment == null) {
+        throw new RegistrationRefusal(Objects.requireNonNull(kind), reason);
+      }
+      return enrollment;
+    }
+  }
 
   /**
    * A submission that the leader does not append to its log from {@code deadlineMillis} on.
@@ -103,13 +124,13 @@ public final class LeaderProtocol {
   /** Starts the message of a refusal between a node and a leader whose versions conflict. */
   public static final String FORK_REASON = "the node has another history of the cluster";
 
-  public static final RpcMethod<RegistrationRequest, Enrollment> REGISTER_NODE =
-      RpcMethod.forJson("control.register_node", RegistrationRequest.class, Enrollment.class);
+  public static final RpcMethod<RegistrationRequest, RegistrationReply> REGISTER_NODE =
+      RpcMethod.forJson("control.register_node", RegistrationRequest.class, RegistrationReply.class);
 
   /** Any node passes this on to its leader as {@link #REGISTER_NODE}. */
-  public static final RpcMethod<RegistrationRequest, Enrollment> FORWARD_REGISTRATION =
+  public static final RpcMethod<RegistrationRequest, RegistrationReply> FORWARD_REGISTRATION =
       RpcMethod.forJson(
-          "control.forward_registration", RegistrationRequest.class, Enrollment.class);
+          "control.forward_registration", RegistrationRequest.class, RegistrationReply.class);
 
   public static final RpcMethod<SpecReservation, Boolean> RESERVE_SPEC =
       RpcMethod.forJson("control.reserve_spec", SpecReservation.class, Boolean.class);

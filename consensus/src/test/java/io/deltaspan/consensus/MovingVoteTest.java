@@ -1,0 +1,87 @@
+package io.deltaspan.consensus;
+
+import static io.deltaspan.consensus.RaftCluster.getAddresses;
+import static io.deltaspan.testing.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The vote of node 0 has reached node 5, and node 0 still has it too. With node 1, the two stand for
+ * two machines or for a zone.
+ */
+final class MovingVoteTest extends FormedClusterTest {
+  @BeforeEach
+  void startMove() {
+    // A leader that is to lose its vote adds the successor, and leaves its removal to the next one.
+    waitUntil(
+        "the vote is moving",
+        () -> {
+          RaftCluster.Node leader = cluster.awaitLeader();
+          Configuration configuration = cluster.getMember(leader.index()).getConfiguration();
+          if (configuration.findMove().isPresent()) {
+            return true;
+          }
+          if (leader.index() == 0) {
+            RaftCluster.hasSucceeded(leader.log().changeVoters(getAddresses(1, 2, 3, 4, 5)));
+          } else {
+            RaftCluster.hasSucceeded(leader.log().transferLeadership(RaftCluster.getAddress(0)));
+          }
+          return false;
+        });
+    cluster.commitCommands(3);
+    cluster.awaitVoters(0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void threeOfSixVotersGoOnWithoutBothHoldersOfTheVote() {
+    cluster.killNodes(0, 5, 1);
+    cluster.commitCommands(1);
+    cluster.assertNoCommandLost();
+    assertThat(cluster.awaitLeader().log().getVoterAddresses())
+        .isEqualTo(getAddresses(1, 2, 3, 4, 5));
+
+    cluster.startNodes(0, 5, 1);
+    cluster.awaitVoters(1, 2, 3, 4, 5);
+    waitUntil("the predecessor releases its log", () -> !cluster.surveyNode(0).hasLog());
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void onlyOneHalfOfAPartitionGoesOn() {
+    cluster.isolateNodes(0, 5, 1);
+    cluster.awaitRefusal(0, "recovery needs the logs of 4");
+    cluster.commitCommands(1);
+    assertThat(cluster.awaitLeader().index()).isIn(2, 3, 4);
+    cluster.network.healLinks();
+    cluster.awaitVoters(1, 2, 3, 4, 5);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void anotherRemovalWaitsUntilTheMoveHasEnded() {
+    List<String> expected = getAddresses(0, 1, 2, 3, 5);
+    cluster.changeVoters(0, 1, 2, 3, 5);
+    assertThat(cluster.awaitLeader().log().getVoterAddresses()).isEqualTo(expected);
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
+  void noTwoDisjointSetsOfLogsCanRecover() {
+    Configuration configuration = cluster.getMember(2).getConfiguration();
+    List<Integer> masks =
+        IntStream.range(0, 1 << 6)
+            .filter(
+                mask ->
+                    configuration
+                        .selectRecoveredMembers(getAddresses(ModelState.listIndexes(mask)))
+                        .isPresent())
+            .boxed()
+            .toList();
+    assertThat(masks).filteredOn(mask -> Integer.bitCount(mask) == 3).hasSize(4);
+    assertThat(masks).allMatch(mask -> masks.stream().allMatch(other -> (mask & other) != 0));
+  }
+}
