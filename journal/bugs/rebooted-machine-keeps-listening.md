@@ -8,3 +8,4 @@
 - **Cost.** One call for each registration of a replaced disk.
 - **Open.** A leader with the outdated answer reaches the old machine, and lets it replace the successor. It sees the same after a planned return to that machine. Preferring the established connection was the attempt above.
   No data was lost. `ReplacedNodeTest.keepsTheSuccessorWhileTheLeaderHasAnOutdatedDnsAnswer` is expected to fail.
+- **Later.** The open part [was fixed](replaced-machine-takes-address.md).

@@ -7,3 +7,4 @@
 - **Test.** `VoterManagerTest.movesAVoteToTheZoneWithTheFewestVotes`.
 - **Cost.** Failed changes are retried in that zone until its spares are down, full or faulty.
 - **Open.** If only zones with two votes have a spare, [no order of single changes is safe](two-votes-on-one-machine.md). `movesAVoteWithinAZoneWithoutGivingItThree` is expected to fail. A search over all sequences of single changes, with three spares each in a and b, finds no first step that survives the loss of any zone.
+- **Later.** The open part [was fixed](moving-vote-costs-leader.md).
