@@ -7,7 +7,11 @@ import java.util.stream.Stream;
 
 /** The voters. {@code previousMembers} is empty except during a change (joint consensus). */
 record Configuration(List<Member> members, List<Member> previousMembers) {
-  record VoteMove(Member predecessor, Member successor) {}
+  record VoteMove(Member predecessor, Member successor) {
+ boolean includesAddress(String address) {
+ return predecessor.address().equals(address) || successor.address().equals(address);
+}
+}
 
   static Configuration of(List<Member> members) {
     return new Configuration(members, List.of());

@@ -181,7 +181,14 @@ final class MembershipManager {
 
   private synchronized void replaceMember(RaftMember leader, Member member) {
     try {
-      if (leader.getConfiguration().members().contains(member)) {
+      Configuration configuration = leader.getConfiguration();
+      if (!configuration.members().contains(member)) {
+        return;
+      }
+      if (configuration.findMove().filter(move -> move.includesAddress(member.address())).isPresent()) {
+        // A new id would hide the move, and the other holder of the vote suffices.
+        removeVoter(leader, member);
+      } else {
         addVoter(leader, member.address(), null);
       }
     } catch (DeltaspanException failure) {

@@ -62,6 +62,16 @@ final class MovingVoteTest extends FormedClusterTest {
   }
 
   @Test
+  void restartOfTheSuccessorUndoesTheMove() {
+    cluster.killNodes(5);
+    cluster.startNodes(5);
+    waitUntil(
+        "the successor is removed",
+        () -> cluster.awaitLeader().log().getVoterAddresses().equals(getAddresses(0, 1, 2, 3, 4)));
+    cluster.assertNoCommandLost();
+  }
+
+  @Test
   void anotherRemovalWaitsUntilTheMoveHasEnded() {
     List<String> expected = getAddresses(0, 1, 2, 3, 5);
     cluster.changeVoters(0, 1, 2, 3, 5);

@@ -100,6 +100,7 @@ final class RaftModel {
           appendEntry(next, leader, new Configuration(others, members), successors);
         }
         if (index != leader
+            && log.summary().configuration().findMove().filter(move -> move.includesAddress(address)).isEmpty()
             && !hasLaterGeneration(state.nodes[index], log)
             && (!checksHistory
                 || state.createReport(index).isContinuedBy(log.summary().history()))) {
@@ -120,7 +121,7 @@ final class RaftModel {
     return log.summary()
         .configuration()
         .findMove()
-        .map(move -> List.of(move.predecessor().address(), move.successor().address()).contains(address))
+        .map(move -> move.includesAddress(address))
         .orElse(true);
   }
 

@@ -256,7 +256,7 @@ record RecoveryModel(Defect defect) {
             .allMatch(node -> node.role() != Role.STOPPED && !node.hasRestartedSinceCommit());
     VoteMove move =
         hasKeptRunning && defect == Defect.NONE
-            ? state.nodes[0].getLog().summary().configuration().findMove().orElse(null)
+            ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(state.createReports(state.voterMask))).orElseThrow().configuration().findMove().orElse(null)
             : null;
     if (move == null) {
       return;
