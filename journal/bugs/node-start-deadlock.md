@@ -6,6 +6,7 @@
   Commits and read barriers needed a carrier too, so file I/O on virtual threads could stop a leader that kept sending heartbeats.
 - **Fix.** The log's callbacks, early elections, the announcer, the meter of scheduling delays and the warm-up marker run on platform threads. Other virtual threads load classes too, and any fixed number of carriers can be pinned.
   So `CarrierMonitor` doubles the carriers twice a second once no virtual thread has run for 2 s, and removes them afterwards. A leader that completes no write for 45 s, whatever the cause, stops its member.
+- **What failed.** Raising the parallelism and starting one more thread: the scheduler starts a carrier only when a task enters an empty queue or fills one, so the monitor submits probes until one starts.
 - **Rejected.** Eight carriers on every node: that only makes the deadlock rarer, and 1,000 nodes on one host lack the threads.
 - **Tests.** `CarrierMonitorTest` pins all carriers by a class initializer. `StalledLeaderTest` blocks the leader's state.
 - **Cost.** One more platform thread per node, and a pool of idle ones on the leader.

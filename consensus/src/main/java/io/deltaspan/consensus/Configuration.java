@@ -8,10 +8,10 @@ import java.util.stream.Stream;
 /** The voters. {@code previousMembers} is empty except during a change (joint consensus). */
 record Configuration(List<Member> members, List<Member> previousMembers) {
   record VoteMove(Member predecessor, Member successor) {
- boolean includesAddress(String address) {
- return predecessor.address().equals(address) || successor.address().equals(address);
-}
-}
+    boolean includesAddress(String address) {
+      return predecessor.address().equals(address) || successor.address().equals(address);
+    }
+  }
 
   static Configuration of(List<Member> members) {
     return new Configuration(members, List.of());

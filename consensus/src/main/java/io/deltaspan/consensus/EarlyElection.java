@@ -38,7 +38,8 @@ final class EarlyElection {
   private final RaftServer.Division division;
   private final EndpointRpc rpc;
   private final LogSettings settings;
-  private final SingleTaskRunner runner = new SingleTaskRunner(Thread.ofPlatform().name("voter-election").daemon().factory());
+  private final SingleTaskRunner runner =
+      new SingleTaskRunner(Thread.ofPlatform().name("voter-election").daemon().factory());
 
   EarlyElection(
       RaftMember member, RaftServer.Division division, EndpointRpc rpc, LogSettings settings) {

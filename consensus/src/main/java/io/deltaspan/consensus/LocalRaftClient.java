@@ -109,7 +109,8 @@ final class LocalRaftClient {
     pendingWrites
         .values()
         .forEach(
-            response -> CallbackThreads.EXECUTOR.execute(() -> response.completeExceptionally(failure)));
+            response ->
+                CallbackThreads.EXECUTOR.execute(() -> response.completeExceptionally(failure)));
   }
 
   CompletableFuture<byte[]> submitMessage(Message message) {

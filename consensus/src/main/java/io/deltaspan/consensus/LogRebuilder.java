@@ -33,7 +33,12 @@ final class LogRebuilder {
   private final RecoveryCoordinator coordinator;
   private final LogSettings settings;
 
-  LogRebuilder(VoterHost host, RpcEndpoint endpoint, VoterClient client, RecoveryCoordinator coordinator, LogSettings settings) {
+  LogRebuilder(
+      VoterHost host,
+      RpcEndpoint endpoint,
+      VoterClient client,
+      RecoveryCoordinator coordinator,
+      LogSettings settings) {
     this.coordinator = coordinator;
     this.settings = settings;
     this.host = host;
@@ -45,7 +50,8 @@ final class LogRebuilder {
   Rebuild rebuildLog(boolean dryRun) {
     // A voter that responds late must not be left out, since a rebuild would lose its commits.
     List<VoterReport> reports =
-        VoterClient.listReports(client.surveyNodes(host.createReport(), settings.getCallTimeout(0)));
+        VoterClient.listReports(
+            client.surveyNodes(host.createReport(), settings.getCallTimeout(0)));
     Rebuild plan = planRebuild(reports);
     String[] addresses = listAddresses(reports.stream()).toArray(String[]::new);
     return dryRun

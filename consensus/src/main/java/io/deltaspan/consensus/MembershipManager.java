@@ -1,15 +1,15 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.Configuration.VoteMove;
-import java.util.ArrayList;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
+import io.deltaspan.consensus.Configuration.VoteMove;
 import io.deltaspan.consensus.ReplicatedLog.VoterCheck;
 import io.deltaspan.consensus.VoterMethods.VerifyRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -54,7 +54,8 @@ final class MembershipManager {
     finishMove(leader, addresses);
     Configuration configuration = leader.getConfiguration();
     List<String> current = configuration.listAddresses();
-    List<String> additions = addresses.stream().filter(address -> !current.contains(address)).toList();
+    List<String> additions =
+        addresses.stream().filter(address -> !current.contains(address)).toList();
     Deque<Member> removals =
         configuration.members().stream()
             .filter(member -> !addresses.contains(member.address()))
@@ -185,7 +186,10 @@ final class MembershipManager {
       if (!configuration.members().contains(member)) {
         return;
       }
-      if (configuration.findMove().filter(move -> move.includesAddress(member.address())).isPresent()) {
+      if (configuration
+          .findMove()
+          .filter(move -> move.includesAddress(member.address()))
+          .isPresent()) {
         // A new id would hide the move, and the other holder of the vote suffices.
         removeVoter(leader, member);
       } else {
@@ -211,13 +215,14 @@ final class MembershipManager {
     }
   }
 
-  private CompletableFuture<Member> requestJoin(RaftMember leader, String address, @Nullable Member predecessor) {
+  private CompletableFuture<Member> requestJoin(
+      RaftMember leader, String address, @Nullable Member predecessor) {
     VoterMethods.JoinRequest request =
         new VoterMethods.JoinRequest(
             leader.getDirectory().history(),
             leader.getTerm(),
             leader.getConfiguration().findMember(address).orElse(null),
- predecessor,
+            predecessor,
             knownState.findCatalogId().orElse(null));
     return endpoint.call(address, VoterMethods.JOIN, request, settings.getCallTimeout(0));
   }

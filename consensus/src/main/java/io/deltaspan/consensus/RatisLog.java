@@ -1,10 +1,10 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.RecoveryCoordinator.Refusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.common.StallDetector;
+import io.deltaspan.consensus.RecoveryCoordinator.Refusal;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;
@@ -307,9 +307,15 @@ public final class RatisLog implements ReplicatedLog {
     }
     VoterClient client = new VoterClient(host, endpoint, knownState, settings);
 
-    RecoveryCoordinator coordinator = new RecoveryCoordinator(host, endpoint, client, settings, contacts);
+    RecoveryCoordinator coordinator =
+        new RecoveryCoordinator(host, endpoint, client, settings, contacts);
     loadedVoter.complete(
-        new Voter(host, client, coordinator, new LogRebuilder(host, endpoint, client, coordinator, settings), new StateSender(host, settings)));
+        new Voter(
+            host,
+            client,
+            coordinator,
+            new LogRebuilder(host, endpoint, client, coordinator, settings),
+            new StateSender(host, settings)));
     try {
       do {
         if (!host.hasVoterRole()) {

@@ -336,8 +336,7 @@ final class RecoveryCoordinator {
         survey.reports.stream()
             .filter(
                 report ->
-                    voters.contains(report.address())
-                        || report.logs().contains(proposal.source()))
+                    voters.contains(report.address()) || report.logs().contains(proposal.source()))
             .map(VoterReport::address)
             .toList();
     SealRequest seal = new SealRequest(proposal.source().history().clusterId(), generation);

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
  * it replaces that id by a new one with an empty log, an ordinary membership change.
  *
  * <p>Without a leader, the nodes run one round of Paxos whose value is the initial state of a new
- * Raft group and whose ballot is that group's generation. A coordinator seals the
- * voters (phase 1: each stops its server and durably promises the generation), surveys them again,
- * and installs the state of the best log on them (phase 2). The generation is chosen once it elects a leader.
+ * Raft group and whose ballot is that group's generation. A coordinator seals the voters (phase 1:
+ * each stops its server and durably promises the generation), surveys them again, and installs the
+ * state of the best log on them (phase 2). The generation is chosen once it elects a leader.
  *
  * <p>Every commit is on a majority of a configuration, but one of those disks may have been rolled
  * back, which no file shows. So a recovery needs logs that intersect every majority twice, or once
@@ -47,7 +47,8 @@ final class RecoveryRules {
    * A generation may start from {@code source}, after a delay that depends on the rest.
    *
    * @param members those of the new generation
-   * @param absentAddresses the voters that did not respond, or whose latest log is unknown or unusable
+   * @param absentAddresses the voters that did not respond, or whose latest log is unknown or
+   *     unusable
    * @param quorumRunning whether enough Raft servers run to elect a leader without recovery
    * @param needsConfirmation whether one old disk could hide a commit of the absent voters
    */
@@ -118,7 +119,10 @@ final class RecoveryRules {
     Configuration configuration = best.configuration();
     List<String> voters = configuration.listAddresses();
     List<String> holders =
-        listHolders(reports.stream().filter(report -> !unsealed.contains(report)).toList(), configuration.streamAllMembers().toList()).stream()
+        listHolders(
+                reports.stream().filter(report -> !unsealed.contains(report)).toList(),
+                configuration.streamAllMembers().toList())
+            .stream()
             .filter(voters::contains)
             .toList();
     List<Member> members = configuration.selectRecoveredMembers(holders).orElse(null);

@@ -1,8 +1,8 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.VoterMethods.StateChunk;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.ReadRequest;
+import io.deltaspan.consensus.VoterMethods.StateChunk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -1,15 +1,15 @@
 package io.deltaspan.consensus;
 
-import java.nio.file.Files;
-import java.io.InputStream;
-import java.util.Properties;
 import io.deltaspan.common.PageCache;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -156,7 +156,9 @@ final class StoredLog {
             : null);
   }
 
-  /** Returns the term that Ratis has stored, which no entry exceeds, or 0 if that is damaged too. */
+  /**
+   * Returns the term that Ratis has stored, which no entry exceeds, or 0 if that is damaged too.
+   */
   private long readCurrentTerm() {
     Properties metadata = new Properties();
     try (InputStream input =

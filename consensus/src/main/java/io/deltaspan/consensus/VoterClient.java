@@ -1,11 +1,11 @@
 package io.deltaspan.consensus;
 
-import io.deltaspan.consensus.VoterMethods.ReadRequest;
-import io.deltaspan.consensus.VoterMethods.StateChunk;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.VoterMethods.Generation;
 import io.deltaspan.consensus.VoterMethods.InstallRequest;
+import io.deltaspan.consensus.VoterMethods.ReadRequest;
 import io.deltaspan.consensus.VoterMethods.SealRequest;
+import io.deltaspan.consensus.VoterMethods.StateChunk;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.deltaspan.consensus;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.StallDetector;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,30 +110,30 @@ final class VoterHost {
     List<LogSummary> logs = new ArrayList<>(store.getStoppedLogs().values());
     Optional<RaftMember> running = findMember();
     running.flatMap(RaftMember::summarizeLog).ifPresent(logs::add);
-      VoterReport report =
-          new VoterReport(
-              endpoint.getAddress(),
-              logs,
-              List.copyOf(store.getMovedLogs().values()),
-              List.copyOf(store.getDetachedLogs().values()),
-              logs.stream()
-                  .filter(
-                      log -> writtenLogs.contains(Map.entry(log.member(), log.last().generation())))
-                  .map(LogSummary::member)
-                  .toList(),
-              store.getPromisedGeneration(),
-              sealedGeneration,
-              replayDeadlineNanos != null,
-              running.map(RaftMember::getStatus).orElse(null),
-              contacts.listVoters(),
- contacts.listSearchingNodes(),
-              knownState.knownVoters().get(),
-              coordinatorCount.get() > 0,
-              knownState.knownLeader().get().orElse(null),
-              knownState.followedVersion().get().orElse(null),
-              store.isLatestLogUnreadable());
-      loggedVersions = report.streamLoggedVersions().toList();
-      return report;
+    VoterReport report =
+        new VoterReport(
+            endpoint.getAddress(),
+            logs,
+            List.copyOf(store.getMovedLogs().values()),
+            List.copyOf(store.getDetachedLogs().values()),
+            logs.stream()
+                .filter(
+                    log -> writtenLogs.contains(Map.entry(log.member(), log.last().generation())))
+                .map(LogSummary::member)
+                .toList(),
+            store.getPromisedGeneration(),
+            sealedGeneration,
+            replayDeadlineNanos != null,
+            running.map(RaftMember::getStatus).orElse(null),
+            contacts.listVoters(),
+            contacts.listSearchingNodes(),
+            knownState.knownVoters().get(),
+            coordinatorCount.get() > 0,
+            knownState.knownLeader().get().orElse(null),
+            knownState.followedVersion().get().orElse(null),
+            store.isLatestLogUnreadable());
+    loggedVersions = report.streamLoggedVersions().toList();
+    return report;
   }
 
   List<CatalogVersion> getLoggedVersions() {
@@ -235,7 +235,8 @@ final class VoterHost {
       stopMember();
       checkSuccessor(history);
       provideSpace();
-      Member joining = Member.createAt(endpoint.getAddress()).withPredecessor(request.predecessor());
+      Member joining =
+          Member.createAt(endpoint.getAddress()).withPredecessor(request.predecessor());
       running = startMember(store.createMember(joining, history), List.of());
     }
     running.recordLeaderContact();
@@ -252,7 +253,7 @@ final class VoterHost {
     }
     Member local = running.getDirectory().member();
     return local.equals(request.voter())
- || (running.isUnused() && local.hasPredecessor(request.predecessor()));
+        || (running.isUnused() && local.hasPredecessor(request.predecessor()));
   }
 
   /** Starts a new cluster with this node as its only voter, if the marker still asks for that. */
@@ -275,10 +276,7 @@ final class VoterHost {
    *
    * @param stateUpdate changes the state before it is written
    */
-  void replayLog(
-      LogSummary source,
-      Consumer<ReplicatedState> stateUpdate,
-      OutputStream output)
+  void replayLog(LogSummary source, Consumer<ReplicatedState> stateUpdate, OutputStream output)
       throws IOException {
     MemberDirectory directory = startReplay(source);
     boolean replayed = false;
@@ -299,8 +297,7 @@ final class VoterHost {
     }
   }
 
-  private synchronized MemberDirectory startReplay(LogSummary source)
-      throws IOException {
+  private synchronized MemberDirectory startReplay(LogSummary source) throws IOException {
     checkNotReplaying();
     MemberDirectory directory =
         Stream.of(store.getStoppedLogs(), store.getDetachedLogs())

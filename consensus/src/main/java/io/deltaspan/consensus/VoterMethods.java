@@ -29,7 +29,10 @@ final class VoterMethods {
 
   record StateChunk(byte[] bytes, boolean last) {
     byte[] encode() {
-      return new ByteWriter(bytes.length + 16).putByteArray(bytes).putByte(last ? 1 : 0).toByteArray();
+      return new ByteWriter(bytes.length + 16)
+          .putByteArray(bytes)
+          .putByte(last ? 1 : 0)
+          .toByteArray();
     }
 
     static StateChunk decode(byte[] encoded) {
@@ -44,7 +47,11 @@ final class VoterMethods {
    * @param predecessor the member whose vote moves to the address
    */
   record JoinRequest(
-      GenerationHistory history, long term, @Nullable Member voter, @Nullable Member predecessor, @Nullable String catalogId) {}
+      GenerationHistory history,
+      long term,
+      @Nullable Member voter,
+      @Nullable Member predecessor,
+      @Nullable String catalogId) {}
 
   /** The members of a new generation, which a node installs only under the seal {@code sealId}. */
   record Generation(GenerationHistory history, List<Member> members, String sealId) {}

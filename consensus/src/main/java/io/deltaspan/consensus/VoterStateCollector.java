@@ -1,6 +1,5 @@
 package io.deltaspan.consensus;
 
-import java.util.function.Function;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.Futures;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package io.deltaspan.consensus;
 
-import java.time.Duration;
 import static io.deltaspan.consensus.RaftCluster.getAddresses;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.deltaspan.consensus.VoterMethods.SealRequest;
 import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

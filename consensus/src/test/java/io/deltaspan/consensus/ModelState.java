@@ -101,7 +101,9 @@ final class ModelState {
   /** Creates five voters with equal logs, of which node 0 is the leader. */
   ModelState() {
     List<Member> members =
-        IntStream.range(0, 5).mapToObj(index -> new Member("first" + index, getAddress(index))).toList();
+        IntStream.range(0, 5)
+            .mapToObj(index -> new Member("first" + index, getAddress(index)))
+            .toList();
     LogPosition position = new LogPosition(1, 2, 2);
     nodes = new Node[CLUSTER_SIZE];
     Arrays.fill(nodes, new Node(Disk.EMPTY, Role.STOPPED, 0, Damage.NONE, Set.of(), 0));
@@ -112,7 +114,8 @@ final class ModelState {
               GenerationHistory.createCluster("model"),
               position,
               position,
-              Configuration.of(members), null);
+              Configuration.of(members),
+              null);
       Disk disk = Disk.EMPTY.withLogs(List.of(new Log(summary, 2, List.of())), 1);
       nodes[index] =
           new Node(disk, index == 0 ? Role.LEADER : Role.FOLLOWER, 0, Damage.NONE, Set.of(), 1);
@@ -217,7 +220,12 @@ final class ModelState {
     Node node = nodes[index];
     List<Log> logs = new ArrayList<>(node.disk().logs());
     logs.set(logs.size() - 1, log);
-    updateNode(index, node.disk().withLogs(logs, node.disk().promisedGeneration()), role, 0, node.damage());
+    updateNode(
+        index,
+        node.disk().withLogs(logs, node.disk().promisedGeneration()),
+        role,
+        0,
+        node.damage());
   }
 
   /** Starts a server with a new log, beside the node's other logs. */

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The vote of node 0 has reached node 5, and node 0 still has it too. With node 1, the two stand for
- * two machines or for a zone.
+ * The vote of node 0 has reached node 5, and node 0 still has it too. With node 1, the two stand
+ * for two machines or for a zone.
  */
 final class MovingVoteTest extends FormedClusterTest {
   @BeforeEach

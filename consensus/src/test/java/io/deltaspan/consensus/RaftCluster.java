@@ -1,7 +1,5 @@
 package io.deltaspan.consensus;
 
-import org.apache.ratis.server.RaftServer;
-import java.lang.reflect.Field;
 import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -39,6 +38,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.RaftServer;
 
 /** Nodes with real Ratis servers in one JVM. Their state is the list of applied command ids. */
 final class RaftCluster implements AutoCloseable {

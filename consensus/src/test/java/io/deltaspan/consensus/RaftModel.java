@@ -100,15 +100,25 @@ final class RaftModel {
           appendEntry(next, leader, new Configuration(others, members), successors);
         }
         if (index != leader
-            && log.summary().configuration().findMove().filter(move -> move.includesAddress(address)).isEmpty()
+            && log.summary()
+                .configuration()
+                .findMove()
+                .filter(move -> move.includesAddress(address))
+                .isEmpty()
             && !hasLaterGeneration(state.nodes[index], log)
             && (!checksHistory
                 || state.createReport(index).isContinuedBy(log.summary().history()))) {
-          addMember(state.copyState(leader + " gives a new id to " + index), leader, index, null, successors);
+          addMember(
+              state.copyState(leader + " gives a new id to " + index),
+              leader,
+              index,
+              null,
+              successors);
           if (others.size() == members.size()) {
             // The followers are interchangeable, so the first vote and the last one suffice.
             for (Member predecessor : List.of(members.getFirst(), members.getLast())) {
-              String step = "%d moves the vote of %s to %d".formatted(leader, predecessor.address(), index);
+              String step =
+                  "%d moves the vote of %s to %d".formatted(leader, predecessor.address(), index);
               addMember(state.copyState(step), leader, index, predecessor, successors);
             }
           }
@@ -130,10 +140,12 @@ final class RaftModel {
     Log log = next.nodes[leader].getLog();
     List<Member> members = log.summary().configuration().members();
     Member member =
-        new Member("id" + next.nextMemberId++, ModelState.getAddress(index)).withPredecessor(predecessor);
+        new Member("id" + next.nextMemberId++, ModelState.getAddress(index))
+            .withPredecessor(predecessor);
     next.startServer(index, copyLog(log, member), next.nodes[index].damage());
     successors.accept(next);
-    Stream<Member> others = members.stream().filter(other -> !other.address().equals(member.address()));
+    Stream<Member> others =
+        members.stream().filter(other -> !other.address().equals(member.address()));
     List<Member> joined = Stream.concat(others, Stream.of(member)).toList();
     appendEntry(next.copyState("joint"), leader, new Configuration(joined, members), successors);
   }
@@ -145,8 +157,7 @@ final class RaftModel {
     LogPosition position =
         new LogPosition(old.last().generation(), previous.currentTerm(), old.last().index() + 1);
     LogSummary summary =
-        new LogSummary(
-            old.member(), old.history(), position, old.committed(), configuration, null);
+        new LogSummary(old.member(), old.history(), position, old.committed(), configuration, null);
     List<LogPosition> entries =
         Stream.concat(previous.entries().stream(), Stream.of(position)).toList();
     Log log = new Log(summary, previous.currentTerm(), entries);
@@ -181,7 +192,8 @@ final class RaftModel {
               old.history(),
               old.last(),
               index == leader ? old.last() : old.committed(),
-              configuration, null);
+              configuration,
+              null);
       List<Log> logs = new ArrayList<>(node.disk().logs());
       logs.removeLast();
       if (configuration.previousMembers().isEmpty()) {

@@ -1,11 +1,10 @@
 package io.deltaspan.consensus;
 
-import java.util.stream.Stream;
-import io.deltaspan.consensus.Configuration.VoteMove;
 import static io.deltaspan.consensus.ModelState.CLUSTER_SIZE;
 import static io.deltaspan.consensus.ModelState.formatMask;
 import static io.deltaspan.consensus.ModelState.listIndexes;
 
+import io.deltaspan.consensus.Configuration.VoteMove;
 import io.deltaspan.consensus.ModelState.Damage;
 import io.deltaspan.consensus.ModelState.Disk;
 import io.deltaspan.consensus.ModelState.Log;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The faults and the recovery steps of the model. Every decision is that of {@link RecoveryRules},
@@ -31,8 +31,8 @@ import java.util.stream.IntStream;
  *
  * <p>The fault assumption: if no disk is rolled back, any number of voters may be absent or wiped.
  * Otherwise at most two may be absent, wiped or rolled back; or, in a recovery that no operator
- * confirms, one is rolled back, one more may be wiped, and any number are absent or moved. After a false
- * confirmation, the model only requires that the two histories stay apart.
+ * confirms, one is rolled back, one more may be wiped, and any number are absent or moved. After a
+ * false confirmation, the model only requires that the two histories stay apart.
  */
 record RecoveryModel(Defect defect) {
   enum Defect {
@@ -256,7 +256,12 @@ record RecoveryModel(Defect defect) {
             .allMatch(node -> node.role() != Role.STOPPED && !node.hasRestartedSinceCommit());
     VoteMove move =
         hasKeptRunning && defect == Defect.NONE
-            ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(state.createReports(state.voterMask))).orElseThrow().configuration().findMove().orElse(null)
+            ? RecoveryRules.findBestLog(
+                    RecoveryRules.streamLogs(state.createReports(state.voterMask)))
+                .orElseThrow()
+                .configuration()
+                .findMove()
+                .orElse(null)
             : null;
     if (move == null) {
       return;
@@ -350,7 +355,8 @@ record RecoveryModel(Defect defect) {
         : source.configuration().members();
   }
 
-  private Optional<Log> findSource(ModelState state, List<VoterReport> reports, List<VoterReport> unsealed, int mask) {
+  private Optional<Log> findSource(
+      ModelState state, List<VoterReport> reports, List<VoterReport> unsealed, int mask) {
     Optional<LogSummary> summary =
         defect == Defect.NO_MAJORITY
             ? RecoveryRules.findBestLog(RecoveryRules.streamLogs(reports))
@@ -387,7 +393,9 @@ record RecoveryModel(Defect defect) {
     }
     Node node = state.nodes[index];
     Disk disk =
-        defect == Defect.NO_PROMISE ? node.disk() : node.disk().withLogs(node.disk().logs(), generation);
+        defect == Defect.NO_PROMISE
+            ? node.disk()
+            : node.disk().withLogs(node.disk().logs(), generation);
     Role role = defect == Defect.NO_STOP ? node.role() : Role.STOPPED;
     state.updateNode(index, disk, role, generation, node.damage());
     if (state.pendingInstall != null && defect != Defect.NO_SEAL_ID) {
@@ -433,8 +441,7 @@ record RecoveryModel(Defect defect) {
   private boolean needsConfirmation(Recover recovery, List<VoterReport> reports) {
     return switch (defect) {
       case NO_CONFIRMATION -> false;
-      case NO_MOVED_CHECK,
- NO_JOINT_CHECK ->
+      case NO_MOVED_CHECK, NO_JOINT_CHECK ->
           !RecoveryRules.excludesHiddenCommit(reports, recovery.source().configuration().members());
       default -> recovery.needsConfirmation();
     };

@@ -32,7 +32,8 @@ final class RecoveryModelTest {
   private static final String STEP_KINDS = "AEMRDSCI";
 
   static Stream<String> listSchedules() {
-    return Stream.of(System.getProperty("model.schedule", "ARR,MR,AC,CR,AF,ARVV,ARU,EAT").split(",", -1));
+    return Stream.of(
+        System.getProperty("model.schedule", "ARR,MR,AC,CR,AF,ARVV,ARU,EAT").split(",", -1));
   }
 
   @ParameterizedTest

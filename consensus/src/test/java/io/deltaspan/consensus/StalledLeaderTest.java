@@ -15,8 +15,7 @@ final class StalledLeaderTest extends FormedClusterTest {
       var _ = cluster.submitCommand(leader, 64);
       waitUntil(
           "another node leads",
-          () ->
-              !cluster.leadingNodes.isEmpty() && !cluster.leadingNodes.contains(leader.index()));
+          () -> !cluster.leadingNodes.isEmpty() && !cluster.leadingNodes.contains(leader.index()));
     }
     cluster.commitCommands(1);
     cluster.awaitVoters(0, 1, 2, 3, 4);

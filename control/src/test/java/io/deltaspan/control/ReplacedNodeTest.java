@@ -1,16 +1,15 @@
 package io.deltaspan.control;
 
-import static io.deltaspan.testing.Conditions.waitUntil;
-import io.deltaspan.consensus.LogPosition;
-import io.deltaspan.consensus.ReplicatedLog;
-import java.util.concurrent.CompletableFuture;
 import static io.deltaspan.control.ControlCluster.TIMINGS;
 import static io.deltaspan.control.ControlCluster.getAddress;
+import static io.deltaspan.testing.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.deltaspan.common.Json;
+import io.deltaspan.consensus.LogPosition;
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeRecord;
@@ -20,6 +19,7 @@ import io.deltaspan.transport.rpc.RpcEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

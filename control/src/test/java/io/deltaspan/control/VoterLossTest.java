@@ -421,7 +421,10 @@ class VoterLossTest {
         .getNode(index)
         .endpoint()
         .call(
-            ControlCluster.getAddress(index), NodeProtocol.FIND_LEADER, new NodeProtocol.LeaderQuery(null), Duration.ofMinutes(1))
+            ControlCluster.getAddress(index),
+            NodeProtocol.FIND_LEADER,
+            new NodeProtocol.LeaderQuery(null),
+            Duration.ofMinutes(1))
         .join();
   }
 

@@ -59,8 +59,7 @@ class NodeServerTest {
         NettyEndpoint peer =
             NettyEndpoint.start("127.0.0.1:0", "127.0.0.1:0", credentials, false, 1, 1);
         NodeServer server = startServer("worker", address, peer.getAddress(), leader)) {
-      peer.register(
-          NodeProtocol.FIND_LEADER, _ -> NodeProtocol.LeaderHint.create(null, List.of()));
+      peer.register(NodeProtocol.FIND_LEADER, _ -> NodeProtocol.LeaderHint.create(null, List.of()));
       for (String name : FORWARDED_METHODS) {
         RpcMethod<byte[], byte[]> method = RpcMethod.forBytes(name).allowAliases();
         peer.registerAsync(method, message -> peer.call(address, method, message, TIMEOUT));

@@ -1,14 +1,14 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.control.protocol.Signal;
-import io.deltaspan.control.protocol.CarrierMonitor;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.DiskSpace;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
 import io.deltaspan.control.model.NodeFault;
+import io.deltaspan.control.protocol.CarrierMonitor;
 import io.deltaspan.control.protocol.HealthProtocol;
 import io.deltaspan.control.protocol.HealthProtocol.Measurement;
+import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.storage.DiskMonitor;
 import io.deltaspan.transport.rpc.RpcEndpoint;

@@ -1,19 +1,19 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
-import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.ExpiredDeadline;
 import io.deltaspan.common.Futures;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.consensus.KnownClusterState;
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.ControlTimings;
 import io.deltaspan.control.protocol.ClusterRequest;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.LeaderProtocol.ForkReport;
 import io.deltaspan.control.protocol.NodeProtocol;
 import io.deltaspan.control.protocol.NodeProtocol.LeaderTimes;
+import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -288,7 +288,8 @@ public final class LeaderClient {
 
   LeaderProtocol.Enrollment registerNode(LeaderProtocol.RegistrationRequest request) {
     try {
-      LeaderProtocol.Enrollment enrollment = retryCall(LeaderProtocol.REGISTER_NODE, () -> request).requireEnrollment();
+      LeaderProtocol.Enrollment enrollment =
+          retryCall(LeaderProtocol.REGISTER_NODE, () -> request).requireEnrollment();
       if (!history.followVersion(enrollment.version())) {
         throw new DeltaspanException(ErrorCode.UNAVAILABLE, "the node follows another leader");
       }
@@ -322,15 +323,15 @@ public final class LeaderClient {
     try {
       var _ =
           Futures.awaitResult(
-              endpoint.call(
-                  addresses.getFirst(),
-                  LeaderProtocol.FORWARD_REGISTRATION,
-                  request,
-                  timings.probeTimeout().multipliedBy(3))).requireEnrollment();
+                  endpoint.call(
+                      addresses.getFirst(),
+                      LeaderProtocol.FORWARD_REGISTRATION,
+                      request,
+                      timings.probeTimeout().multipliedBy(3)))
+              .requireEnrollment();
       return Optional.empty();
     } catch (DeltaspanException failure) {
-      return Optional.of(failure)
-          .filter(Kind.COPY::matchesFailure);
+      return Optional.of(failure).filter(Kind.COPY::matchesFailure);
     }
   }
 
@@ -430,7 +431,8 @@ public final class LeaderClient {
   void startDiscovery() {
     synchronized (this) {
       if (isProbed()
-          || System.nanoTime() - discoveredAtNanos < RETRY_DELAY.toNanos() * endpoint.getTimeoutScale()) {
+          || System.nanoTime() - discoveredAtNanos
+              < RETRY_DELAY.toNanos() * endpoint.getTimeoutScale()) {
         return;
       }
       discoveredAtNanos = System.nanoTime();
@@ -447,7 +449,8 @@ public final class LeaderClient {
     Collections.shuffle(shuffledJoinAddresses);
     String localAddress = endpoint.getAddress();
     NodeProtocol.LeaderQuery query =
-        new NodeProtocol.LeaderQuery(knownState.createContact(localAddress, endpoint.getIncarnation()));
+        new NodeProtocol.LeaderQuery(
+            knownState.createContact(localAddress, endpoint.getIncarnation()));
     Stream.concat(Stream.of(localAddress), streamSeedAddresses(shuffledJoinAddresses))
         .distinct()
         .limit(DISCOVERY_FAN_OUT)

@@ -1,8 +1,5 @@
 package io.deltaspan.control.agent;
 
-import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.ReplicatedLog;
@@ -13,6 +10,7 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.model.NodeRecord;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.RegistrationRefusal.Kind;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.protocol.TaskGroup;
 import io.deltaspan.transport.rpc.RpcEndpoint;
@@ -21,7 +19,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +109,7 @@ public final class NodeAgent {
         });
     endpoint.register(NodeProtocol.PROBE, this::answerProbe);
     endpoint.register(NodeProtocol.URGENT_PROBE, this::answerProbe);
-    endpoint.register(
-        NodeProtocol.FIND_LEADER,
-        query -> leader.answerQuery(query, log));
+    endpoint.register(NodeProtocol.FIND_LEADER, query -> leader.answerQuery(query, log));
     endpoint.register(
         NodeProtocol.ANNOUNCE_LEADER,
         hint -> {

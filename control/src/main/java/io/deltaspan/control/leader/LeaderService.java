@@ -83,11 +83,13 @@ public final class LeaderService implements ReplicatedLog.LeadershipListener, Au
         LeaderProtocol.REGISTER_NODE,
         request -> {
           Leader current = getLeader();
-          return LeaderProtocol.RegistrationReply.capture(() -> {
-          current.getForks().checkRegistration(request);
-          return new NodeRegistrar(current.getContext())
-              .registerNode(withOwnFaultTolerance(request.command()), request.previousAddress());
-          });
+          return LeaderProtocol.RegistrationReply.capture(
+              () -> {
+                current.getForks().checkRegistration(request);
+                return new NodeRegistrar(current.getContext())
+                    .registerNode(
+                        withOwnFaultTolerance(request.command()), request.previousAddress());
+              });
         });
     endpoint.register(
         LeaderProtocol.REPORT_FORK, report -> getLeader().getForks().recordReport(report));

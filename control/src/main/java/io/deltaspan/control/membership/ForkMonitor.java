@@ -1,12 +1,12 @@
 package io.deltaspan.control.membership;
 
-import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.Command;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.LeaderProtocol.ForkReport;
+import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.control.protocol.Signal;
 import io.deltaspan.control.term.LeaderContext;
 import java.time.Duration;

@@ -1,8 +1,5 @@
 package io.deltaspan.control.membership;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
-import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.common.DeltaspanException;
 import io.deltaspan.common.ErrorCode;
 import io.deltaspan.common.Futures;
@@ -13,8 +10,11 @@ import io.deltaspan.control.catalog.NodeEntry;
 import io.deltaspan.control.catalog.NodeEntry.Registration;
 import io.deltaspan.control.protocol.LeaderProtocol;
 import io.deltaspan.control.protocol.NodeProtocol;
+import io.deltaspan.control.protocol.RegistrationRefusal;
 import io.deltaspan.control.term.LeaderContext;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -25,6 +25,9 @@ public final class CarrierMonitor {
   /** The default of {@code jdk.virtualThreadScheduler.maxPoolSize}. */
   private static final int MAX_PARALLELISM = 256;
 
+  /** Twice the initial capacity of a queue of the scheduler. */
+  private static final int MAX_PROBES_PER_CHECK = 1024;
+
   private volatile boolean hasProbeRun = true;
   private final Runnable probe = () -> hasProbeRun = true;
   private long checkedAtNanos = System.nanoTime() - INTERVAL.toNanos();
@@ -44,26 +47,31 @@ public final class CarrierMonitor {
     if (hasProbeRun) {
       missedCheckCount = 0;
       removeCarriers();
-    } else if (++missedCheckCount < STALLED_CHECK_COUNT || !addCarriers()) {
-      return;
+      hasProbeRun = false;
+      Thread.startVirtualThread(probe);
+    } else if (++missedCheckCount >= STALLED_CHECK_COUNT) {
+      addCarriers();
     }
-    hasProbeRun = false;
-    // The scheduler starts a further carrier only when it receives a task.
-    Thread.startVirtualThread(probe);
   }
 
-  private boolean addCarriers() {
+  private void addCarriers() {
     VirtualThreadSchedulerMXBean scheduler = getScheduler();
     int parallelism = scheduler.getParallelism();
     if (parallelism >= MAX_PARALLELISM) {
-      return false;
+      return;
     }
+    int carrierCount = scheduler.getPoolSize();
     scheduler.setParallelism(Math.min(2 * parallelism, MAX_PARALLELISM));
+    // The scheduler starts a carrier only when a task enters an empty queue, or fills one.
+    for (int count = 0;
+        count < MAX_PROBES_PER_CHECK && !hasProbeRun && scheduler.getPoolSize() == carrierCount;
+        count++) {
+      Thread.startVirtualThread(probe);
+    }
     if (normalParallelism == 0) {
       normalParallelism = parallelism;
       LOG.info("adding carriers: all {} carriers of virtual threads are occupied", parallelism);
     }
-    return true;
   }
 
   private void removeCarriers() {

@@ -1,7 +1,5 @@
 package io.deltaspan.control.protocol;
 
-import java.util.function.Supplier;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.deltaspan.consensus.CatalogVersion;
 import io.deltaspan.control.catalog.Command;
@@ -21,6 +19,8 @@ import io.deltaspan.control.model.UserUsage;
 import io.deltaspan.storage.StorageNode;
 import io.deltaspan.transport.rpc.RpcMethod;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the leader serves. Each is safe to repeat after {@code UNAVAILABLE}. */
@@ -125,7 +125,8 @@ public final class LeaderProtocol {
   public static final String FORK_REASON = "the node has another history of the cluster";
 
   public static final RpcMethod<RegistrationRequest, RegistrationReply> REGISTER_NODE =
-      RpcMethod.forJson("control.register_node", RegistrationRequest.class, RegistrationReply.class);
+      RpcMethod.forJson(
+          "control.register_node", RegistrationRequest.class, RegistrationReply.class);
 
   /** Any node passes this on to its leader as {@link #REGISTER_NODE}. */
   public static final RpcMethod<RegistrationRequest, RegistrationReply> FORWARD_REGISTRATION =

@@ -1,8 +1,8 @@
 package io.deltaspan.control.protocol;
 
-import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.consensus.GenerationHistory;
 import io.deltaspan.consensus.LogPosition;
+import io.deltaspan.consensus.ReplicatedLog;
 import io.deltaspan.control.model.JobRecord;
 import io.deltaspan.control.model.NodeFault;
 import io.deltaspan.control.model.StageResult;

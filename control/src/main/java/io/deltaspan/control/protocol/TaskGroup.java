@@ -69,7 +69,10 @@ public final class TaskGroup implements AutoCloseable {
     startTask(name, () -> runLoop(name, signal, interval, iteration));
   }
 
-  /** Like {@link #startLoop}, on a virtual thread, for work that nothing waits for. {@code iteration} must not wait for a disk. */
+  /**
+   * Like {@link #startLoop}, on a virtual thread, for work that nothing waits for. {@code
+   * iteration} must not wait for a disk.
+   */
   public void startVirtualLoop(String name, Duration interval, Runnable iteration) {
     Thread.ofVirtual()
         .name("control-" + name)

@@ -108,7 +108,8 @@ class VoterManagerTest {
 
   @Test
   void movesAVoteWithinAZone() {
-    assertThat(VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbca"), Set.of("address1"), 5))
+    assertThat(
+            VoterManager.selectVoters(FIVE_VOTERS, createInZones("aabbca"), Set.of("address1"), 5))
         .containsExactlyInAnyOrder("address2", "address3", "address4", "address5", "address6");
   }
 

@@ -32,7 +32,10 @@ public record WarmUpMarkers(Path dataDirectory) {
     if (layout.vertexCount() >= MIN_VERTICES_PER_NODE * nodeCount
         && SweepWarmUp.startWarmUp(hasExactSums)) {
       // The disk may hang.
-      Thread.ofPlatform().name("warm-up-marker").daemon().start(() -> writeMarker(getFile(hasExactSums)));
+      Thread.ofPlatform()
+          .name("warm-up-marker")
+          .daemon()
+          .start(() -> writeMarker(getFile(hasExactSums)));
     }
   }
 
